@@ -1,0 +1,1 @@
+"""Hierarchical split federated learning across sensors, relays and satellites."""

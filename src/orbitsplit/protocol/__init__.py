@@ -1,0 +1,1 @@
+"""Messages and node state machines. This package does no I/O and reads no clock."""

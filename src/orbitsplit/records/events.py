@@ -1,0 +1,196 @@
+"""The rows of a run's append-only logs.
+
+Times are simulated microseconds. `relay`, `sensor` and `satellite` fields count from 0 within
+their tier. A `node` number counts satellites first, then relays, then sensors. Digests are raw
+SHA-256 bytes. The integer tags and the field order are the stored format.
+"""
+
+import msgspec
+
+
+class Row(msgspec.Struct, array_like=True, gc=False):
+    time_us: int
+
+
+class RelayRow(Row):
+    """A row of a relay's own history."""
+
+    relay: int
+
+
+class RelayAdopted(RelayRow, tag=1):
+    version: int
+    digest: bytes
+
+
+class ContributionRow(RelayRow):
+    base_version: int
+    payload_digest: bytes
+
+
+class ContributionSent(ContributionRow, tag=2):
+    """The first request that names the contribution, in each incarnation of the relay."""
+
+    clip_count: int
+    satellite: int
+    checksums: tuple[int, ...]
+
+
+class UploadSent(ContributionRow, tag=3):
+    satellite: int
+    offset: int
+    byte_count: int
+    is_last_part: bool
+
+
+class ContributionAcknowledged(ContributionRow, tag=4):
+    version: int
+
+
+class ContributionRefused(ContributionRow, tag=5):
+    """`reason` is stale, duplicate, non_finite, out_of_range, wrong_shape or zero_weight."""
+
+    reason: str
+
+
+class ContributionLost(ContributionRow, tag=6):
+    reason: str
+
+
+class ContributionSuperseded(ContributionRow, tag=7):
+    reason: str
+
+
+class TrainingStarted(RelayRow, tag=8):
+    base_version: int
+    sensor_count: int
+
+
+class TrainingFinished(RelayRow, tag=9):
+    base_version: int
+    clip_count: int
+    sent_byte_count: int  # to sensors
+    received_byte_count: int  # from sensors
+
+
+class GradientsSent(RelayRow, tag=10):
+    """One step at the relay: the activation messages that it used, by sensor and attachment."""
+
+    base_version: int
+    step: int
+    sensors: list[int]
+    attachments: list[int]
+
+
+class SensorRow(Row):
+    """A row of a sensor's own history."""
+
+    sensor: int
+
+
+class SensorAdopted(SensorRow, tag=20):
+    version: int
+    digest: bytes
+
+
+class SensorMoved(SensorRow, tag=21):
+    relay: int
+    attachment: int
+
+
+class StepRow(SensorRow):
+    relay: int
+    attachment: int
+    base_version: int
+    step: int
+
+
+class StepSent(StepRow, tag=22):
+    pass
+
+
+class StepApplied(StepRow, tag=23):
+    """The fields are those tagged on the gradient."""
+
+
+class StepRefused(StepRow, tag=24):
+    """The relay refused the activations."""
+
+    reason: str
+
+
+class StepAbandoned(StepRow, tag=25):
+    """`reason` is moved, timeout, replaced, asleep, crash or job_ended."""
+
+    reason: str
+
+
+class GradientRefused(StepRow, tag=26):
+    """The sensor refused a gradient with these tags. This is not the outcome of a step."""
+
+    reason: str
+
+
+class ReaderAdopted(Row, tag=30):
+    """The researcher's reader, which writes `versions/`, received a version."""
+
+    version: int
+    digest: bytes
+
+
+class Transmission(Row, tag=40):
+    """Bytes on a link to, from or between satellites, at a constant rate from `time_us` on.
+
+    `kind` is control, handoff, record, version, upload or archive. A message that is preempted
+    or changes rate has several rows.
+    """
+
+    end_us: int
+    source_node: int
+    destination_node: int
+    byte_count: float
+    kind: str
+
+
+class HandoffStarted(Row, tag=50):
+    satellite: int
+    successor: int
+    sets_at_us: int  # the end of the aggregator's pass over its anchor region
+    contribution_count: int  # in the open round
+
+
+class HandoffArrived(Row, tag=51):
+    satellite: int
+    predecessor: int
+
+
+class TermStarted(Row, tag=52):
+    """The first quorum write of a term. `cause` is start, handoff or takeover."""
+
+    satellite: int
+    cause: str
+    anchor_region: int  # -1: the satellite is over no region
+    sets_at_us: int
+
+
+class ReplicasChanged(Row, tag=53):
+    satellites: list[int]
+
+
+class FaultFired(Row, tag=60):
+    """`fault_index` is the position in `[[faults]]`, or -1 for an unplanned fault."""
+
+    fault_index: int
+    kind: str
+    nodes: list[int]
+    disk: str
+    end_us: int  # NEVER_US: the fault does not end
+    rate_factor: float
+
+
+class ColdStarted(Row, tag=61):
+    reason: str
+
+
+class TrainingStopped(Row, tag=62):
+    reason: str

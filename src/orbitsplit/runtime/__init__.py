@@ -1,0 +1,1 @@
+"""The clock, link model, transport, storage, supervisor and fault injection."""

@@ -1,0 +1,137 @@
+"""The `[links]`, `[round]` and `[admission]` tables."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from orbitsplit.scenario.sections.base import Section
+
+
+class Impairment(Section):
+    """Loss, duplication and delay of one tier's links. The last matching entry applies."""
+
+    tier: Annotated[
+        Literal["sensor", "relay", "crosslink"],
+        Meta(description="Sensor-relay, relay-satellite or satellite-satellite links."),
+    ] = "relay"
+    region: Annotated[
+        str | None,
+        Meta(description="Only the links of this region's relays. Absent: all links of the tier."),
+    ] = None
+    loss_fraction: Annotated[
+        float | None, Meta(ge=0, lt=1, description="Replaces `links.loss_fraction`.")
+    ] = None
+    duplicate_fraction: Annotated[
+        float | None, Meta(ge=0, le=1, description="Replaces `links.duplicate_fraction`.")
+    ] = None
+    latency_s: Annotated[float, Meta(ge=0, le=3600, description="Added to every message.")] = 0.0
+    late_fraction: Annotated[
+        float,
+        Meta(
+            ge=0,
+            le=1,
+            description="Fraction of messages that are delayed further, and so reordered.",
+        ),
+    ] = 0.0
+    late_delay_s: Annotated[
+        float,
+        Meta(ge=0, le=86400, description="A late message's delay is uniform between 0 and this."),
+    ] = 30.0
+
+
+class Links(Section):
+    """Rates and reliability. There is no broadcast: every copy is paid for."""
+
+    slot_ms: Annotated[
+        int, Meta(ge=1, le=10000, description="Messages arrive at multiples of this time.")
+    ] = 500
+    sensor_kbit_s: Annotated[float, Meta(gt=0, description="Each sensor, each way.")] = 100.0
+    relay_uplink_kbit_s: Annotated[float, Meta(gt=0, description="One relay to one satellite.")] = (
+        256.0
+    )
+    relay_downlink_kbit_s: Annotated[
+        float, Meta(gt=0, description="One satellite to one relay.")
+    ] = 1000.0
+    satellite_uplink_kbit_s: Annotated[
+        float, Meta(gt=0, description="Shared by all relays that send to one satellite.")
+    ] = 768.0
+    satellite_downlink_kbit_s: Annotated[
+        float, Meta(gt=0, description="Shared by all relays that one satellite sends to.")
+    ] = 2000.0
+    crosslink_kbit_s: Annotated[float, Meta(gt=0, description="Each crosslink, each way.")] = (
+        10000.0
+    )
+    crosslink_range_km: Annotated[
+        float,
+        Meta(gt=0, description="Longest crosslink. The line must also clear the ground by 80 km."),
+    ] = 5000.0
+    crosslink_topology: Annotated[
+        Literal["range", "grid"],
+        Meta(
+            description="`range` links all satellites in range; `grid` links fore, aft and one in each adjacent plane."
+        ),
+    ] = "range"
+    always_connected: Annotated[
+        bool, Meta(description="Baseline: every relay always has a gateway, at the same rates.")
+    ] = False
+    loss_fraction: Annotated[
+        float, Meta(ge=0, lt=1, description="Of messages and chunks, on every link.")
+    ] = 0.0
+    duplicate_fraction: Annotated[
+        float, Meta(ge=0, le=1, description="Of messages, on every link.")
+    ] = 0.0
+    contact_failure_fraction: Annotated[
+        float,
+        Meta(ge=0, lt=1, description="Planned contacts that never open. The nodes are not told."),
+    ] = 0.0
+    contact_early_end_fraction: Annotated[
+        float,
+        Meta(
+            ge=0,
+            le=1,
+            description="Planned contacts that end at a uniformly drawn earlier time. The nodes are not told.",
+        ),
+    ] = 0.0
+    impairments: Annotated[
+        tuple[Impairment, ...],
+        Meta(description="Loss, duplication, lateness and latency by tier and region."),
+    ] = ()
+
+
+class Round(Section):
+    """When a round commits, and who aggregates it."""
+
+    duration_s: Annotated[
+        float,
+        Meta(
+            gt=0,
+            description="A round that holds a contribution closes after this time, or earlier if the three-window promise needs it.",
+        ),
+    ] = 480.0
+    max_staleness_versions: Annotated[
+        int, Meta(ge=0, description="A contribution whose base is more versions behind is refused.")
+    ] = 4
+    handoff: Annotated[
+        bool,
+        Meta(
+            description="`false` is a baseline: a round commits early, before its aggregator sets."
+        ),
+    ] = True
+    successor_factory: Annotated[
+        str | None, Meta(description="Returns the user's successor policy.")
+    ] = None
+
+
+class Admission(Section):
+    """The order in which a gateway serves relays."""
+
+    policy: Annotated[
+        Literal["longest_unserved", "first_come"],
+        Meta(
+            description="`first_come` is a baseline: a race at each pass, without just-in-time training."
+        ),
+    ] = "longest_unserved"
+    factory: Annotated[
+        str | None,
+        Meta(description="Returns the user's admission policy, which replaces `policy`."),
+    ] = None
