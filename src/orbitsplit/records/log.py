@@ -1,0 +1,104 @@
+"""Append-only logs of rows.
+
+A log is a sequence of frames. A frame is the payload's length and CRC-32 (little-endian uint32
+each) followed by the payload, a MessagePack array of rows. A writer that is killed can leave only
+its last frame incomplete, so an invalid last frame is ignored and any other is an error.
+"""
+
+import os
+import struct
+import zlib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from types import TracebackType
+from typing import Self, Union
+
+import msgspec
+
+from orbitsplit.errors import InputError
+from orbitsplit.records import events
+from orbitsplit.records.events import Row
+
+ROW_TYPES: tuple[type[Row], ...] = tuple(
+    value
+    for value in vars(events).values()
+    if isinstance(value, type)
+    and issubclass(value, Row)
+    and isinstance(value.__struct_config__.tag, int)
+)
+
+_HEADER = struct.Struct("<II")
+_ENCODER = msgspec.msgpack.Encoder()
+_DECODER = msgspec.msgpack.Decoder(list[Union[ROW_TYPES]])  # type: ignore[valid-type]  # noqa: UP007
+
+
+def encode_frame(rows: Sequence[Row]) -> bytes:
+    payload = _ENCODER.encode(rows)
+    return _HEADER.pack(len(payload), zlib.crc32(payload)) + payload
+
+
+def _split_frames(path: Path, data: bytes) -> Iterator[tuple[memoryview, int]]:
+    """Yield the payload and end offset of each valid frame, stopping at a torn tail."""
+    view = memoryview(data)
+    offset = 0
+    while offset + _HEADER.size <= len(data):
+        length, checksum = _HEADER.unpack_from(data, offset)
+        start = offset + _HEADER.size
+        end = start + length
+        payload = view[start:end]
+        if length == 0 or end > len(data) or zlib.crc32(payload) != checksum:
+            # After a power loss, the unwritten end of a file can read as zeros.
+            if any(view[end:]):
+                raise InputError(f"{path}: the frame at byte {offset} fails its CRC-32 check")
+            return
+        yield payload, end
+        offset = end
+
+
+def read_rows(path: Path) -> Iterator[Row]:
+    """Yield the rows of the log at `path` in the order written. The log may be growing."""
+    for payload, end in _split_frames(path, path.read_bytes()):
+        try:
+            yield from _DECODER.decode(payload)
+        except msgspec.DecodeError as error:
+            raise InputError(f"{path}: invalid row before byte {end}: {error}") from error
+
+
+class LogWriter:
+    """The only writer of one log. Opening an existing log truncates its torn tail."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+        data = path.read_bytes()
+        valid_length = max((end for _, end in _split_frames(path, data)), default=0)
+        if valid_length < len(data):
+            os.ftruncate(self._descriptor, valid_length)
+
+    def write(self, rows: Sequence[Row]) -> None:
+        """Append `rows` as one frame: after a kill, the log holds all of them or none."""
+        if rows:
+            self.write_frames(encode_frame(rows))
+
+    def write_frames(self, frames: bytes) -> None:
+        """Append the concatenated results of `encode_frame`."""
+        offset = os.write(self._descriptor, frames)
+        while offset < len(frames):  # After a short write on a full disk, this raises OSError.
+            offset += os.write(self._descriptor, frames[offset:])
+
+    def sync(self) -> None:
+        os.fsync(self._descriptor)
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        self.close()

@@ -1,0 +1,161 @@
+"""Read-only access to a run directory, whether its job is live, finished or failed."""
+
+import csv
+import io
+import json
+import os
+import tomllib
+from collections.abc import Iterator
+from functools import cached_property
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from orbitsplit.errors import InputError
+from orbitsplit.records.events import Row, Transmission
+from orbitsplit.records.files import FORMAT_VERSION, format_version_stem
+from orbitsplit.records.log import read_rows
+from orbitsplit.records.names import NodeNames
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+
+class Run:
+    """One job's directory. `summary`, `status`, `metrics` and the logs are read on every use."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def __repr__(self) -> str:
+        return f"Run({str(self.path)!r})"
+
+    @cached_property
+    def info(self) -> dict[str, Any]:
+        """The content of `run.json`: the facts that are fixed before the job starts."""
+        return _read_json(self.path / "run.json")
+
+    @cached_property
+    def settings(self) -> dict[str, Any]:
+        """The resolved scenario."""
+        path = self.path / "scenario.toml"
+        try:
+            return tomllib.loads(path.read_text(encoding="utf-8"))
+        except (OSError, ValueError) as error:
+            raise InputError(f"{path}: {error}") from error
+
+    @cached_property
+    def names(self) -> NodeNames:
+        return NodeNames(
+            self.info["satellite_count"], self.info["relay_count"], self.info["sensor_count"]
+        )
+
+    @property
+    def summary(self) -> dict[str, Any] | None:
+        """The content of `summary.json`, or None until the job has ended."""
+        path = self.path / "summary.json"
+        return _read_json(path) if path.exists() else None
+
+    @property
+    def status(self) -> dict[str, Any] | None:
+        """The content of `status.json`, or None until the job has written it."""
+        path = self.path / "status.json"
+        return _read_json(path) if path.exists() else None
+
+    @property
+    def metrics(self) -> list[dict[str, Any]]:
+        """The complete rows of `metrics.csv`. Numbers are converted, and blank cells are None."""
+        path = self.path / "metrics.csv"
+        if not path.exists():
+            return []
+        try:
+            complete_lines = path.read_text(encoding="utf-8").rpartition("\n")[0]
+            rows = list(csv.DictReader(io.StringIO(complete_lines)))
+        except (OSError, ValueError, csv.Error) as error:
+            raise InputError(f"{path}: {error}") from error
+        return [{key: _parse_cell(cell) for key, cell in row.items()} for row in rows]
+
+    @cached_property
+    def manifests(self) -> list[dict[str, Any]]:
+        """The manifests that existed at the first use, in version order."""
+        return [_read_json(path) for path in self.list_manifest_paths()]
+
+    def list_manifest_paths(self) -> list[Path]:
+        paths = (path for path in self.path.glob("versions/*.json") if path.stem.isdecimal())
+        return sorted(paths, key=lambda path: int(path.stem))
+
+    def read_history(self) -> Iterator[Row]:
+        """Yield the clients' rows, file by file. Each client's rows are in the order written."""
+        return self._read_logs("history/*.log")
+
+    def read_transmissions(self) -> Iterator[Transmission]:
+        """Yield the link model's rows, file by file."""
+        return (row for row in self._read_logs("links/*.log") if isinstance(row, Transmission))
+
+    def read_events(self) -> Iterator[Row]:
+        """Yield the handoffs, terms, faults, cold starts and the end of training."""
+        return self._read_logs("events.log")
+
+    def get_version_path(self, number: int) -> Path:
+        return self.path / "versions" / f"{format_version_stem(number)}.safetensors"
+
+    def load_version(self, number: int) -> "dict[str, NDArray[Any]]":
+        """Return the `state_dict` of version `number` as NumPy arrays."""
+        import safetensors.numpy  # Imported here to keep `import orbitsplit` fast.
+
+        path = self.get_version_path(number)
+        try:
+            return safetensors.numpy.load(path.read_bytes())
+        except (OSError, safetensors.SafetensorError) as error:
+            raise InputError(f"{path}: cannot load version {number}: {error}") from error
+
+    def _read_logs(self, pattern: str) -> Iterator[Row]:
+        for path in sorted(self.path.glob(pattern)):
+            yield from read_rows(path)
+
+
+def load_run(path: str | os.PathLike[str]) -> Run:
+    """Open the run directory at `path`. Raise InputError for any other directory or format."""
+    run = Run(Path(path))
+    info_path = run.path / "run.json"
+    if not info_path.is_file():
+        hint = "; it is a sweep, whose runs are in jobs/" if is_sweep_directory(run.path) else ""
+        raise InputError(f"{run.path} is not a run directory: it has no run.json{hint}")
+    format_version = run.info.get("format_version")
+    if format_version != FORMAT_VERSION:
+        raise InputError(
+            f"{info_path}: format_version is {format_version!r}, but this release of orbitsplit "
+            f"reads only format_version {FORMAT_VERSION}; use the release that wrote the run"
+        )
+    for key in ("satellite_count", "relay_count", "sensor_count"):
+        if not isinstance(run.info.get(key), int):
+            raise InputError(f"{info_path}: {key} must be an integer, not {run.info.get(key)!r}")
+    return run
+
+
+def is_sweep_directory(path: Path) -> bool:
+    return (path / "jobs").is_dir() and not (path / "run.json").exists()
+
+
+def list_job_directories(sweep_directory: Path) -> list[Path]:
+    return sorted(path for path in (sweep_directory / "jobs").iterdir() if path.is_dir())
+
+
+def _read_json(path: Path) -> dict[str, Any]:
+    try:
+        content = json.loads(path.read_bytes())
+    except (OSError, ValueError) as error:
+        raise InputError(f"{path}: {error}") from error
+    if not isinstance(content, dict):
+        raise InputError(f"{path}: expected a JSON object, not {type(content).__name__}")
+    return content
+
+
+def _parse_cell(cell: object) -> object:
+    if not isinstance(cell, str) or not cell:
+        return None
+    for number_type in (int, float):
+        try:
+            return number_type(cell)
+        except ValueError:
+            continue
+    return cell
