@@ -129,12 +129,8 @@ class Strategy(Section):
         Meta(description="The server optimiser."),
     ] = "fedadam"
     learning_rate: Annotated[
-        float | None,
-        Meta(
-            gt=0,
-            le=1e6,
-            description="Server learning rate. Absent: 0.005 for `fedadam`, otherwise 1.",
-        ),
+        Annotated[float, Meta(gt=0, le=1e6)] | None,
+        Meta(description="Server learning rate. Absent: 0.005 for `fedadam`, otherwise 1."),
     ] = None
     momentum: Annotated[
         DecayRate,
