@@ -1,0 +1,173 @@
+"""Native float32 kernels for the layers of the built-in model.
+
+Parameters and their gradients are C-contiguous float32 arrays in PyTorch's layout, typically
+views of one flat vector. Images are channels-last (N x H x W x C); with one channel this is the
+same memory layout as N x C x H x W.
+
+A `Batch` is one C-contiguous buffer of float32 values, or a list of them, each holding a whole
+number of samples. A buffer may be read-only, unaligned and of byte format. Results are
+deterministic and depend neither on alignment nor on how a batch is divided into buffers. They
+differ between instruction sets by rounding.
+
+The kernels keep no state between calls and start no threads. A buffer of the wrong size raises
+`ValueError`. Everything except `is_available` and the queries for instruction sets requires
+`is_available()`.
+"""
+
+import importlib
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+FloatArray = NDArray[np.float32]
+MaskArray = NDArray[np.uint8]
+Buffer = FloatArray | memoryview | bytes | bytearray
+Batch = Buffer | list[Any]
+
+try:
+    _native: Any = importlib.import_module(f"{__name__}._native")
+except ImportError:
+    _native = None
+
+
+def is_available() -> bool:
+    """Return whether the native module was compiled when the package was installed."""
+    return _native is not None
+
+
+def list_instruction_sets() -> list[str]:
+    """Return those of `avx512`, `avx2` and `portable` that this CPU supports, fastest first."""
+    return [] if _native is None else list(_native.list_instruction_sets())
+
+
+def get_instruction_set() -> str | None:
+    """Return the instruction set in use, or None without the native module."""
+    return None if _native is None else str(_native.get_instruction_set())
+
+
+def set_instruction_set(name: str) -> None:
+    """Select one of `list_instruction_sets()` for the process. The default is the fastest."""
+    _native.set_instruction_set(name)
+
+
+class ConvBlock:
+    """`Conv2d(kernel_size=3, padding=1)`, `ReLU` and `MaxPool2d(2)` as one operation.
+
+    The weight is `output_channels x input_channels x 3 x 3`. With `channels_first_output`, the
+    output and its gradient are N x C x H x W, which is the order that `nn.Flatten` expects.
+    `input_shape` and `output_shape` are the shapes of one sample in memory.
+    """
+
+    def __init__(
+        self,
+        height: int,
+        width: int,
+        input_channels: int,
+        output_channels: int,
+        channels_first_output: bool = False,
+    ) -> None:
+        self._shape = (height, width, input_channels, output_channels, channels_first_output)
+        self.input_shape = (height, width, input_channels)
+        self._mask_shape = (height // 2, width // 2, output_channels)
+        self.output_shape = (
+            (output_channels, height // 2, width // 2)
+            if channels_first_output
+            else self._mask_shape
+        )
+        self._input_byte_count = 4 * height * width * input_channels
+
+    def forward(
+        self, inputs: Batch, weight: FloatArray, bias: FloatArray
+    ) -> tuple[FloatArray, MaskArray]:
+        """Return the output, and the argmax mask that `backward` requires."""
+        sample_count = _native.count_samples(inputs, self._input_byte_count)
+        output = np.empty((sample_count, *self.output_shape), np.float32)
+        mask = np.empty((sample_count, *self._mask_shape), np.uint8)
+        _native.forward_conv(self._shape, inputs, weight, bias, output, mask)
+        return output, mask
+
+    def evaluate(self, inputs: Batch, weight: FloatArray, bias: FloatArray) -> FloatArray:
+        """Return the output of `forward` without computing a mask."""
+        sample_count = _native.count_samples(inputs, self._input_byte_count)
+        output = np.empty((sample_count, *self.output_shape), np.float32)
+        _native.forward_conv(self._shape, inputs, weight, bias, output, None)
+        return output
+
+    def backward(
+        self,
+        inputs: Batch,
+        weight: FloatArray,
+        mask: MaskArray,
+        output_gradient: Batch,
+        weight_gradient: FloatArray,
+        bias_gradient: FloatArray,
+        needs_input_gradient: bool = True,
+    ) -> FloatArray | None:
+        """Overwrite `weight_gradient` and `bias_gradient`, and return the input's gradient.
+
+        The result is one new array for the whole batch (its slices along the first axis are
+        contiguous), or None unless `needs_input_gradient`.
+        """
+        input_gradient = (
+            np.empty((len(mask), *self.input_shape), np.float32) if needs_input_gradient else None
+        )
+        _native.backward_conv(
+            self._shape,
+            inputs,
+            weight,
+            mask,
+            output_gradient,
+            weight_gradient,
+            bias_gradient,
+            input_gradient,
+        )
+        return input_gradient
+
+
+class Linear:
+    """`nn.Linear`, followed by `ReLU` if `has_relu`.
+
+    The weight is `output_features x input_features`.
+    """
+
+    def __init__(self, input_features: int, output_features: int, has_relu: bool = False) -> None:
+        self._shape = (input_features, output_features, has_relu)
+
+    def forward(self, inputs: Batch, weight: FloatArray, bias: FloatArray) -> FloatArray:
+        """Return the output, `sample_count x output_features`."""
+        input_features, output_features, _ = self._shape
+        sample_count = _native.count_samples(inputs, 4 * input_features)
+        output = np.empty((sample_count, output_features), np.float32)
+        _native.forward_linear(self._shape, inputs, weight, bias, output)
+        return output
+
+    def backward(
+        self,
+        inputs: Batch,
+        weight: FloatArray,
+        output: FloatArray,
+        output_gradient: Batch,
+        weight_gradient: FloatArray,
+        bias_gradient: FloatArray,
+        needs_input_gradient: bool = True,
+    ) -> FloatArray | None:
+        """Overwrite `weight_gradient` and `bias_gradient`, and return the input's gradient.
+
+        `output` is the result of `forward`; its values are read only if `has_relu`. The result is
+        None unless `needs_input_gradient`.
+        """
+        input_gradient = (
+            np.empty((len(output), self._shape[0]), np.float32) if needs_input_gradient else None
+        )
+        _native.backward_linear(
+            self._shape,
+            inputs,
+            weight,
+            output,
+            output_gradient,
+            weight_gradient,
+            bias_gradient,
+            input_gradient,
+        )
+        return input_gradient
