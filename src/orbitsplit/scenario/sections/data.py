@@ -1,0 +1,148 @@
+"""The `[data]` table."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from orbitsplit.scenario.sections.base import Section
+
+MAX_CLASS_COUNT = 10_000
+MAX_CLIPS_PER_SENSOR = 1_000_000
+MAX_SYNTHETIC_VALUE_COUNT = 500_000_000
+
+ImageSide = Annotated[int, Meta(ge=4, le=1024)]
+SpeciesCount = Annotated[int, Meta(ge=1, le=MAX_CLASS_COUNT)]
+
+
+class LogNormalCount(Section):
+    """A count drawn from a log-normal distribution, rounded, and at least 1."""
+
+    median: Annotated[
+        float, Meta(ge=1, le=MAX_CLIPS_PER_SENSOR, description="Median of the count.")
+    ] = 32.0
+    sigma: Annotated[
+        float, Meta(ge=0, le=5, description="Standard deviation of its natural logarithm.")
+    ] = 1.0
+
+
+class SyntheticCalls(Section):
+    """The built-in spectrograms, used when `data.path` is absent."""
+
+    class_count: Annotated[
+        int, Meta(ge=2, le=MAX_CLASS_COUNT, description="Number of species.")
+    ] = 30
+    image_shape: Annotated[
+        tuple[ImageSide, ImageSide], Meta(description="Frequency bands and time frames.")
+    ] = (32, 32)
+    train_clips_per_class: Annotated[
+        int, Meta(ge=1, description="Training clips of each species.")
+    ] = 400
+    test_clips_per_class: Annotated[int, Meta(ge=1, description="Test clips of each species.")] = 60
+    noise_level: Annotated[
+        float,
+        Meta(ge=0, le=100, description="Scales noise and other species' calls; lower is easier."),
+    ] = 1.0
+    seed: Annotated[
+        int,
+        Meta(ge=0, description="Selects the data set, which the job's `seed` does not change."),
+    ] = 0
+
+    def __post_init__(self) -> None:
+        clip_count = self.class_count * (self.train_clips_per_class + self.test_clips_per_class)
+        if clip_count * self.image_shape[0] * self.image_shape[1] > MAX_SYNTHETIC_VALUE_COUNT:
+            raise ValueError(
+                f"class_count = {self.class_count}, train_clips_per_class = "
+                f"{self.train_clips_per_class}, test_clips_per_class = {self.test_clips_per_class} "
+                f"and image_shape = {list(self.image_shape)} exceed the limit of "
+                f"{MAX_SYNTHETIC_VALUE_COUNT} values"
+            )
+
+
+class Data(Section):
+    """The data set, and which training clips each sensor holds."""
+
+    path: Annotated[
+        str | None,
+        Meta(
+            description="`.npz` with `train_images`, `train_labels`, `test_images`, `test_labels` "
+            "and optionally `class_names`. Absent: built-in synthetic calls."
+        ),
+    ] = None
+    partition_path: Annotated[
+        str | None,
+        Meta(description="CSV `sensor,clip_index`. It replaces the generated partition."),
+    ] = None
+    partition: Annotated[
+        Literal["species", "dirichlet", "iid"],
+        Meta(
+            description="`species`: each relay and each sensor has a few species. `dirichlet`: "
+            "random class proportions. `iid`: every sensor draws from all training clips."
+        ),
+    ] = "species"
+    species_per_relay: Annotated[
+        SpeciesCount | None,
+        Meta(description="For `species`. Absent: 6, or every class if there are fewer."),
+    ] = None
+    species_per_sensor: Annotated[
+        # msgspec 0.23 crashes on a union of a constrained int and a fixed-length tuple.
+        int | tuple[int, ...],
+        Meta(
+            description="For `species`: a count, or a uniform range, of the home relay's species. "
+            "The range ends at the relay's count."
+        ),
+    ] = (2, 4)
+    zipf_exponent: Annotated[
+        float,
+        Meta(
+            ge=0,
+            le=10,
+            description="Class k is chosen with weight (k + 1) ^ -exponent; 0 is uniform.",
+        ),
+    ] = 0.0
+    dirichlet_alpha: Annotated[
+        float,
+        Meta(
+            ge=1e-3,
+            le=1e6,
+            description="For `dirichlet`: concentration per class; lower is more skewed.",
+        ),
+    ] = 0.5
+    dirichlet_level: Annotated[
+        Literal["relay", "sensor"],
+        Meta(description="For `dirichlet`: the tier whose nodes each draw their own proportions."),
+    ] = "relay"
+    clips_per_sensor: Annotated[
+        Annotated[int, Meta(ge=1, le=MAX_CLIPS_PER_SENSOR)] | LogNormalCount | Literal["all"],
+        Meta(
+            description='A count, `{ median = 24, sigma = 1.2 }` (log-normal), or `"all"`, which '
+            "divides the whole training set among the sensors without replacement."
+        ),
+    ] = 32
+    replacement: Annotated[
+        bool, Meta(description="`false`: no training clip is held twice in the whole fleet.")
+    ] = True
+    synthetic: Annotated[
+        SyntheticCalls, Meta(description="The built-in spectrograms, used when `path` is absent.")
+    ] = SyntheticCalls()
+
+    def __post_init__(self) -> None:
+        count = self.species_per_sensor
+        if not isinstance(count, int) and len(count) != 2:
+            raise ValueError(f"species_per_sensor = {list(count)} must be a count or [low, high]")
+        low, high = self.get_species_range()
+        if not 1 <= low <= high <= MAX_CLASS_COUNT:
+            raise ValueError(
+                f"species_per_sensor = {count if isinstance(count, int) else list(count)} "
+                f"must be between 1 and {MAX_CLASS_COUNT}, in ascending order"
+            )
+        is_used = self.partition == "species" and self.partition_path is None
+        if is_used and self.species_per_relay is not None and low > self.species_per_relay:
+            raise ValueError(
+                f"species_per_sensor = {low} or more exceeds "
+                f"species_per_relay = {self.species_per_relay}"
+            )
+
+    def get_species_range(self) -> tuple[int, int]:
+        """Return `species_per_sensor` as an inclusive range."""
+        count = self.species_per_sensor
+        return (count, count) if isinstance(count, int) else (count[0], count[1])
