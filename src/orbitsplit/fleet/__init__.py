@@ -1,0 +1,1 @@
+"""Relays and sensors: where they are, how fast they are and how they move."""
