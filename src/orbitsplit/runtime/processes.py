@@ -1,11 +1,15 @@
-"""Ties the lifetime of a process to that of its parent."""
+"""Linux process control: lifetime, reaping and stop detection."""
 
 import ctypes
 import os
 import signal
+from pathlib import Path
 
 _PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
 _prctl = ctypes.CDLL(None, use_errno=True).prctl
+_own_pid = 0
+_parent_pid = 0
 
 
 def die_with_parent(parent_pid: int | None = None) -> None:
@@ -13,22 +17,42 @@ def die_with_parent(parent_pid: int | None = None) -> None:
 
     The parent can exit between the fork and this call, in which case no signal would come. The
     parent pid is therefore compared afterwards with `parent_pid`, which the parent should read
-    before it forks. Without `parent_pid`, the pid recorded at the latest `os.fork` is used.
+    before it forks. Without `parent_pid`, the pid recorded by `os.fork` is used.
     """
-    expected_pid = parent_pid or _forking_pid or os.getppid()
-    if _prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL), 0, 0, 0) != 0:
-        error_number = ctypes.get_errno()
-        raise OSError(error_number, f"prctl(PR_SET_PDEATHSIG): {os.strerror(error_number)}")
+    expected_pid = parent_pid or _parent_pid or os.getppid()
+    _set_process_option(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != expected_pid:
         os.kill(os.getpid(), signal.SIGKILL)
 
 
-_forking_pid = 0
+def become_subreaper() -> None:
+    """Make this process, instead of init, the parent of its orphaned descendants."""
+    _set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
 
 
-def _record_forking_pid() -> None:
-    global _forking_pid
-    _forking_pid = os.getpid()
+def is_process_stopped(pid: int) -> bool:
+    """Return whether process `pid` exists and is stopped by a signal such as SIGSTOP."""
+    try:
+        stat = Path(f"/proc/{pid}/stat").read_bytes()
+    except OSError:
+        return False
+    return stat.rpartition(b") ")[2].startswith(b"T")
 
 
-os.register_at_fork(before=_record_forking_pid)
+def _set_process_option(option: int, value: int) -> None:
+    if _prctl(option, ctypes.c_ulong(value), 0, 0, 0) != 0:
+        error_number = ctypes.get_errno()
+        raise OSError(error_number, f"prctl({option}, {value}): {os.strerror(error_number)}")
+
+
+def _record_own_pid() -> None:
+    global _own_pid
+    _own_pid = os.getpid()
+
+
+def _record_parent_pid() -> None:
+    global _parent_pid
+    _parent_pid = _own_pid
+
+
+os.register_at_fork(before=_record_own_pid, after_in_child=_record_parent_pid)
