@@ -1,0 +1,20 @@
+"""Scenarios and sweeps: schema, loading, overrides and validation."""
+
+from orbitsplit.scenario.files import list_input_files, load_factory
+from orbitsplit.scenario.loading import apply_overrides, format_scenario, load_scenario
+from orbitsplit.scenario.overrides import Overrides
+from orbitsplit.scenario.schema import Scenario
+from orbitsplit.scenario.sweep import Sweep, SweepJob, load_sweep
+
+__all__ = [
+    "Overrides",
+    "Scenario",
+    "Sweep",
+    "SweepJob",
+    "apply_overrides",
+    "format_scenario",
+    "list_input_files",
+    "load_factory",
+    "load_scenario",
+    "load_sweep",
+]

@@ -1,0 +1,114 @@
+"""The files that a scenario names: input data and the user's factories."""
+
+import hashlib
+import importlib
+import os
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+from orbitsplit.errors import InputError
+from orbitsplit.scenario.keys import Key, create_value_error, format_key, walk_values
+from orbitsplit.scenario.schema import Scenario, convert_to_toml
+
+_FACTORY_FORMAT = 'expected "module:function" or "file.py:function"'
+
+
+def resolve_path(path: str, directory: Path) -> Path:
+    """Return `path` as an absolute path. A final symbolic link keeps its name and suffix."""
+    joined = directory / os.path.expanduser(path)
+    return Path(os.path.realpath(joined.parent)) / joined.name
+
+
+def resolve_files(key: Key, value: object, directory: Path) -> Any:
+    """Return `value` with its files made absolute; an empty path or factory becomes None."""
+    if isinstance(value, list):
+        return [resolve_files((*key, index), item, directory) for index, item in enumerate(value)]
+    if isinstance(value, dict):
+        return {name: resolve_files((*key, name), item, directory) for name, item in value.items()}
+    if not isinstance(value, str) or not (_has_suffix(key, "path") or _has_suffix(key, "factory")):
+        return value
+    file = _get_file(key, value)
+    if file is None or "\0" in file:
+        return value
+    return f"{resolve_path(file, directory)}{value[len(file) :]}" if value else None
+
+
+def check_files(table: dict[str, Any]) -> None:
+    """Raise SettingError for a malformed factory or a file that cannot be read."""
+    for key, value in walk_values(table):
+        if _has_suffix(key, "factory") and not _is_factory(value):
+            raise create_value_error(key, value, _FACTORY_FORMAT)
+        file = _get_file(key, value)
+        if file is None:
+            continue
+        if not os.path.isfile(file):
+            cause = "not a regular file" if os.path.exists(file) else "no such file"
+            raise create_value_error(key, value, cause)
+        if not os.access(file, os.R_OK):
+            raise create_value_error(key, value, "permission denied")
+
+
+def list_input_files(scenario: Scenario) -> dict[str, Path]:
+    """Return every file that `scenario` names, by dotted key."""
+    return {
+        format_key(key): Path(file)
+        for key, value in walk_values(convert_to_toml(scenario))
+        if (file := _get_file(key, value))
+    }
+
+
+def load_factory(spec: str) -> Callable[..., Any]:
+    """Import `"module:function"` or `"file.py:function"`. This executes the user's code."""
+    if not _is_factory(spec):
+        raise InputError(f"factory {spec!r}: {_FACTORY_FORMAT}")
+    source, _, name = spec.rpartition(":")
+    try:
+        is_file = source.endswith(".py")
+        module = _import_file(Path(source)) if is_file else importlib.import_module(source)
+    except (Exception, SystemExit) as error:
+        raise InputError(
+            f"factory {spec!r}: importing {source} raised {type(error).__name__}: {error}"
+        ) from error
+    factory: Callable[..., Any] | None = getattr(module, name, None)
+    if not callable(factory):
+        raise InputError(f"factory {spec!r}: {source} defines no function or class {name!r}")
+    return factory
+
+
+def _import_file(path: Path) -> ModuleType:
+    """Execute `path` once per process and content. It may import modules from its directory."""
+    path = path.resolve()
+    source = path.read_bytes()
+    name = f"orbitsplit_factory_{hashlib.sha256(bytes(path) + source).hexdigest()[:16]}"
+    if name not in sys.modules:
+        if str(path.parent) not in sys.path:
+            sys.path.append(str(path.parent))
+        module = sys.modules[name] = ModuleType(name)
+        module.__file__ = str(path)
+        try:
+            exec(compile(source, path, "exec"), vars(module))
+        except BaseException:
+            del sys.modules[name]
+            raise
+    return sys.modules[name]
+
+
+def _has_suffix(key: Key, suffix: str) -> bool:
+    return str(key[-1]).rpartition("_")[2] == suffix
+
+
+def _is_factory(spec: str) -> bool:
+    source, _, name = spec.rpartition(":")
+    is_module = all(part.isidentifier() for part in source.split("."))
+    return name.isidentifier() and (is_module or source.endswith(".py"))
+
+
+def _get_file(key: Key, value: str) -> str | None:
+    """Return the part of a setting that is a file path, if any."""
+    if _has_suffix(key, "factory"):
+        source = value.rpartition(":")[0]
+        return source if source.endswith(".py") or not value else None
+    return value if _has_suffix(key, "path") else None

@@ -1,0 +1,77 @@
+"""Dotted keys: parsing, formatting and lookup in TOML tables."""
+
+import difflib
+import json
+import re
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+Key = tuple[str | int, ...]
+"""Table keys and array indices from the top level down."""
+
+
+class SettingError(ValueError):
+    """The setting at `key` is invalid. The loader adds the source that set it."""
+
+    def __init__(self, key: Key, message: str) -> None:
+        super().__init__(message)
+        self.key = key
+
+
+def create_value_error(key: Key, value: object, cause: str) -> SettingError:
+    return SettingError(key, f"{format_key(key)} = {format_value(value)}: {cause}")
+
+
+def parse_key(text: str) -> Key:
+    """Parse `fleet.regions[0].name` or `fleet.regions.0.name`."""
+    parts = [part.strip() for part in re.sub(r"\[(\d+)\]", r".\1", text).split(".")]
+    return tuple(int(part) if re.fullmatch(r"\d{1,9}", part) else part for part in parts)
+
+
+def format_key(key: Key) -> str:
+    parts = (f"[{part}]" if isinstance(part, int) else f".{part}" for part in key)
+    return "".join(parts).removeprefix(".")
+
+
+def format_value(value: object, max_length: int = 200) -> str:
+    """Return `value` on one line, in TOML notation, truncated to `max_length` characters."""
+    if isinstance(value, dict):
+        pairs = (f"{key} = {format_value(item, max_length)}" for key, item in value.items())
+        text = f"{{ {', '.join(pairs)} }}"
+    elif isinstance(value, list | tuple):
+        text = f"[{', '.join(format_value(item, max_length) for item in value)}]"
+    elif isinstance(value, str | bool):
+        text = json.dumps(value, ensure_ascii=False)
+    else:
+        text = value.isoformat() if hasattr(value, "isoformat") else str(value)
+    return text if len(text) <= max_length else text[:max_length] + "..."
+
+
+def format_suggestion(name: str, candidates: Iterable[str]) -> str:
+    """Return a clause that names the candidate closest to `name`, or else lists the candidates."""
+    candidates = list(candidates)
+    if matches := difflib.get_close_matches(name.lower(), candidates, 1):
+        return f"did you mean {matches[0]}?"
+    return f"expected one of {', '.join(candidates[:30])}"
+
+
+def has_prefix(key: Key, prefix: Key) -> bool:
+    return key[: len(prefix)] == prefix
+
+
+def flatten_tables(value: object, key: Key = ()) -> Iterator[tuple[Key, Any]]:
+    """Yield the key and value of everything in nested tables that is not itself a table."""
+    if isinstance(value, dict):
+        for name, item in value.items():
+            yield from flatten_tables(item, key + parse_key(str(name)))
+    else:
+        yield key, value
+
+
+def walk_values(value: object, key: Key = ()) -> Iterator[tuple[Key, Any]]:
+    """Yield the key and value of every scalar in nested tables and arrays."""
+    if isinstance(value, dict | list):
+        for part, item in value.items() if isinstance(value, dict) else enumerate(value):
+            yield from walk_values(item, (*key, part))
+    else:
+        yield key, value

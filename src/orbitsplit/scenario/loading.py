@@ -1,0 +1,78 @@
+"""Builds a validated `Scenario` from files and overrides, and writes it back as TOML."""
+
+import re
+from collections.abc import Sequence
+from pathlib import Path
+
+import tomli_w
+
+from orbitsplit.errors import InputError
+from orbitsplit.scenario.conversion import convert_scenario
+from orbitsplit.scenario.files import check_files
+from orbitsplit.scenario.keys import SettingError, has_prefix
+from orbitsplit.scenario.layers import (
+    Assignment,
+    apply_assignment,
+    create_assignments,
+    expand_bases,
+    read_toml,
+)
+from orbitsplit.scenario.overrides import OVERRIDE_SOURCE, Overrides, parse_overrides
+from orbitsplit.scenario.schema import Scenario, convert_to_toml
+from orbitsplit.scenario.validation import validate_scenario
+
+
+def load_scenario(path: Path | str | None = None, overrides: Overrides = ()) -> Scenario:
+    """Return the defaults, replaced by the file's `base` chain, the file, then `overrides`.
+
+    Raises InputError with the source, key and value of the first invalid setting.
+    """
+    assignments = [] if path is None else expand_bases(Path(path), read_toml(Path(path)))
+    return build_scenario(Scenario(), assignments + create_override_assignments(overrides))
+
+
+def apply_overrides(scenario: Scenario, overrides: Overrides) -> Scenario:
+    """Return a validated copy of `scenario` with `overrides` applied."""
+    return build_scenario(scenario, create_override_assignments(overrides))
+
+
+def format_scenario(scenario: Scenario) -> str:
+    """Return TOML that sets every key, and from which `load_scenario` returns `scenario`."""
+    return tomli_w.dumps(convert_to_toml(scenario))
+
+
+def create_override_assignments(overrides: Overrides) -> list[Assignment]:
+    return [
+        assignment
+        for table in parse_overrides(overrides)
+        for assignment in create_assignments(OVERRIDE_SOURCE, table, Path())
+    ]
+
+
+def build_scenario(initial: Scenario, assignments: Sequence[Assignment]) -> Scenario:
+    table = convert_to_toml(initial)
+    for assignment in assignments:
+        apply_assignment(table, assignment)
+    table = convert_to_toml(table)  # Removes the keys that were reset to their defaults.
+    try:
+        scenario = convert_scenario(table)
+        check_files(table)
+        validate_scenario(scenario)
+    except SettingError as error:
+        raise InputError(f"{_find_sources(error, assignments)}: {error}") from None
+    return scenario
+
+
+def _find_sources(error: SettingError, assignments: Sequence[Assignment]) -> str:
+    """Return the source of the invalid value, and of the keys of its table that `error` names."""
+    keys = [error.key]
+    keys += [(*error.key[:-1], name) for name in re.findall(r" (\w+) = ", str(error))]
+    sources = []
+    for key in keys:
+        sources += [
+            assignment.source
+            for assignment in assignments
+            if has_prefix(key, assignment.key) or has_prefix(assignment.key, key)
+        ][-1:]
+    sources = sources or [assignment.source for assignment in assignments] or ["scenario"]
+    return " and ".join(dict.fromkeys(sources))

@@ -1,0 +1,77 @@
+"""The top level of a scenario."""
+
+import os
+from typing import Annotated, Any, get_args
+
+import msgspec
+from msgspec import Meta
+
+from orbitsplit.scenario.sections.base import Section
+from orbitsplit.scenario.sections.control import Fault, Record, Runtime, Stop
+from orbitsplit.scenario.sections.data import Data
+from orbitsplit.scenario.sections.energy import Energy
+from orbitsplit.scenario.sections.learning import Model, Strategy, Training
+from orbitsplit.scenario.sections.network import Admission, Links, Round
+from orbitsplit.scenario.sections.sensors import Mobility, SensorTraits
+from orbitsplit.scenario.sections.world import Constellation, Fleet
+
+Seed = Annotated[int, Meta(ge=0)]
+
+
+class Scenario(Section):
+    """All settings of one job."""
+
+    seed: Annotated[Seed, Meta(description="Drives every random draw.")] = 1
+    world_seed: Annotated[
+        Seed | None,
+        Meta(description="Drives relay positions and the data partition. Absent: `seed`."),
+    ] = None
+    fleet: Fleet = Fleet()
+    sensors: SensorTraits = SensorTraits()
+    constellation: Constellation = Constellation()
+    links: Links = Links()
+    data: Data = Data()
+    model: Model = Model()
+    training: Training = Training()
+    strategy: Strategy = Strategy()
+    round: Round = Round()
+    admission: Admission = Admission()
+    mobility: Mobility = Mobility()
+    stop: Stop = Stop()
+    record: Record = Record()
+    runtime: Runtime = Runtime()
+    energy: Energy = Energy()
+    faults: tuple[Fault, ...] = ()
+
+    def get_world_seed(self) -> int:
+        return self.seed if self.world_seed is None else self.world_seed
+
+
+def convert_to_toml(value: object) -> Any:
+    """Return a copy of `value` in the types that `tomllib` produces, without absent keys."""
+    if isinstance(value, msgspec.Struct):
+        value = msgspec.structs.asdict(value)
+    if isinstance(value, dict):
+        return {key: convert_to_toml(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list | tuple | range):
+        return [convert_to_toml(item) for item in value]
+    if isinstance(value, os.PathLike):
+        return os.fspath(value)
+    if hasattr(value, "tolist"):  # A NumPy scalar or array.
+        return value.tolist()
+    return value
+
+
+def _move_bounds_into_unions() -> None:
+    """Rewrite `Annotated[T | None, Meta(ge=0)]`, which msgspec rejects, to bound `T` alone."""
+    for section in Section.__subclasses__():
+        for name, annotation in section.__annotations__.items():
+            arguments = get_args(annotation)
+            if arguments and arguments[0] in (int | None, float | None):
+                union, meta = arguments
+                bounded: Any = Annotated[get_args(union)[0], meta]
+                description = Meta(description=meta.description)
+                section.__annotations__[name] = Annotated[bounded | None, description]
+
+
+_move_bounds_into_unions()

@@ -1,0 +1,181 @@
+"""Expands a sweep file into jobs: each named variant crossed with every point of the grid."""
+
+import hashlib
+import itertools
+import math
+import re
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from orbitsplit.errors import InputError
+from orbitsplit.scenario.keys import Key, flatten_tables, format_key, format_value
+from orbitsplit.scenario.layers import Assignment, create_assignments, expand_bases, read_toml
+from orbitsplit.scenario.loading import build_scenario, create_override_assignments
+from orbitsplit.scenario.overrides import OVERRIDE_SOURCE, Overrides, parse_overrides
+from orbitsplit.scenario.schema import Scenario, convert_to_toml
+
+MAX_JOB_COUNT = 10_000
+MAX_JOB_NAME_LENGTH = 120
+VARIANT_KEY: Key = ("variant",)
+
+
+@dataclass(frozen=True)
+class SweepJob:
+    """`name` is a safe directory name; `settings` holds `variant` and the grid's dotted keys."""
+
+    name: str
+    settings: dict[str, object]
+    scenario: Scenario
+
+
+@dataclass(frozen=True)
+class Sweep:
+    path: Path
+    jobs: list[SweepJob]
+
+
+@dataclass(frozen=True)
+class _Axis:
+    """The values of one grid key, whose paths are relative to `directory`."""
+
+    source: str
+    directory: Path
+    values: Any
+
+
+@dataclass(frozen=True)
+class _Choice:
+    """One variant, or one value of a grid key."""
+
+    key: Key
+    value: object
+    assignments: list[Assignment]
+
+
+def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
+    """Return the sweep's jobs, all validated, with the last grid key varying fastest.
+
+    An override of a grid key fixes it to one value, and `grid.KEY=[...]` replaces its values.
+    """
+    path = Path(path)
+    table = read_toml(path)
+    variants = _pop_table(path, table, "variants")
+    axes = {
+        key: _Axis(str(path), path.parent, values)
+        for key, values in flatten_tables(_pop_table(path, table, "grid"))
+    }
+    fixed_assignments = _apply_grid_overrides(axes, overrides)
+    for key, axis in axes.items():
+        if not isinstance(axis.values, list) or not axis.values:
+            raise InputError(
+                f"{axis.source}: grid.{format_key(key)} = {format_value(axis.values)}: "
+                "expected a non-empty array of values"
+            )
+    job_count = max(len(variants), 1) * math.prod(len(axis.values) for axis in axes.values())
+    if job_count > MAX_JOB_COUNT:
+        raise InputError(
+            f"{path}: [grid] and [variants] define {job_count:,} jobs; "
+            f"the limit is {MAX_JOB_COUNT:,}"
+        )
+    dimensions = [_list_variant_choices(path, variants)] if variants else []
+    dimensions += [_list_axis_choices(key, axis) for key, axis in axes.items()]
+    _check_collisions(dimensions, fixed_assignments)
+    base_assignments = expand_bases(path, table)
+    combinations = list(itertools.product(*dimensions))
+    jobs = []
+    for name, choices in zip(_create_job_names(combinations), combinations, strict=True):
+        assignments = [item for choice in choices for item in choice.assignments]
+        # Shorter keys first, so that an array is replaced before one of its items is set.
+        assignments = sorted(assignments + fixed_assignments, key=lambda item: len(item.key))
+        try:
+            scenario = build_scenario(Scenario(), base_assignments + assignments)
+        except InputError as error:
+            raise InputError(f"{error} (job {name})") from None
+        settings = {format_key(choice.key): choice.value for choice in choices}
+        jobs.append(SweepJob(name, settings, scenario))
+    return Sweep(path, jobs)
+
+
+def _pop_table(path: Path, table: dict[str, Any], name: str) -> dict[str, Any]:
+    value = table.pop(name, {})
+    if not isinstance(value, dict):
+        raise InputError(f"{path}: {name} = {format_value(value)}: expected a table")
+    return value
+
+
+def _apply_grid_overrides(axes: dict[Key, _Axis], overrides: Overrides) -> list[Assignment]:
+    """Update `axes` from the overrides that concern the grid, and return the other overrides."""
+    assignments = []
+    for table in parse_overrides(overrides):
+        for key, value in flatten_tables(table):
+            if key[0] == "grid" and len(key) > 1:
+                axes[key[1:]] = _Axis(OVERRIDE_SOURCE, Path(), convert_to_toml(value))
+            elif key in axes:
+                axes[key] = _Axis(OVERRIDE_SOURCE, Path(), [convert_to_toml(value)])
+            else:
+                assignments += create_override_assignments({format_key(key): value})
+    return assignments
+
+
+def _list_variant_choices(path: Path, variants: dict[str, Any]) -> list[_Choice]:
+    choices = []
+    for name, table in variants.items():
+        if not isinstance(table, dict):
+            raise InputError(
+                f"{path}: variants.{name} = {format_value(table)}: expected a table; "
+                "each variant is a [variants.NAME] table of scenario keys"
+            )
+        assignments = create_assignments(f"{path} [variants.{name}]", table, path.parent)
+        choices.append(_Choice(VARIANT_KEY, name, assignments))
+    return choices
+
+
+def _list_axis_choices(key: Key, axis: _Axis) -> list[_Choice]:
+    name = format_key(key)
+    for text, count in Counter(map(repr, axis.values)).items():
+        if count > 1:
+            raise InputError(f"{axis.source}: grid.{name} has the value {text} {count} times")
+    source = axis.source if axis.source == OVERRIDE_SOURCE else f"{axis.source} [grid]"
+    return [
+        _Choice(key, value, create_assignments(source, {name: value}, axis.directory))
+        for value in axis.values
+    ]
+
+
+def _check_collisions(dimensions: list[list[_Choice]], fixed: list[Assignment]) -> None:
+    """Refuse a key that is set twice for one job, because the job's label would be wrong."""
+    owners = {assignment.key: assignment for assignment in fixed}
+    for choices in dimensions:
+        assignments = {item.key: item for choice in choices for item in choice.assignments}
+        for key, assignment in assignments.items():
+            if key in owners:
+                raise InputError(
+                    f"{assignment.source}: {format_key(key)} = {format_value(assignment.value)} "
+                    f"conflicts with {owners[key].source}, which sets the same key"
+                )
+        owners |= assignments
+
+
+def _create_job_names(combinations: Sequence[Sequence[_Choice]]) -> list[str]:
+    """Return names such as `cut-2_seed-1`, which stay the same when a grid key gains values."""
+    short_key_counts = Counter(choice.key[-1] for choice in combinations[0])
+    names = []
+    for choices in combinations:
+        parts = []
+        for choice in choices:
+            is_unique = isinstance(choice.key[-1], str) and short_key_counts[choice.key[-1]] == 1
+            label = choice.key[-1] if is_unique else format_key(choice.key)
+            value = choice.value if isinstance(choice.value, str) else format_value(choice.value)
+            parts.append(value if choice.key == VARIANT_KEY else f"{label}-{value}")
+        words = ("-".join(re.findall(r"[A-Za-z0-9_.-]+", part)) for part in parts)
+        names.append("_".join(words).strip(".-_") or "job")
+    name_counts = Counter(name.lower() for name in names)
+    for index, (name, choices) in enumerate(zip(names, combinations, strict=True)):
+        if len(name) > MAX_JOB_NAME_LENGTH or name_counts[name.lower()] > 1:
+            values = repr([choice.value for choice in choices]).encode()
+            digest = hashlib.sha256(values).hexdigest()[:12]
+            names[index] = f"{name[: MAX_JOB_NAME_LENGTH - len(digest) - 1]}-{digest}"
+    return names

@@ -1,0 +1,107 @@
+"""Checks across tables, as far as they are possible without reading the scenario's data files."""
+
+import re
+
+from orbitsplit.scenario.keys import Key, create_value_error, format_suggestion
+from orbitsplit.scenario.schema import Scenario
+from orbitsplit.scenario.sections.control import Fault
+
+_GROUP_TIERS = {
+    "aggregator": "satellite",
+    "successor": "satellite",
+    "replica": "satellite",
+    "archive": "satellite",
+    "satellites": "satellite",
+    "relays": "relay",
+    "sensors": "sensor",
+}
+_REGION_TIERS = {"region": "relay", "sensors": "sensor"}
+_REQUIRED_TIERS = {"partition": "satellite", "move": "sensor"}
+_INDEXED_TARGET = re.compile(r"(satellite-|relay-|sensor-|plane:)(0|[1-9][0-9]{0,17})")
+_TARGET_PATTERNS = ("satellite-N", "relay-N", "sensor-N", "plane:N", "region:NAME", "sensors:NAME")
+
+
+def validate_scenario(scenario: Scenario) -> None:
+    """Raise SettingError for the first fault or impairment that does not fit the scenario."""
+    for index, impairment in enumerate(scenario.links.impairments):
+        key: Key = ("links", "impairments", index, "region")
+        if impairment.region is None:
+            continue
+        if impairment.tier == "crosslink":
+            raise create_value_error(key, impairment.region, 'tier = "crosslink" has no regions')
+        _check_region(scenario, key, impairment.region, impairment.region)
+    for index, fault in enumerate(scenario.faults):
+        _check_fault(scenario, ("faults", index), fault)
+
+
+def _check_fault(scenario: Scenario, key: Key, fault: Fault) -> None:
+    slot_s = scenario.links.slot_ms / 1000
+    conflicts = (
+        ("disk", fault.disk != "intact" and fault.kind != "crash", 'requires kind = "crash"'),
+        (
+            "rate_factor",
+            fault.rate_factor > 0 and fault.kind != "link_outage",
+            'requires kind = "link_outage"',
+        ),
+        ("occurrence", fault.occurrence > 1 and fault.trigger is None, "requires a trigger"),
+        ("fraction", None not in (fault.count, fault.fraction), "cannot be combined with count"),
+        (
+            "every_s",
+            fault.every_s is not None and fault.every_s < slot_s,
+            f"must be at least one slot of {slot_s} s (links.slot_ms)",
+        ),
+    )
+    for name, is_invalid, cause in conflicts:
+        if is_invalid:
+            raise create_value_error((*key, name), getattr(fault, name), cause)
+    for index, target in enumerate(fault.targets):
+        target_key = (*key, "targets", index)
+        tier = _parse_target_tier(scenario, target_key, target)
+        required_tier = _REQUIRED_TIERS.get(fault.kind, tier)
+        if tier != required_tier:
+            raise create_value_error(
+                target_key, target, f'kind = "{fault.kind}" targets {required_tier}s, not {tier}s'
+            )
+
+
+def _parse_target_tier(scenario: Scenario, key: Key, target: str) -> str:
+    """Return the tier of the nodes that `target` selects, after checking that they exist."""
+    if target in _GROUP_TIERS:
+        return _GROUP_TIERS[target]
+    if match := _INDEXED_TARGET.fullmatch(target):
+        unit = match[1][:-1]
+        count = _count_units(scenario).get(unit)
+        if count is not None and int(match[2]) >= count:
+            raise create_value_error(key, target, f"{unit}s are numbered 0 to {count - 1}")
+        return "satellite" if unit == "plane" else unit
+    prefix, separator, region = target.partition(":")
+    if separator and prefix in _REGION_TIERS:
+        _check_region(scenario, key, target, region)
+        return _REGION_TIERS[prefix]
+    candidates = [*_GROUP_TIERS, *_TARGET_PATTERNS]
+    candidates += [f"region:{region.name}" for region in scenario.fleet.regions]
+    raise create_value_error(
+        key, target, f"unknown target; {format_suggestion(target, candidates)}"
+    )
+
+
+def _count_units(scenario: Scenario) -> dict[str, int]:
+    """Return the node and plane counts that no file determines."""
+    counts = {}
+    constellation, fleet = scenario.constellation, scenario.fleet
+    if constellation.path is None:
+        counts["satellite"] = constellation.satellite_count
+        counts["plane"] = constellation.plane_count
+    if fleet.relays_path is None:
+        counts["relay"] = sum(region.relay_count for region in fleet.regions)
+        counts["sensor"] = sum(
+            region.relay_count * (region.sensors_per_relay or fleet.sensors_per_relay)
+            for region in fleet.regions
+        )
+    return counts
+
+
+def _check_region(scenario: Scenario, key: Key, value: str, region: str) -> None:
+    names = [region.name for region in scenario.fleet.regions]
+    if scenario.fleet.relays_path is None and region not in names:
+        raise create_value_error(key, value, f"unknown region; {format_suggestion(region, names)}")

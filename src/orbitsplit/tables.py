@@ -1,0 +1,332 @@
+"""Reads users' CSV files and writes CSV results.
+
+A file is read in blocks of lines. NumPy's C parser converts a regular block. A block that it
+rejects is converted cell by cell, which accepts irregular rows and locates errors.
+"""
+
+import csv
+import difflib
+import io
+import itertools
+import json
+import math
+import re
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TextIO
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitsplit.errors import InputError
+from orbitsplit.records.files import write_atomically
+
+MAX_ROW_COUNT = 100_000_000
+MAX_BYTE_COUNT = 4 * 2**30
+MAX_HEADER_LINE = 100
+BLOCK_CHARACTER_COUNT = 2**18
+
+_DTYPES: dict[type, Any] = {int: np.int64, float: np.float64, str: object}
+_MISSING_NUMBERS = frozenset({"", "na", "n/a", "#n/a", "nan", "null"})
+_NUMBER = re.compile(r"[+-]?(\d+[.,]?\d*|[.,]\d+)([eE][+-]?\d+)?")
+_GROUPED_NUMBER = re.compile(r"[+-]?[1-9]\d{0,2}[.,]\d{3}")
+
+_Columns = dict[str, NDArray[Any]]
+
+
+@dataclass(frozen=True)
+class Table:
+    """The columns of a CSV file as int64, float64 or string arrays."""
+
+    path: Path
+    columns: _Columns
+    line_numbers: NDArray[np.uint32]
+
+    def __getitem__(self, column: str) -> NDArray[Any]:
+        return self.columns[column]
+
+    def __contains__(self, column: str) -> bool:
+        return column in self.columns
+
+    @property
+    def row_count(self) -> int:
+        return len(self.line_numbers)
+
+    def get_line(self, row_index: int) -> int:
+        """Return the row's line number in the file, counted from 1."""
+        return int(self.line_numbers[row_index])
+
+
+def read_table(
+    path: Path | str,
+    required: Mapping[str, type],
+    optional: Mapping[str, type] = {},
+    max_row_count: int = MAX_ROW_COUNT,
+) -> Table:
+    """Read the named columns, each of type int, float or str, and ignore the others.
+
+    In an optional column, a blank float is NaN and a blank string is "". Any other blank or
+    non-finite value raises InputError with the file, line, column and value.
+    """
+    path = Path(path)
+    try:
+        _check_size(path, max_row_count)
+        with path.open(encoding="utf-8-sig") as stream:
+            return _TableParser(path, stream, required, optional).parse_rows(max_row_count)
+    except UnicodeDecodeError as error:
+        raise InputError(
+            f"{path}: byte {error.object[error.start]:#04x} is not UTF-8; "
+            'save the file as "CSV UTF-8"'
+        ) from None
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+
+
+def write_table(path: Path | str, rows: Sequence[Mapping[str, Any]]) -> None:
+    """Write `rows` atomically, under the union of their keys. No text cell becomes a formula."""
+    columns = list(dict.fromkeys(itertools.chain.from_iterable(rows)))
+    stream = io.StringIO()
+    writer = csv.writer(stream)
+    writer.writerow(map(_format_cell, columns))
+    writer.writerows([_format_cell(row.get(column)) for column in columns] for row in rows)
+    write_atomically(Path(path), stream.getvalue().encode())
+
+
+def _format_cell(value: object) -> object:
+    if isinstance(value, bool | list | tuple | dict):
+        return json.dumps(value, default=str, ensure_ascii=False)
+    if isinstance(value, str) and value.lstrip().startswith(("=", "+", "-", "@")):
+        return "'" + value
+    return value
+
+
+def _check_size(path: Path, max_row_count: int) -> None:
+    byte_count = path.stat().st_size
+    if not path.is_file():
+        raise InputError(f"{path}: not a regular file")
+    if byte_count > MAX_BYTE_COUNT:
+        raise InputError(f"{path}: {byte_count:,} bytes exceed the limit of {MAX_BYTE_COUNT:,}")
+    # Counting lines is far faster than parsing them. The parser enforces the exact limit.
+    line_count = 0
+    with path.open("rb") as stream:
+        while byte_count > max_row_count and (block := stream.read(2**20)):
+            line_count += int(np.count_nonzero(np.frombuffer(block, np.uint8) == ord("\n")))
+            if line_count > max_row_count + MAX_HEADER_LINE:
+                raise InputError(f"{path}: exceeds the limit of {max_row_count:,} rows")
+
+
+def _normalize_name(cell: str) -> str:
+    """Map "Time (s)" to "time_s"."""
+    return re.sub(r"[\W_]+", "_", cell.casefold()).strip("_")
+
+
+class _TableParser:
+    """The state of reading one file: its header, position and decimal separator."""
+
+    def __init__(
+        self, path: Path, stream: TextIO, required: Mapping[str, type], optional: Mapping[str, type]
+    ) -> None:
+        self.path = path
+        self.stream = stream
+        self.required = required
+        self.line_count = 0
+        self.delimiter, self.header = self._find_header()
+        self.types = {
+            name: kind for name, kind in {**required, **optional}.items() if name in self.header
+        }
+        self._check_header([name for name in optional if name not in self.header])
+        self.dtype = np.dtype(
+            [
+                (name, _DTYPES[self.types[name]]) if name in self.types else (f"#{index}", "U1")
+                for index, name in enumerate(self.header)
+            ]
+        )
+        self.decimal_separator: str | None = None
+        self.is_separator_certain = False
+        self.first_decimal_cell = (0, "", "")
+
+    def _create_error(self, line_number: int, cause: str) -> InputError:
+        return InputError(f"{self.path}, line {line_number}: {cause}")
+
+    def _find_header(self) -> tuple[str, list[str]]:
+        """Return the delimiter and names of the first line that has all required columns."""
+        closest: tuple[list[str], int, str] | None = None
+        while self.line_count < MAX_HEADER_LINE and (line := self.stream.readline(2**16)):
+            self.line_count += 1
+            for delimiter in ",;\t|":
+                cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
+                names = [_normalize_name(cell) for cell in cells]
+                missing = [name for name in self.required if name not in names]
+                if not missing:
+                    return delimiter, names
+                if any(names) and (closest is None or len(missing) < len(closest[0])):
+                    closest = (missing, self.line_count, line.strip())
+        expected = f"expected a header with the columns {', '.join(self.required)}"
+        if closest is None:
+            raise InputError(f"{self.path}: the file is empty; {expected}")
+        missing, line_number, line = closest
+        raise self._create_error(
+            line_number, f"{line[:200]!r} has no column {', '.join(missing)}; {expected}"
+        )
+
+    def _check_header(self, absent_names: list[str]) -> None:
+        for name in self.header:
+            if name in self.types:
+                if self.header.count(name) > 1:
+                    raise self._create_error(self.line_count, f"column {name} is repeated")
+            elif matches := difflib.get_close_matches(name, absent_names, 1, cutoff=0.8):
+                raise self._create_error(
+                    self.line_count, f"unknown column {name!r}; did you mean {matches[0]}?"
+                )
+
+    def parse_rows(self, max_row_count: int) -> Table:
+        blocks = [self._parse_irregular_block("")]
+        row_count = 0
+        for text in self._read_blocks():
+            line_count = text.count("\n")
+            columns = self._parse_regular_block(text, line_count)
+            if columns is None:
+                blocks.append(self._parse_irregular_block(text))
+            else:
+                first_line = self.line_count + 1
+                blocks.append(
+                    (columns, np.arange(first_line, first_line + line_count, dtype=np.uint32))
+                )
+            self.line_count += line_count
+            row_count += len(blocks[-1][1])
+            if row_count > max_row_count:
+                raise InputError(f"{self.path}: exceeds the limit of {max_row_count:,} rows")
+        if self.decimal_separator and not self.is_separator_certain:
+            line_number, name, cell = self.first_decimal_cell
+            raise self._create_error(
+                line_number,
+                f"{name} = {cell!r} is ambiguous; remove {self.decimal_separator!r} if it groups "
+                f"thousands, or write {cell}0 if it is the decimal separator",
+            )
+        return Table(
+            self.path,
+            {
+                name: np.concatenate([columns.pop(name) for columns, _ in blocks])
+                for name in self.types
+            },
+            np.concatenate([line_numbers for _, line_numbers in blocks]),
+        )
+
+    def _read_blocks(self) -> Iterator[str]:
+        """Yield whole lines, without splitting a quoted cell of up to 100 lines."""
+        while text := self.stream.read(BLOCK_CHARACTER_COUNT):
+            text += self.stream.readline()
+            for _ in range(100):
+                if text.count('"') % 2 == 0:
+                    break
+                text += self.stream.readline()
+            yield text if text.endswith("\n") else text + "\n"
+
+    def _parse_regular_block(self, text: str, line_count: int) -> _Columns | None:
+        """Return the columns if every line is a complete, valid row, and otherwise None."""
+        kinds = self.types.values()
+        has_point = self.decimal_separator == "." and self.is_separator_certain
+        if text.isspace() or (float in kinds and "." in text and not has_point):
+            return None
+        has_comma = self.decimal_separator == "," and self.is_separator_certain
+        if has_comma and self.delimiter != "," and str not in kinds:
+            text = text.replace(",", ".")
+        try:
+            rows = np.loadtxt(
+                io.StringIO(text),
+                self.dtype,
+                comments=None,
+                delimiter=self.delimiter,
+                quotechar='"',
+                ndmin=1,
+            )
+        except ValueError:
+            return None
+        if len(rows) != line_count:
+            return None
+        columns: _Columns = {}
+        for name, kind in self.types.items():
+            if kind is str:
+                columns[name] = np.strings.strip(rows[name].astype(str))
+                is_valid = (columns[name] != "") & ~np.strings.startswith(columns[name], '"')
+            else:
+                columns[name] = rows[name].copy()
+                is_valid = np.isfinite(columns[name])
+            if not is_valid.all():
+                return None
+        return columns
+
+    def _parse_irregular_block(self, text: str) -> tuple[_Columns, NDArray[np.uint32]]:
+        indices = {name: self.header.index(name) for name in self.types}
+        values: dict[str, list[object]] = {name: [] for name in self.types}
+        line_numbers = []
+        for line_number, cells in self._split_rows(io.StringIO(text)):
+            line_numbers.append(line_number)
+            for name, index in indices.items():
+                values[name].append(self._parse_cell(line_number, name, cells[index].strip()))
+        columns: _Columns = {
+            name: np.array(values[name], dtype=kind) for name, kind in self.types.items()
+        }
+        return columns, np.array(line_numbers, dtype=np.uint32)
+
+    def _split_rows(self, lines: Iterable[str]) -> Iterator[tuple[int, list[str]]]:
+        """Yield the line number and cells of each non-empty row, padded to the header's length."""
+        reader = csv.reader(lines, delimiter=self.delimiter, skipinitialspace=True, strict=True)
+        column_count = len(self.header)
+        line_number = self.line_count + 1
+        try:
+            for cells in reader:
+                if "".join(cells[column_count:]).strip():
+                    raise self._create_error(
+                        line_number,
+                        f"{len(cells)} cells, but the header has {column_count}; "
+                        f"quote any value that contains {self.delimiter!r}",
+                    )
+                if "".join(cells).strip():
+                    yield line_number, cells + [""] * (column_count - len(cells))
+                line_number = self.line_count + reader.line_num + 1
+        except csv.Error as error:
+            raise self._create_error(line_number, f"invalid quoting: {error}") from None
+
+    def _parse_cell(self, line_number: int, name: str, cell: str) -> object:
+        kind = self.types[name]
+        if kind is float and name not in self.required and cell.lower() in _MISSING_NUMBERS:
+            return math.nan
+        if not cell and (kind is int or name in self.required):
+            raise self._create_error(line_number, f"{name} is blank")
+        if kind is str:
+            return cell
+        cell = cell.replace("\N{MINUS SIGN}", "-")
+        number = float(cell.replace(",", ".")) if _NUMBER.fullmatch(cell) else math.nan
+        if kind is int:
+            # "1.000" may be 1 or 1000, and a float64 holds integers exactly only below 2**53.
+            if number.is_integer() and abs(number) < 2**53 and not _GROUPED_NUMBER.fullmatch(cell):
+                return int(number)
+        elif math.isfinite(number):
+            self._check_decimal_separator(line_number, name, cell)
+            return number
+        expected = "an integer" if kind is int else "a finite number"
+        raise self._create_error(
+            line_number,
+            f"{name} = {cell[:80]!r} is not {expected} without units or thousands separators",
+        )
+
+    def _check_decimal_separator(self, line_number: int, name: str, cell: str) -> None:
+        """Require one decimal separator per file, and track whether it could group thousands."""
+        separator = "." if "." in cell else "," if "," in cell else None
+        if separator is None:
+            return
+        if self.decimal_separator is None:
+            self.decimal_separator = separator
+            self.first_decimal_cell = (line_number, name, cell)
+        elif separator != self.decimal_separator:
+            first_line, _, first_cell = self.first_decimal_cell
+            raise self._create_error(
+                line_number,
+                f"{name} = {cell!r} and {first_cell!r} on line {first_line} use different "
+                "separators; use one decimal separator and no thousands separators",
+            )
+        is_conventional = (separator == ",") == (self.delimiter == ";")
+        if is_conventional or not _GROUPED_NUMBER.fullmatch(cell):
+            self.is_separator_certain = True
