@@ -1,1 +1,61 @@
-"""Hierarchical split federated learning across sensors, relays and satellites."""
+"""Hierarchical split federated learning across sensors, relays and satellites.
+
+The public names are imported on first use, so that `import orbitsplit` stays fast.
+"""
+
+import importlib
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from orbitsplit.errors import InputError, JobError
+    from orbitsplit.experiment.launcher import plan_job, run_job
+    from orbitsplit.experiment.report import write_report
+    from orbitsplit.experiment.status import read_status
+    from orbitsplit.experiment.sweep import SweepResult, run_sweep
+    from orbitsplit.records.run import Run, load_run
+    from orbitsplit.scenario import Scenario, load_scenario, load_sweep
+    from orbitsplit.verify import verify_run
+
+__all__ = [
+    "InputError",
+    "JobError",
+    "Run",
+    "Scenario",
+    "SweepResult",
+    "load_run",
+    "load_scenario",
+    "load_sweep",
+    "plan_job",
+    "read_status",
+    "run_job",
+    "run_sweep",
+    "verify_run",
+    "write_report",
+]
+
+_MODULE_NAMES = {
+    "InputError": "errors",
+    "JobError": "errors",
+    "Run": "records.run",
+    "Scenario": "scenario",
+    "SweepResult": "experiment.sweep",
+    "load_run": "records.run",
+    "load_scenario": "scenario",
+    "load_sweep": "scenario",
+    "plan_job": "experiment.launcher",
+    "read_status": "experiment.status",
+    "run_job": "experiment.launcher",
+    "run_sweep": "experiment.sweep",
+    "verify_run": "verify",
+    "write_report": "experiment.report",
+}
+
+
+def __getattr__(name: str) -> object:
+    if name not in _MODULE_NAMES:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(importlib.import_module(f"{__name__}.{_MODULE_NAMES[name]}"), name)
+
+
+def __dir__() -> list[str]:
+    return sorted({*globals(), *__all__})

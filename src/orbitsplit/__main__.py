@@ -1,0 +1,6 @@
+"""`python -m orbitsplit`."""
+
+from orbitsplit.cli.main import main
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+"""The `orbitsplit` command."""

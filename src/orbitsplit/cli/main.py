@@ -1,0 +1,238 @@
+"""The commands and their exit statuses. Each imports what it needs, so that `--help` is fast."""
+
+import json
+import os
+import signal
+import sys
+from collections import Counter
+from collections.abc import Mapping
+from enum import IntEnum
+from pathlib import Path
+from typing import Annotated, Any, NoReturn
+
+import typer
+
+from orbitsplit.cli.formatting import (
+    describe_outcome,
+    format_status,
+    format_sweep_verdict,
+    format_verdict,
+)
+from orbitsplit.errors import InputError, JobError
+
+
+class ExitStatus(IntEnum):
+    SUCCESS = 0
+    FAILURE = 1
+    INVALID_INPUT = 2
+    TARGET_NOT_REACHED = 3
+
+
+app = typer.Typer(
+    help="Simulate hierarchical split federated learning across sensors, relays and satellites.",
+    epilog="Exit status: 0 success, 1 violation or failure, 2 invalid input, 3 target not reached.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+    rich_markup_mode=None,
+)
+
+ScenarioPath = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario's TOML file.")]
+RunPath = Annotated[Path, typer.Argument(metavar="RUN", help="A run directory.")]
+RunOrSweepPath = Annotated[
+    Path, typer.Argument(metavar="RUN_OR_SWEEP", help="The directory of a run or a sweep.")
+]
+OutputDirectory = Annotated[
+    Path, typer.Option("--output", metavar="DIRECTORY", help="Never overwritten.")
+]
+Overrides = Annotated[
+    list[str] | None,
+    typer.Option("--set", metavar="KEY=VALUE", help="A dotted key and a TOML value; repeatable."),
+]
+ProcessLimit = Annotated[
+    int | None,
+    typer.Option("--processes", metavar="N", help="Pack each job's nodes into N processes."),
+]
+Cluster = Annotated[str | None, typer.Option(metavar="ADDRESS", help="A Dask scheduler.")]
+VerifyFlag = Annotated[bool, typer.Option(help="Check every promise when a job ends.")]
+ReportFlag = Annotated[bool, typer.Option(help="Write report.html at the end.")]
+JsonFlag = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]
+
+
+@app.command("init")
+def write_starting_files(
+    directory: Annotated[Path, typer.Argument(metavar="[DIRECTORY]")] = Path(),
+) -> None:
+    """Write a commented scenario and sweep to start from."""
+    from orbitsplit.scenario.templates import write_templates
+
+    for path in write_templates(directory):
+        print(f"Wrote {path}")
+
+
+@app.command("plan")
+def print_plan(
+    scenario: ScenarioPath, overrides: Overrides = None, as_json: JsonFlag = False
+) -> None:
+    """Dry run: passes, gaps, skew, bytes, memory and feasibility."""
+    from orbitsplit.experiment.preview import format_preview, preview_scenario
+    from orbitsplit.scenario import load_scenario
+
+    preview = preview_scenario(load_scenario(scenario, overrides or ()))
+    print(_format_json(preview) if as_json else format_preview(preview))
+
+
+@app.command("run")
+def launch_job(
+    scenario: ScenarioPath,
+    output_directory: OutputDirectory,
+    overrides: Overrides = None,
+    process_limit: ProcessLimit = None,
+    resume: Annotated[bool, typer.Option("--resume", help="Continue an interrupted run.")] = False,
+    cluster: Cluster = None,
+    verify: VerifyFlag = True,
+    report: ReportFlag = True,
+) -> None:
+    """Run one job, then verify it and write its report."""
+    from orbitsplit.cli.progress import show_progress
+    from orbitsplit.experiment.launcher import run_job
+
+    with show_progress("Repeat the command with --resume to continue.") as progress_callback:
+        result = run_job(
+            scenario,
+            output_directory,
+            overrides=overrides or (),
+            process_limit=process_limit,
+            resume=resume,
+            verify=verify,
+            report=report,
+            cluster=cluster,
+            progress_callback=progress_callback,
+        )
+    summary = result.summary or {}
+    print(f"Job {describe_outcome(summary)}")
+    for key in ("unplanned_faults", "unfired_faults"):
+        if summary.get(key):
+            print(f"Warning: summary.json lists {len(summary[key])} {key}")
+    if result.verdict is not None:
+        print(format_verdict(result.verdict, include_passed=False))
+    if result.report_path is not None:
+        print(f"Report: {result.report_path}")
+    raise typer.Exit(get_exit_status([summary["status"]], [result.verdict]))
+
+
+@app.command("sweep")
+def launch_sweep(
+    sweep: Annotated[Path, typer.Argument(metavar="SWEEP", help="A sweep's TOML file.")],
+    output_directory: OutputDirectory,
+    overrides: Overrides = None,
+    process_limit: ProcessLimit = None,
+    cluster: Cluster = None,
+    verify: VerifyFlag = True,
+    report: ReportFlag = True,
+) -> None:
+    """Run a grid of jobs; run again, it skips those that are complete."""
+    from orbitsplit.cli.progress import show_progress
+    from orbitsplit.experiment.sweep import run_sweep
+
+    with show_progress("Repeat the command to continue.") as progress_callback:
+        result = run_sweep(
+            sweep,
+            output_directory,
+            overrides=overrides or (),
+            process_limit=process_limit,
+            verify=verify,
+            report=report,
+            cluster=cluster,
+            progress_callback=progress_callback,
+        )
+    statuses = [job.get_status() for job in result.jobs]
+    counts = ", ".join(f"{count} {status}" for status, count in sorted(Counter(statuses).items()))
+    print(f"Jobs: {counts}\nResults: {result.path / 'results.csv'}")
+    verdicts = {job.name: job.verdict for job in result.jobs if job.verdict is not None}
+    if verify:
+        print(format_sweep_verdict(verdicts, len(result.jobs)))
+    if result.report_path is not None:
+        print(f"Report: {result.report_path}")
+    raise typer.Exit(get_exit_status(statuses, list(verdicts.values())))
+
+
+@app.command("status")
+def print_status(path: RunOrSweepPath, as_json: JsonFlag = False) -> None:
+    """Show the state of a live, interrupted or ended run or sweep."""
+    from orbitsplit.experiment.status import read_status
+
+    status = read_status(path)
+    print(_format_json(status) if as_json else format_status(status))
+
+
+@app.command("history")
+def print_history(
+    run: RunPath,
+    links: Annotated[bool, typer.Option("--links", help="Print the transmissions.")] = False,
+    contribution: Annotated[
+        str | None, typer.Option(metavar="ID", help="Only this contribution, such as relay-12.v7.")
+    ] = None,
+) -> None:
+    """Print the clients' record as JSON Lines."""
+    from orbitsplit.records.export import write_history
+    from orbitsplit.records.run import load_run
+
+    write_history(load_run(run), sys.stdout.buffer, links=links, contribution=contribution)
+
+
+@app.command("verify")
+def print_verdict(path: RunOrSweepPath, as_json: JsonFlag = False) -> None:
+    """Check every promise; exit with 1 on a violation."""
+    from orbitsplit.verify import verify_run
+
+    verdict = verify_run(path).to_dict()
+    print(_format_json(verdict) if as_json else format_verdict(verdict, include_passed=True))
+    raise typer.Exit(get_exit_status([], [verdict]))
+
+
+@app.command("recover")
+def write_recovered_versions(run: RunPath, output_directory: OutputDirectory) -> None:
+    """Rebuild every version from the satellites' disks alone."""
+    from orbitsplit.experiment.output_directory import require_empty_directory
+    from orbitsplit.runtime.recovery import recover_versions
+
+    require_empty_directory(output_directory)
+    print(f"Recovered {recover_versions(run, output_directory)} versions in {output_directory}")
+
+
+@app.command("report")
+def write_report_files(path: RunOrSweepPath) -> None:
+    """Write report.html and the figures."""
+    from orbitsplit.experiment.report import write_report
+
+    print(f"Report: {write_report(path)}")
+
+
+def get_exit_status(statuses: list[str], verdicts: list[dict[str, Any] | None]) -> ExitStatus:
+    """Return the most severe exit status among some jobs' statuses and verdicts."""
+    if "failed" in statuses or any(verdict and not verdict["passed"] for verdict in verdicts):
+        return ExitStatus.FAILURE
+    if "target_not_reached" in statuses:
+        return ExitStatus.TARGET_NOT_REACHED
+    return ExitStatus.SUCCESS
+
+
+def _format_json(content: Mapping[str, Any]) -> str:
+    return json.dumps(content, indent=2, default=str)
+
+
+def _exit_with_error(error: Exception, exit_status: ExitStatus) -> NoReturn:
+    print(f"Error: {error}", file=sys.stderr)
+    sys.exit(exit_status)
+
+
+def main() -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Pre-emption cleans up like Ctrl-C.
+    sys.path.append(os.getcwd())  # For "module:function" factories; last, so it shadows nothing.
+    try:
+        app(prog_name="orbitsplit")
+    except InputError as error:
+        _exit_with_error(error, ExitStatus.INVALID_INPUT)
+    except (JobError, OSError) as error:
+        _exit_with_error(error, ExitStatus.FAILURE)

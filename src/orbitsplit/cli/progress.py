@@ -1,0 +1,91 @@
+"""Live progress: a redrawn table on a terminal, and plain lines elsewhere."""
+
+import contextlib
+import time
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from rich.console import Console, Group
+from rich.live import Live
+from rich.table import Table
+from rich.text import Text
+
+from orbitsplit.cli.formatting import describe_outcome, describe_status, list_status_cells
+from orbitsplit.experiment.scheduler import Job, ProgressCallback
+from orbitsplit.records.run import Run
+
+REFRESH_INTERVAL_S = 0.25
+MAX_LINE_INTERVAL_S = 10.0
+COLUMN_TITLES = ("job", "simulated", "version", "recall", "aggregator", "waiting for")
+
+
+@contextlib.contextmanager
+def show_progress(interruption_hint: str) -> Iterator[ProgressCallback]:
+    """Yield a callback that writes progress to standard error."""
+    console = Console(stderr=True, markup=False, emoji=False, highlight=False)
+    live = None
+    if console.is_terminal and not console.is_dumb_terminal:
+        live = Live(Text("Starting"), console=console, auto_refresh=False, transient=True)
+    try:
+        with live or contextlib.nullcontext():
+            yield _Progress(console, live).update
+    except KeyboardInterrupt:
+        console.print(f"Interrupted. {interruption_hint}", soft_wrap=True)
+        raise
+
+
+class _Progress:
+    def __init__(self, console: Console, live: Live | None) -> None:
+        self._console = console
+        self._live = live
+        self._start_time_s = time.monotonic()
+        self._refresh_time_s = 0.0
+        self._ended_names: set[str] = set()
+        self._restart_counts: Counter[str] = Counter()
+        self._last_lines: dict[str, tuple[object, float]] = {}  # The version and time, by job.
+
+    def update(self, jobs: Sequence[Job]) -> None:
+        self._print_events(jobs)
+        now_s = time.monotonic()
+        if now_s - self._refresh_time_s < REFRESH_INTERVAL_S:
+            return
+        self._refresh_time_s = now_s
+        statuses = {
+            job.name: Run(job.directory).status or {} for job in jobs if job.state == "running"
+        }
+        if self._live is not None:
+            self._live.update(self._render_table(jobs, statuses, now_s), refresh=True)
+            return
+        for name, status in statuses.items():
+            version, line_time_s = self._last_lines.get(name, (None, self._start_time_s))
+            is_new_version = len(jobs) == 1 and status.get("version") != version
+            if status and (is_new_version or now_s - line_time_s >= MAX_LINE_INTERVAL_S):
+                self._last_lines[name] = (status.get("version"), now_s)
+                self._print_line(f"{name}: {describe_status(status)}")
+
+    def _print_events(self, jobs: Sequence[Job]) -> None:
+        for job in jobs:
+            for reason in job.restart_reasons[self._restart_counts[job.name] :]:
+                self._restart_counts[job.name] += 1
+                self._print_line(f"{job.name}: restarting, because {reason}")
+            if len(jobs) > 1 and job.summary is not None and job.name not in self._ended_names:
+                self._ended_names.add(job.name)
+                count = f"[{len(self._ended_names)}/{len(jobs)}]"
+                self._print_line(f"{count} {job.name}: {describe_outcome(job.summary)}")
+
+    def _render_table(
+        self, jobs: Sequence[Job], statuses: dict[str, dict[str, Any]], now_s: float
+    ) -> Group:
+        table = Table(*COLUMN_TITLES, box=None, pad_edge=False)
+        for name, status in statuses.items():
+            table.add_row(*(Text(cell) for cell in (name, *list_status_cells(status))))
+        counts = Counter(job.state for job in jobs)
+        states = ", ".join(f"{count} {state}" for state, count in sorted(counts.items()))
+        if counts["ended"] == len(jobs):
+            states = "finishing"
+        heading = Text(f"{now_s - self._start_time_s:.0f} s: {states}")
+        return Group(heading, table) if statuses else Group(heading)
+
+    def _print_line(self, line: str) -> None:
+        self._console.print(line, soft_wrap=True)

@@ -1,0 +1,1 @@
+"""Launching jobs and sweeps, and presenting their results."""

@@ -1,0 +1,68 @@
+"""The interface between the scheduler, which decides what runs, and the machines that run it."""
+
+from typing import Literal, Protocol
+
+import msgspec
+
+TaskKind = Literal["check", "plan", "job", "verify", "report"]
+TaskOutcome = Literal["completed", "invalid_input", "failed", "lost"]
+
+
+class JobSize(msgspec.Struct, frozen=True):
+    """What a job's resource estimate depends on."""
+
+    satellite_count: int
+    relay_count: int
+    sensor_count: int
+    version_byte_count: int
+    default_process_count: int
+
+
+class Task(msgspec.Struct, frozen=True, kw_only=True):
+    """Work for one disposable process. Inputs and outputs are files, so messages stay small.
+
+    | Kind | Reads in `directory` | Output |
+    |---|---|---|
+    | `check` | scenario.toml | `TaskResult.size` |
+    | `plan` | scenario.toml | plan.json |
+    | `job` | scenario.toml | the run directory, with a live status.json |
+    | `verify` | a run | verdict.json |
+    | `report` | a run or a sweep | `TaskResult.report_path` |
+    """
+
+    kind: TaskKind
+    directory: str
+    cache_directory: str
+    hang_timeout_s: float
+    resume: bool = False
+    process_limit: int | None = None
+    size: JobSize | None = None
+
+
+class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
+    """How a task ended. `lost` means that its process was killed or hung, so it can run again."""
+
+    task: Task
+    outcome: TaskOutcome
+    reason: str = ""
+    size: JobSize | None = None
+    report_path: str | None = None
+
+
+class Executor(Protocol):
+    """Runs tasks. Every started task yields exactly one result, after its processes have ended.
+
+    The executor keeps each task's `directory` on the launcher's machine up to date.
+    """
+
+    def has_capacity(self, task: Task) -> bool:
+        """Return whether `task` fits beside the running tasks. It is true when none is running."""
+
+    def start_task(self, task: Task) -> None:
+        """Start `task` without waiting for it."""
+
+    def wait_for_results(self, timeout_s: float) -> list[TaskResult]:
+        """Return the results of the tasks that have ended, waiting at most `timeout_s` for one."""
+
+    def close(self) -> None:
+        """Kill all running tasks and wait until their processes are gone."""

@@ -1,0 +1,121 @@
+"""Runs or previews one job. The calling process imports no PyTorch and never forks a node."""
+
+import contextlib
+import os
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.capacity import MAX_PROCESS_COUNT
+from orbitsplit.experiment.executor import Executor, Task
+from orbitsplit.experiment.local_executor import LocalExecutor
+from orbitsplit.experiment.output_directory import (
+    INPUTS_FILE_NAME,
+    PLAN_FILE_NAME,
+    describe_inputs,
+    open_output_directory,
+    read_json,
+    require_same_inputs,
+    write_scenario,
+)
+from orbitsplit.experiment.scheduler import Job, ProgressCallback, Scheduler, run_task
+from orbitsplit.records.run import Run
+from orbitsplit.scenario import Overrides, Scenario, apply_overrides, load_scenario
+
+PathLike = str | os.PathLike[str]
+
+
+@dataclass(repr=False)
+class JobResult(Run):
+    """An ended job's run directory, with the verdict and the report if they were produced."""
+
+    path: Path
+    verdict: dict[str, Any] | None
+    report_path: Path | None
+
+
+def run_job(
+    scenario: Scenario | PathLike,
+    output_directory: PathLike,
+    *,
+    overrides: Overrides = (),
+    process_limit: int | None = None,
+    resume: bool = False,
+    verify: bool = True,
+    report: bool = True,
+    cluster: str | None = None,
+    progress_callback: ProgressCallback | None = None,
+) -> JobResult:
+    """Run one job to its end. A job that fails is returned too: see `summary["status"]`.
+
+    Raises InputError, leaving no new directory behind, if the scenario is invalid, if
+    `output_directory` has content and `resume` is false, or if the resumed run's inputs differ.
+    """
+    scenario = _resolve_scenario(scenario, overrides)
+    check_process_limit(process_limit)
+    directory = Path(output_directory).absolute()
+    marker_name = INPUTS_FILE_NAME if resume else None
+    hint = "; it is not a run directory" if resume else "; use --resume to continue its run"
+    with (
+        contextlib.closing(create_executor(cluster)) as executor,
+        open_output_directory(directory, marker_name, hint) as cache_directory,
+    ):
+        if (directory / INPUTS_FILE_NAME).exists():
+            recorded_inputs = read_json(directory / INPUTS_FILE_NAME, dict[str, str])
+            require_same_inputs(recorded_inputs, describe_inputs(scenario), str(directory))
+        job = Job(directory.name, scenario, directory)
+        scheduler = Scheduler(
+            executor,
+            [job],
+            cache_directory,
+            is_sweep=False,
+            process_limit=process_limit,
+            verify=verify,
+            progress_callback=progress_callback,
+        )
+        scheduler.run_jobs()
+        has_report = report and (directory / "run.json").exists()
+        report_path = scheduler.write_report(directory) if has_report else None
+    return JobResult(directory, job.verdict, report_path)
+
+
+def plan_job(scenario: Scenario | PathLike, *, overrides: Overrides = ()) -> dict[str, Any]:
+    """Return the dry run of `orbitsplit plan --json`: passes, gaps, skew, bytes and memory."""
+    scenario = _resolve_scenario(scenario, overrides)
+    with (
+        contextlib.closing(LocalExecutor()) as executor,
+        tempfile.TemporaryDirectory(prefix="orbitsplit-plan-") as directory,
+    ):
+        write_scenario(Path(directory), scenario)
+        task = Task(
+            kind="plan",
+            directory=directory,
+            cache_directory=directory,
+            hang_timeout_s=scenario.runtime.hang_timeout_s,
+        )
+        run_task(executor, task)
+        return read_json(Path(directory) / PLAN_FILE_NAME, dict[str, Any])
+
+
+def create_executor(cluster: str | None) -> Executor:
+    """Return the executor for a Dask scheduler's address, or for this machine."""
+    if cluster is not None:
+        raise InputError(f"--cluster {cluster}: this release runs on one machine only")
+    return LocalExecutor()
+
+
+def check_process_limit(process_limit: int | None) -> None:
+    if process_limit is None:
+        return
+    if not isinstance(process_limit, int) or not 1 <= process_limit <= MAX_PROCESS_COUNT:
+        raise InputError(
+            f"--processes {process_limit!r}: expected an integer from 1 to {MAX_PROCESS_COUNT}"
+        )
+
+
+def _resolve_scenario(scenario: Scenario | PathLike, overrides: Overrides) -> Scenario:
+    if isinstance(scenario, Scenario):
+        return apply_overrides(scenario, overrides)
+    return load_scenario(Path(scenario), overrides)

@@ -1,0 +1,198 @@
+"""Creating, locking and reopening the output directory of a run or a sweep."""
+
+import contextlib
+import errno
+import fcntl
+import functools
+import hashlib
+import json
+import os
+import shutil
+import struct
+import tomllib
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from orbitsplit.errors import InputError
+from orbitsplit.records.files import write_atomically
+from orbitsplit.scenario import Scenario, format_scenario, list_input_files
+
+SCENARIO_FILE_NAME = "scenario.toml"
+INPUTS_FILE_NAME = "inputs.json"
+SWEEP_FILE_NAME = "sweep.json"
+VERDICT_FILE_NAME = "verdict.json"
+PLAN_FILE_NAME = "plan.json"
+LOCK_FILE_NAME = ".orbitsplit-lock"
+CACHE_DIRECTORY_NAME = ".orbitsplit-cache"
+MAX_LISTED_DIFFERENCE_COUNT = 5
+
+Content = TypeVar("Content")
+
+# `struct flock` for a write lock on the whole file. Open file description locks exclude other
+# threads too, end with their process, and can be queried without being acquired.
+_FLOCK = struct.Struct("hhqqi4x")
+_WRITE_LOCK = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Hold the launcher's lock on `directory`. Raise InputError if another launcher holds it."""
+    with (directory / LOCK_FILE_NAME).open("ab") as stream:
+        try:
+            fcntl.fcntl(stream, fcntl.F_OFD_SETLK, _WRITE_LOCK)
+        except OSError as error:
+            if error.errno in (errno.EAGAIN, errno.EACCES):
+                raise InputError(f"{directory} is in use by another launcher") from error
+            raise
+        yield
+
+
+def is_locked(directory: Path) -> bool:
+    """Return whether a live launcher is using `directory`."""
+    try:
+        with (directory / LOCK_FILE_NAME).open("rb") as stream:
+            answer = fcntl.fcntl(stream, fcntl.F_OFD_GETLK, _WRITE_LOCK)
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    return bool(_FLOCK.unpack(answer)[0] != fcntl.F_UNLCK)
+
+
+def require_empty_directory(directory: Path, hint: str = "") -> None:
+    """Raise InputError unless `directory` is absent or empty."""
+    if directory.exists() and (not directory.is_dir() or _list_entries(directory)):
+        raise InputError(f"output directory {directory} already exists and is not empty{hint}")
+
+
+@contextlib.contextmanager
+def open_output_directory(directory: Path, marker_name: str | None, hint: str) -> Iterator[Path]:
+    """Create and lock `directory`, and yield a cache directory that is deleted on exit.
+
+    A directory with content is accepted only if it holds the file `marker_name`. If the body
+    raises InputError, everything that this call and the body created is removed.
+    """
+
+    def check_content() -> bool:
+        is_reopened = marker_name is not None and (directory / marker_name).is_file()
+        if not is_reopened:
+            require_empty_directory(directory, hint)
+        return is_reopened
+
+    with contextlib.ExitStack() as stack:
+        try:
+            check_content()
+            created_paths = [path for path in (directory, *directory.parents) if not path.exists()]
+            directory.mkdir(parents=True, exist_ok=True)
+            stack.enter_context(lock_directory(directory))
+        except OSError as error:
+            raise InputError(f"cannot use output directory {directory}: {error}") from error
+        is_reopened = check_content()  # Another launcher may have run before the lock was taken.
+        cache_directory = directory / CACHE_DIRECTORY_NAME
+        shutil.rmtree(cache_directory, ignore_errors=True)
+        cache_directory.mkdir()
+        try:
+            yield cache_directory
+        except InputError:
+            if not is_reopened:
+                clear_directory(directory, kept_names=())
+                with contextlib.suppress(OSError):  # Another run may share a new parent.
+                    for path in created_paths:
+                        path.rmdir()
+            raise
+        finally:
+            shutil.rmtree(cache_directory, ignore_errors=True)
+
+
+def clear_directory(directory: Path, kept_names: tuple[str, ...]) -> None:
+    """Delete the entries of `directory`, except `kept_names`."""
+    for path in list(directory.iterdir()):
+        if path.name in kept_names:
+            continue
+        if path.is_dir() and not path.is_symlink():
+            shutil.rmtree(path)
+        else:
+            path.unlink()
+
+
+def initialize_run_directory(directory: Path, scenario: Scenario) -> None:
+    """Discard any earlier attempt, and write the files that a job starts from."""
+    (directory / "summary.json").unlink(missing_ok=True)  # First, so that no remainder is valid.
+    (directory / "run.json").unlink(missing_ok=True)
+    clear_directory(directory, (LOCK_FILE_NAME, CACHE_DIRECTORY_NAME, INPUTS_FILE_NAME))
+    write_json(directory / INPUTS_FILE_NAME, describe_inputs(scenario))
+    write_scenario(directory, scenario)
+
+
+def write_scenario(directory: Path, scenario: Scenario) -> None:
+    write_atomically(directory / SCENARIO_FILE_NAME, format_scenario(scenario).encode(), sync=True)
+
+
+def describe_inputs(scenario: Scenario) -> dict[str, str]:
+    """Return every setting by its dotted key, and the SHA-256 of every input file."""
+    description = dict(_flatten_table(tomllib.loads(format_scenario(scenario))))
+    for key, path in list_input_files(scenario).items():
+        try:
+            stat = path.stat()
+            description[f"sha256({key})"] = _hash_file(path, stat.st_size, stat.st_ctime_ns)
+        except OSError as error:
+            raise InputError(f"{key} = {str(path)!r}: {error.strerror}") from error
+    return description
+
+
+def require_same_inputs(
+    recorded: Mapping[str, str], current: Mapping[str, str], subject: str
+) -> None:
+    """Raise InputError, naming the keys and values, if two input descriptions differ."""
+    differences = [
+        f"{key} was {recorded.get(key, 'absent')} and is now {current.get(key, 'absent')}"
+        for key in sorted({*recorded, *current})
+        if recorded.get(key) != current.get(key)
+    ]
+    if differences:
+        raise InputError(
+            f"{subject} was started with other settings or input files: "
+            f"{'; '.join(differences[:MAX_LISTED_DIFFERENCE_COUNT])}. "
+            "Restore them, or choose another output directory."
+        )
+
+
+def read_json(path: Path, content_type: type[Content]) -> Content:
+    try:
+        return msgspec.convert(json.loads(path.read_bytes()), content_type)
+    except (OSError, ValueError, msgspec.ValidationError) as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def write_json(path: Path, content: object) -> None:
+    write_atomically(path, json.dumps(content, indent=2, default=str).encode() + b"\n", sync=True)
+
+
+def _list_entries(directory: Path) -> list[Path]:
+    """List `directory` without what a launcher that was killed before its first write leaves."""
+    if not (directory / LOCK_FILE_NAME).exists():
+        return list(directory.iterdir())
+    return [
+        path
+        for path in directory.iterdir()
+        if path.name not in (LOCK_FILE_NAME, CACHE_DIRECTORY_NAME) and not path.match(".*.tmp")
+    ]
+
+
+def _flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
+    for key, value in table.items():
+        if isinstance(value, dict):
+            yield from _flatten_table(value, f"{prefix}{key}.")
+        elif isinstance(value, list) and value and isinstance(value[0], dict):
+            for index, element in enumerate(value):
+                yield from _flatten_table(element, f"{prefix}{key}[{index}].")
+        else:
+            yield f"{prefix}{key}", json.dumps(value, default=str)
+
+
+@functools.lru_cache(maxsize=256)
+def _hash_file(path: Path, byte_count: int, change_time_ns: int) -> str:
+    """Hash `path` once for all jobs of a sweep. The other parameters only key the cache."""
+    with path.open("rb") as stream:
+        return hashlib.file_digest(stream, "sha256").hexdigest()

@@ -1,0 +1,228 @@
+"""Takes jobs through execution, retries, verification and the report, on any `Executor`."""
+
+import contextlib
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+from orbitsplit.errors import InputError, JobError
+from orbitsplit.experiment.executor import Executor, JobSize, Task, TaskKind, TaskResult
+from orbitsplit.experiment.output_directory import (
+    VERDICT_FILE_NAME,
+    initialize_run_directory,
+    lock_directory,
+    read_json,
+    write_json,
+)
+from orbitsplit.records.run import Run
+from orbitsplit.scenario import Scenario
+
+POLL_INTERVAL_S = 0.1
+MAX_ATTEMPT_COUNT = 5
+COMPLETE_STATUSES = ("finished", "target_not_reached")
+
+
+@dataclass
+class Job:
+    """A job, and how far the scheduler has taken it."""
+
+    name: str
+    scenario: Scenario
+    directory: Path
+    settings: dict[str, object] = field(default_factory=dict)
+    size: JobSize | None = None
+    state: Literal["pending", "running", "verifying", "ended"] = "pending"
+    summary: dict[str, Any] | None = None
+    verdict: dict[str, Any] | None = None
+    restart_reasons: list[str] = field(default_factory=list)
+    attempt_count: int = 0  # Since the last attempt that committed a version.
+    start_version_count: int = 0
+
+    def get_status(self) -> str:
+        """Return the summary's status, or `pending` or `running` before there is one."""
+        return str(self.summary["status"]) if self.summary else self.state
+
+
+ProgressCallback = Callable[[Sequence[Job]], None]
+
+
+def run_tasks(executor: Executor, tasks: Iterable[Task]) -> dict[Task, TaskResult]:
+    """Run `tasks` to their end on an idle executor. A lost task is started again."""
+    waiting = deque(tasks)
+    attempt_counts = dict.fromkeys(waiting, 0)
+    results: dict[Task, TaskResult] = {}
+    while len(results) < len(attempt_counts):
+        while waiting and executor.has_capacity(waiting[0]):
+            attempt_counts[waiting[0]] += 1
+            executor.start_task(waiting.popleft())
+        for result in executor.wait_for_results(POLL_INTERVAL_S):
+            if result.outcome == "lost" and attempt_counts[result.task] < MAX_ATTEMPT_COUNT:
+                waiting.append(result.task)
+            else:
+                results[result.task] = result
+    return results
+
+
+def run_task(executor: Executor, task: Task) -> TaskResult:
+    """Run one task. Raise InputError or JobError unless it completes."""
+    result = run_tasks(executor, [task])[task]
+    if result.outcome == "invalid_input":
+        raise InputError(result.reason)
+    if result.outcome != "completed":
+        raise JobError(f"the {task.kind} task failed: {result.reason}")
+    return result
+
+
+@dataclass
+class Scheduler:
+    """Runs jobs as the executor's capacity allows.
+
+    A single run continues from its nodes' disks after an unplanned fault, and the caller holds
+    its lock. A sweep's job starts again from scratch, so that its result is the seed's own.
+    """
+
+    executor: Executor
+    jobs: Sequence[Job]
+    cache_directory: Path
+    is_sweep: bool
+    process_limit: int | None
+    verify: bool
+    progress_callback: ProgressCallback | None = None
+    _active: dict[Task, Job] = field(default_factory=dict)
+    _locks: dict[str, contextlib.ExitStack] = field(default_factory=dict)
+    _verification_counts: dict[str, int] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        for job in self.jobs:
+            summary = self._read_complete_summary(job)
+            if summary is not None:
+                self._accept_summary(job, summary)
+
+    def run_jobs(self) -> None:
+        """Return when every job has ended. Jobs that are already complete are not run again."""
+        try:
+            while True:
+                self._start_tasks()
+                if self.progress_callback is not None:
+                    self.progress_callback(self.jobs)
+                if not self._active:
+                    return
+                for result in self.executor.wait_for_results(POLL_INTERVAL_S):
+                    job = self._active.pop(result.task)
+                    if result.task.kind == "job":
+                        self._end_attempt(job, result)
+                    else:
+                        self._end_verification(job, result)
+        finally:
+            for lock in self._locks.values():
+                lock.close()
+
+    def write_report(self, directory: Path) -> Path:
+        """Write the report of a run or sweep in a separate process, and return its path."""
+        task = self.create_task("report", directory, self.jobs[0])
+        try:
+            return Path(str(run_task(self.executor, task).report_path))
+        except InputError as error:  # It must not be mistaken for invalid settings.
+            raise JobError(f"the report task failed: {error}") from error
+
+    def create_task(self, kind: TaskKind, directory: Path, job: Job) -> Task:
+        is_job = kind == "job"
+        return Task(
+            kind=kind,
+            directory=str(directory),
+            cache_directory=str(self.cache_directory),
+            hang_timeout_s=job.scenario.runtime.hang_timeout_s,
+            resume=is_job and not self.is_sweep and (directory / "run.json").exists(),
+            process_limit=self.process_limit if is_job else None,
+            size=job.size if is_job else None,
+        )
+
+    def _read_complete_summary(self, job: Job) -> dict[str, Any] | None:
+        try:
+            summary = Run(job.directory).summary
+        except InputError:  # Truncated by a power loss.
+            return None
+        if summary is None or summary.get("status") not in COMPLETE_STATUSES:
+            return None
+        return None if self.is_sweep and summary.get("unplanned_faults") else summary
+
+    def _start_tasks(self) -> None:
+        for kind, state in (("verify", "verifying"), ("job", "pending")):
+            active_names = {job.name for job in self._active.values()}
+            for job in self.jobs:
+                if job.state != state or job.name in active_names:
+                    continue
+                task = self.create_task("job" if kind == "job" else "verify", job.directory, job)
+                if not self.executor.has_capacity(task):
+                    break
+                if kind == "job":
+                    self._prepare_attempt(job, task)
+                self._active[task] = job
+                self.executor.start_task(task)
+
+    def _prepare_attempt(self, job: Job, task: Task) -> None:
+        if self.is_sweep and job.name not in self._locks:
+            job.directory.mkdir(parents=True, exist_ok=True)
+            self._locks[job.name] = contextlib.ExitStack()
+            try:
+                self._locks[job.name].enter_context(lock_directory(job.directory))
+            except InputError as error:
+                raise JobError(str(error)) from error
+        if task.resume:
+            for name in (VERDICT_FILE_NAME, "summary.json"):
+                (job.directory / name).unlink(missing_ok=True)
+        else:
+            initialize_run_directory(job.directory, job.scenario)
+        job.state = "running"
+        job.attempt_count += 1
+        job.start_version_count = len(Run(job.directory).list_manifest_paths())
+
+    def _end_attempt(self, job: Job, result: TaskResult) -> None:
+        run = Run(job.directory)
+        if result.outcome == "invalid_input" and not self.is_sweep and not run.status:
+            raise InputError(result.reason)
+        summary = run.summary
+        if summary is None:
+            restart_reason = result.reason if result.outcome == "lost" else None
+            summary = {"status": "failed", "reason": result.reason, "reached_target": False}
+        elif self.is_sweep and summary.get("unplanned_faults"):
+            restart_reason = f"unplanned faults: {summary['unplanned_faults']}"
+        else:
+            restart_reason = None
+        if restart_reason is not None:
+            if not self.is_sweep and len(run.list_manifest_paths()) > job.start_version_count:
+                job.attempt_count = 0
+            if job.attempt_count < MAX_ATTEMPT_COUNT:
+                job.restart_reasons.append(restart_reason)
+                job.state = "pending"
+                return
+            reason = f"{MAX_ATTEMPT_COUNT} attempts were interrupted; the last: {restart_reason}"
+            summary = {"status": "failed", "reason": reason, "reached_target": False}
+        if summary != run.summary:
+            write_json(job.directory / "summary.json", summary)
+        if job.name in self._locks:
+            self._locks.pop(job.name).close()
+        self._accept_summary(job, summary)
+
+    def _accept_summary(self, job: Job, summary: dict[str, Any]) -> None:
+        job.summary = summary
+        verdict_path = job.directory / VERDICT_FILE_NAME
+        if verdict_path.exists():
+            job.verdict = read_json(verdict_path, dict[str, Any])
+        needs_verdict = self.verify and job.verdict is None
+        job.state = (
+            "verifying" if needs_verdict and (job.directory / "run.json").exists() else "ended"
+        )
+
+    def _end_verification(self, job: Job, result: TaskResult) -> None:
+        attempt_count = self._verification_counts.get(job.name, 0) + 1
+        self._verification_counts[job.name] = attempt_count
+        if result.outcome == "lost" and attempt_count < MAX_ATTEMPT_COUNT:
+            return
+        if result.outcome == "completed":
+            job.verdict = read_json(job.directory / VERDICT_FILE_NAME, dict[str, Any])
+        else:
+            job.verdict = {"passed": False, "checks": [], "error": result.reason}
+        job.state = "ended"

@@ -1,0 +1,202 @@
+"""Runs every job of a sweep, and keeps `results.csv` up to date."""
+
+import contextlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
+from orbitsplit.experiment.output_directory import (
+    SWEEP_FILE_NAME,
+    describe_inputs,
+    open_output_directory,
+    read_json,
+    require_same_inputs,
+    write_json,
+    write_scenario,
+)
+from orbitsplit.experiment.scheduler import Job, ProgressCallback, Scheduler, run_tasks
+from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
+
+# These groups of tables determine a job's size, so each distinct value is built before the start.
+NODE_TABLES = ("fleet", "constellation")
+MODEL_TABLES = ("model",)
+# Distinct values of these are built too, while the number of checks is below the limit.
+OPTIONAL_TABLE_GROUPS = (
+    ("data", "sensors", "mobility"),
+    ("strategy", "admission", "round"),
+    ("links", "faults"),
+    ("training",),
+)
+MAX_OPTIONAL_CHECK_COUNT = 16
+
+
+class JobRecord(msgspec.Struct):
+    """One job in sweep.json: its swept keys, and the `describe_inputs` that a rerun must match."""
+
+    settings: dict[str, Any]
+    inputs: dict[str, str]
+
+
+class SweepRecord(msgspec.Struct):
+    """The content of sweep.json."""
+
+    jobs: dict[str, JobRecord]
+
+
+@dataclass(frozen=True)
+class SweepResult:
+    """An ended sweep. `rows` is the content of results.csv."""
+
+    path: Path
+    jobs: list[Job]
+    rows: list[dict[str, Any]]
+    report_path: Path | None
+
+
+def run_sweep(
+    sweep: Sweep | PathLike,
+    output_directory: PathLike,
+    *,
+    overrides: Overrides = (),
+    process_limit: int | None = None,
+    verify: bool = True,
+    report: bool = True,
+    cluster: str | None = None,
+    progress_callback: ProgressCallback | None = None,
+) -> SweepResult:
+    """Run the jobs that `output_directory` does not yet hold. A failed job spares the others.
+
+    Raises InputError, leaving no new directory behind, if a job's scenario is invalid, or if
+    `output_directory` holds anything but a sweep with the same jobs and inputs.
+    """
+    if not isinstance(sweep, Sweep):
+        sweep, overrides = load_sweep(Path(sweep), overrides), ()
+    check_process_limit(process_limit)
+    directory = Path(output_directory).absolute()
+    jobs = [
+        Job(
+            job.name,
+            apply_overrides(job.scenario, overrides) if overrides else job.scenario,
+            directory / "jobs" / job.name,
+            job.settings,
+        )
+        for job in sweep.jobs
+    ]
+    table = _ResultTable(directory / "results.csv", progress_callback)
+    with (
+        contextlib.closing(create_executor(cluster)) as executor,
+        open_output_directory(directory, SWEEP_FILE_NAME, "; it is not a sweep") as cache_directory,
+    ):
+        record = SweepRecord(
+            {job.name: JobRecord(job.settings, describe_inputs(job.scenario)) for job in jobs}
+        )
+        if (directory / SWEEP_FILE_NAME).exists():
+            _require_same_sweep(directory, record)
+        scheduler = Scheduler(
+            executor,
+            jobs,
+            cache_directory,
+            is_sweep=True,
+            process_limit=process_limit,
+            verify=verify,
+            progress_callback=table.update,
+        )
+        _check_jobs(scheduler, [job for job in jobs if job.state == "pending"])
+        write_json(directory / SWEEP_FILE_NAME, msgspec.to_builtins(record))
+        scheduler.run_jobs()
+        report_path = scheduler.write_report(directory) if report else None
+    return SweepResult(directory, jobs, [format_row(job) for job in jobs], report_path)
+
+
+def format_row(job: Job) -> dict[str, Any]:
+    """Return a job's row of results.csv: its name, swept keys and the summary's scalar fields."""
+    row: dict[str, Any] = {"job": job.name, **job.settings, "status": job.get_status()}
+    for key, value in (job.summary or {}).items():
+        if not isinstance(value, list | dict):
+            row.setdefault(key, value)
+    if job.verdict is not None:
+        row["verified"] = job.verdict["passed"]
+    return row
+
+
+def select_checked_jobs(jobs: Sequence[Job]) -> list[Job]:
+    """Return a few jobs that together hold the distinct values of the checked tables."""
+    selected_jobs: dict[str, Job] = {}
+    for tables in (NODE_TABLES, MODEL_TABLES, *OPTIONAL_TABLE_GROUPS):
+        covered = {_encode_tables(job, tables) for job in selected_jobs.values()}
+        for job in jobs:
+            is_full = len(selected_jobs) >= MAX_OPTIONAL_CHECK_COUNT
+            if is_full and tables in OPTIONAL_TABLE_GROUPS:
+                break
+            if (value := _encode_tables(job, tables)) not in covered:
+                covered.add(value)
+                selected_jobs[job.name] = job
+    return list(selected_jobs.values())
+
+
+class _ResultTable:
+    """Rewrites results.csv whenever a job changes state."""
+
+    def __init__(self, path: Path, progress_callback: ProgressCallback | None) -> None:
+        self._path = path
+        self._progress_callback = progress_callback
+        self._states: list[str] = []
+
+    def update(self, jobs: Sequence[Job]) -> None:
+        from orbitsplit.tables import write_table  # NumPy must not delay the fork server's start.
+
+        states: list[str] = [job.state for job in jobs]
+        if states != self._states:
+            self._states = states
+            write_table(self._path, [format_row(job) for job in jobs])
+        if self._progress_callback is not None:
+            self._progress_callback(jobs)
+
+
+def _require_same_sweep(directory: Path, current: SweepRecord) -> None:
+    recorded = read_json(directory / SWEEP_FILE_NAME, SweepRecord)
+    require_same_inputs(
+        {f"job {name}": "present" for name in recorded.jobs},
+        {f"job {name}": "present" for name in current.jobs},
+        str(directory),
+    )
+    for name, job in current.jobs.items():
+        require_same_inputs(recorded.jobs[name].inputs, job.inputs, f"job {name} of {directory}")
+
+
+def _check_jobs(scheduler: Scheduler, jobs: Sequence[Job]) -> None:
+    """Build a few jobs' worlds in parallel, and set every job's `size` from them.
+
+    Raises InputError for the first invalid world. The contact plans stay in the cache.
+    """
+    checked_jobs: dict[Task, Job] = {}
+    for index, job in enumerate(select_checked_jobs(jobs)):
+        directory = scheduler.cache_directory / f"check-{index}"
+        directory.mkdir()
+        write_scenario(directory, job.scenario)
+        checked_jobs[scheduler.create_task("check", directory, job)] = job
+    results = run_tasks(scheduler.executor, checked_jobs)
+    sizes: dict[bytes, JobSize] = {}
+    for task, job in checked_jobs.items():
+        if results[task].outcome == "invalid_input":
+            raise InputError(f"job {job.name}: {results[task].reason}")
+        if (size := results[task].size) is not None:
+            sizes[_encode_tables(job, NODE_TABLES)] = size
+            sizes[_encode_tables(job, MODEL_TABLES)] = size
+    for job in jobs:
+        node_size = sizes.get(_encode_tables(job, NODE_TABLES))
+        model_size = sizes.get(_encode_tables(job, MODEL_TABLES))
+        if node_size and model_size:  # A job of unknown size runs alone.
+            job.size = msgspec.structs.replace(
+                node_size, version_byte_count=model_size.version_byte_count
+            )
+
+
+def _encode_tables(job: Job, table_names: tuple[str, ...]) -> bytes:
+    return msgspec.msgpack.encode({name: getattr(job.scenario, name) for name in table_names})

@@ -1,0 +1,93 @@
+"""The body of each kind of task. Importing this module imports PyTorch and the whole simulator."""
+
+import contextlib
+import traceback
+from pathlib import Path
+
+from orbitsplit.data.datasets import load_dataset
+from orbitsplit.errors import InputError, JobError
+from orbitsplit.experiment.capacity import limit_process_count
+from orbitsplit.experiment.executor import JobSize, Task, TaskResult
+from orbitsplit.experiment.job import count_default_processes, execute_job
+from orbitsplit.experiment.output_directory import (
+    PLAN_FILE_NAME,
+    SCENARIO_FILE_NAME,
+    VERDICT_FILE_NAME,
+    write_json,
+)
+from orbitsplit.runtime.world import build_world
+from orbitsplit.scenario import Scenario, load_scenario
+
+MAX_REASON_LENGTH = 4000
+
+
+def preload_inputs(task: Task) -> None:
+    """Load the data set into this process's cache, so that forked tasks share one copy."""
+    if task.kind in ("check", "job"):
+        with contextlib.suppress(Exception):  # The task itself raises the error again.
+            load_dataset(_load_task_scenario(task))
+
+
+def execute_task(task: Task) -> TaskResult:
+    """Run `task` in this process, and convert any exception into a result."""
+    try:
+        return _dispatch_task(task)
+    except InputError as error:
+        return TaskResult(task=task, outcome="invalid_input", reason=str(error)[:MAX_REASON_LENGTH])
+    except (JobError, OSError) as error:
+        return TaskResult(task=task, outcome="failed", reason=str(error)[:MAX_REASON_LENGTH])
+    except (Exception, SystemExit) as error:
+        traceback.print_exc()
+        reason = f"{type(error).__name__}: {error}"
+        return TaskResult(task=task, outcome="failed", reason=reason[:MAX_REASON_LENGTH])
+
+
+def _dispatch_task(task: Task) -> TaskResult:
+    directory = Path(task.directory)
+    size = report_path = None
+    # Jobs do not need the checker or Matplotlib, so only their own tasks import them.
+    match task.kind:
+        case "check":
+            size = _measure_job(task)
+        case "plan":
+            from orbitsplit.experiment.preview import preview_scenario
+
+            write_json(directory / PLAN_FILE_NAME, preview_scenario(_load_task_scenario(task)))
+        case "job":
+            _execute_job_task(task)
+        case "verify":
+            from orbitsplit.verify import verify_run
+
+            write_json(directory / VERDICT_FILE_NAME, verify_run(directory).to_dict())
+        case "report":
+            from orbitsplit.experiment.report import write_report
+
+            report_path = str(write_report(directory))
+    return TaskResult(task=task, outcome="completed", size=size, report_path=report_path)
+
+
+def _load_task_scenario(task: Task) -> Scenario:
+    return load_scenario(Path(task.directory) / SCENARIO_FILE_NAME)
+
+
+def _measure_job(task: Task) -> JobSize:
+    world = build_world(_load_task_scenario(task), Path(task.cache_directory))
+    satellite_count, relay_count = world.plan.satellite_count, world.relays.count
+    return JobSize(
+        satellite_count=satellite_count,
+        relay_count=relay_count,
+        sensor_count=world.sensors.count,
+        version_byte_count=len(world.learner.initial_version),
+        default_process_count=count_default_processes(satellite_count, relay_count),
+    )
+
+
+def _execute_job_task(task: Task) -> None:
+    size = task.size or _measure_job(task)
+    execute_job(
+        _load_task_scenario(task),
+        Path(task.directory),
+        process_limit=limit_process_count(task.process_limit, size),
+        resume=task.resume,
+        cache_directory=Path(task.cache_directory),
+    )
