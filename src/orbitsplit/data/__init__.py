@@ -1,0 +1,1 @@
+"""Data sets, synthetic calls, audio import and partitions."""

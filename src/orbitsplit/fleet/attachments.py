@@ -1,0 +1,168 @@
+"""The mobile sensors' attachments, computed in time blocks that processes share as files.
+
+An attachment is the interval that a sensor spends at one relay. A block holds every attachment
+that some relay lists during the block's time range, uncut, so it answers all queries in that range
+and is the only input to the next block. No result depends on the block length.
+"""
+
+import io
+from bisect import bisect_left, bisect_right
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitsplit.fleet.moves import Integers, KeyedStream, MoveSource, compute_digest
+from orbitsplit.records.files import write_atomically
+from orbitsplit.scenario import Scenario
+from orbitsplit.units import NEVER_US, SECOND_US, to_microseconds
+
+_FORMAT_VERSION = 1
+_RESIDENT_BLOCK_COUNT = 4
+_MIN_BLOCK_S, _MAX_BLOCK_S = 300, 3600
+_TARGET_MOVES_PER_BLOCK = 500_000
+
+# Rows are sorted by sensor and start_us. relay_order is the permutation that sorts them by relay.
+_ROW_TYPE = np.dtype(
+    [(name, np.int64) for name in ("start_us", "end_us", "listed_until_us")]
+    + [(name, np.int32) for name in ("sensor", "relay", "move_count", "relay_order")]
+)
+Rows = NDArray[np.void]
+
+
+class AttachmentBlock:
+    """Binary searches over one block. Indexing a memoryview avoids NumPy's per-call overhead."""
+
+    def __init__(self, rows: Rows) -> None:
+        self.rows = rows
+        self._sensors = rows["sensor"].data
+        self._relays = rows["relay"].data
+        self._starts_us = rows["start_us"].data
+        self._ends_us = rows["end_us"].data
+        self._move_counts = rows["move_count"].data
+        self._relay_order = rows["relay_order"].data
+
+    def get_attachment(self, sensor: int, time_us: int) -> tuple[int, int, int]:
+        first = bisect_left(self._sensors, sensor)
+        end = bisect_right(self._sensors, sensor, first)
+        row = bisect_right(self._starts_us, time_us, first, end) - 1
+        return self._relays[row], self._move_counts[row], self._ends_us[row]
+
+    def list_attached(self, relay: int, time_us: int) -> list[int]:
+        """Return the sensors that `relay` lists. One that left untold and returned is repeated."""
+        first = bisect_left(self._relay_order, relay, key=self._relays.__getitem__)
+        end = bisect_right(self._relay_order, relay, first, key=self._relays.__getitem__)
+        rows = self.rows.take(self.rows["relay_order"][first:end])
+        is_listed = (rows["start_us"] <= time_us) & (time_us < rows["listed_until_us"])
+        sensors: list[int] = rows["sensor"][is_listed].tolist()
+        return sensors
+
+
+class AttachmentBlocks:
+    """Computes, stores and loads blocks, and keeps the most recently used few in memory."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        source: MoveSource,
+        home_relay: Integers,
+        cache_directory: Path | None,
+    ) -> None:
+        self._source = source
+        self._home_relay = home_relay
+        self._untold_fraction = scenario.mobility.untold_fraction
+        self._untold_stream = KeyedStream(scenario.seed, "untold move")
+        self.timeout_us = 0
+        if self._untold_fraction > 0:
+            self.timeout_us = to_microseconds(scenario.mobility.association_timeout_s)
+        block_s = _TARGET_MOVES_PER_BLOCK / max(source.moves_per_second, 1.0)
+        self._block_us = int(min(max(block_s, _MIN_BLOCK_S), _MAX_BLOCK_S)) * SECOND_US
+        self._resident: dict[int, AttachmentBlock] = {}
+        self._prepared_count = 0
+        self._directory = None
+        if cache_directory is not None:
+            untold_key = (scenario.seed, self._untold_fraction, self.timeout_us)
+            key = (_FORMAT_VERSION, source.digest, self._block_us, untold_key)
+            self._directory = cache_directory / f"mobility-{compute_digest(key, home_relay)}"
+
+    def get_block(self, time_us: int) -> AttachmentBlock:
+        index = time_us // self._block_us
+        block = self._resident.pop(index, None) or self._build_block(index)
+        self._resident[index] = block
+        if len(self._resident) > _RESIDENT_BLOCK_COUNT:
+            del self._resident[next(iter(self._resident))]
+        return block
+
+    def prepare(self, until_us: int) -> None:
+        """Store every block up to the one that holds `until_us`."""
+        if self._directory is None:
+            return
+        while self._prepared_count * self._block_us <= until_us:
+            path = _get_block_path(self._directory, self._prepared_count)
+            if not path.exists():
+                stream = io.BytesIO()
+                np.save(stream, self.get_block(self._prepared_count * self._block_us).rows)
+                self._directory.mkdir(parents=True, exist_ok=True)
+                write_atomically(path, stream.getbuffer())
+            self._prepared_count += 1
+
+    def compute_listing_ends(self, sensors: Integers, moves_us: Integers) -> Integers:
+        """Return until when the old relay lists each sensor that leaves it at `moves_us`."""
+        if self.timeout_us == 0:
+            return moves_us
+        is_untold = self._untold_stream.draw_uniform(sensors, moves_us) < self._untold_fraction
+        return np.minimum(moves_us + is_untold * self.timeout_us, NEVER_US)
+
+    def _build_block(self, index: int) -> AttachmentBlock:
+        """Load block `index`, or compute it from the latest earlier block that is available."""
+        known_index = index
+        while (rows := self._find_rows(known_index)) is None:
+            known_index -= 1
+        for next_index in range(known_index + 1, index + 1):
+            rows = self._compute_rows(rows, next_index)
+        return AttachmentBlock(rows)
+
+    def _find_rows(self, index: int) -> Rows | None:
+        """Return a resident or stored block's rows, or the initial attachments for index -1."""
+        if index < 0:
+            sensors = self._source.mobile_sensors
+            zeros = np.zeros_like(sensors)
+            return self._create_rows(sensors, self._home_relay[sensors], zeros, zeros)
+        if index in self._resident:
+            return self._resident[index].rows
+        if self._directory is None:
+            return None
+        try:
+            return np.asarray(np.load(_get_block_path(self._directory, index), mmap_mode="r"))
+        except (OSError, ValueError, EOFError):  # absent or truncated: it can be recomputed
+            return None
+
+    def _compute_rows(self, previous: Rows, index: int) -> Rows:
+        start_us, end_us = index * self._block_us, (index + 1) * self._block_us
+        parts = [previous[previous["listed_until_us"] > start_us]]
+        latest = previous[previous["end_us"] >= start_us]
+        while len(ending := latest[latest["end_us"] < end_us]):
+            sensors, relays, move_counts = (
+                ending[name].astype(np.int64) for name in ("sensor", "relay", "move_count")
+            )
+            relays = self._source.compute_destinations(sensors, move_counts, relays)
+            latest = self._create_rows(sensors, relays, move_counts + 1, ending["end_us"])
+            parts.append(latest)
+        rows = np.concatenate(parts)
+        rows = rows.take(np.argsort(rows["sensor"], kind="stable"))
+        rows["relay_order"] = np.argsort(rows["relay"], kind="stable")
+        return rows
+
+    def _create_rows(
+        self, sensors: Integers, relays: Integers, move_counts: Integers, starts_us: Integers
+    ) -> Rows:
+        rows = np.zeros(len(sensors), dtype=_ROW_TYPE)
+        rows["sensor"], rows["relay"], rows["move_count"] = sensors, relays, move_counts
+        ends_us = self._source.compute_next_times(sensors, move_counts, starts_us)
+        rows["start_us"], rows["end_us"] = starts_us, ends_us
+        rows["listed_until_us"] = self.compute_listing_ends(sensors, ends_us)
+        return rows
+
+
+def _get_block_path(directory: Path, index: int) -> Path:
+    return directory / f"{index:06d}.npy"

@@ -1,0 +1,145 @@
+"""Which relay each sensor is attached to, as a function of seed and time.
+
+Scheduled moves come from a random walk or a trace. Forced moves (faults) are overlaid on them: a
+forced move holds until the sensor's next scheduled move, whose time and destination are unchanged.
+"""
+
+from bisect import bisect_right, insort
+from pathlib import Path
+
+import numpy as np
+
+from orbitsplit.fleet.attachments import AttachmentBlocks
+from orbitsplit.fleet.moves import KeyedStream, MoveSource, RandomWalk, Trace
+from orbitsplit.fleet.neighbors import find_nearest_relays
+from orbitsplit.fleet.relays import Relays
+from orbitsplit.fleet.sensors import Sensors
+from orbitsplit.scenario import Scenario
+from orbitsplit.units import NEVER_US, round_up
+
+
+class Mobility:
+    """Every process gets the same answers, with or without `cache_directory`.
+
+    `is_mobile` marks the sensors that have scheduled moves; forced moves do not change it.
+    """
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        relays: Relays,
+        sensors: Sensors,
+        cache_directory: Path | None = None,
+    ) -> None:
+        settings = scenario.mobility
+        self._slot_us = scenario.links.slot_ms * 1000
+        self._neighbors = find_nearest_relays(
+            relays.latitude_deg, relays.longitude_deg, settings.neighbor_count
+        )
+        source: MoveSource
+        if settings.trace_path is not None:
+            source = Trace(Path(settings.trace_path), sensors, relays.count, self._slot_us)
+        else:
+            source = RandomWalk(
+                scenario.seed,
+                sensors.count,
+                settings.mobile_fraction,
+                settings.mean_dwell_s,
+                self._neighbors,
+                self._slot_us,
+            )
+        self._blocks = AttachmentBlocks(scenario, source, sensors.home_relay, cache_directory)
+        self._has_schedule = len(source.mobile_sensors) > 0
+        self._home_relay = sensors.home_relay
+        self.is_mobile = np.zeros(sensors.count, dtype=bool)
+        self.is_mobile[source.mobile_sensors] = True
+        self._fixed_sensors = np.flatnonzero(~self.is_mobile)
+        self._fixed_offsets = np.searchsorted(
+            sensors.home_relay[self._fixed_sensors], np.arange(relays.count + 1)
+        )
+        self._forced_stream = KeyedStream(scenario.seed, "forced move")
+        # By sensor: (time_us, relay, number of scheduled moves before it), in time order.
+        self._forced_moves: dict[int, list[tuple[int, int, int]]] = {}
+        self._forced_sensors: dict[int, set[int]] = {}  # relay: sensors forced from or to it
+
+    def prepare(self, until_us: int) -> None:
+        """Store the moves up to `until_us` in the cache directory, for all processes to map."""
+        if self._has_schedule:
+            self._blocks.prepare(until_us)
+
+    def get_attachment(self, sensor: int, time_us: int) -> tuple[int, int, int]:
+        """Return the relay, the number of moves up to and at `time_us`, and the next move's time."""
+        attachment = self._get_scheduled_attachment(sensor, time_us)
+        forced_moves = self._forced_moves.get(sensor)
+        if forced_moves is None:
+            return attachment
+        relay, move_count, next_move_us = attachment
+        forced_count = bisect_right(forced_moves, (time_us, NEVER_US))
+        if forced_count < len(forced_moves):
+            next_move_us = min(next_move_us, forced_moves[forced_count][0])
+        if forced_count > 0:
+            _, forced_relay, scheduled_count = forced_moves[forced_count - 1]
+            if scheduled_count == move_count:
+                relay = forced_relay
+        return relay, move_count + forced_count, next_move_us
+
+    def list_moves(self, sensor: int, after_us: int, until_us: int) -> list[tuple[int, int, int]]:
+        """Return (time_us, relay, move_count) of each move with `after_us` < time <= `until_us`."""
+        moves = []
+        _, _, time_us = self.get_attachment(sensor, after_us)
+        while time_us <= until_us and time_us != NEVER_US:
+            relay, move_count, next_move_us = self.get_attachment(sensor, time_us)
+            moves.append((time_us, relay, move_count))
+            time_us = next_move_us
+        return moves
+
+    def list_attached(self, relay: int, time_us: int) -> list[int]:
+        """Return the sensors that `relay` believes attached, in ascending order."""
+        first, end = self._fixed_offsets[relay : relay + 2]
+        sensors: set[int] = set(self._fixed_sensors[first:end].tolist())
+        if self._has_schedule:
+            sensors.update(self._blocks.get_block(time_us).list_attached(relay, time_us))
+        if self._forced_moves:
+            forced = {sensor for sensor in sensors if sensor in self._forced_moves}
+            forced.update(self._forced_sensors.get(relay, ()))
+            sensors -= forced
+            sensors.update(sensor for sensor in forced if self._is_listed(sensor, relay, time_us))
+        return sorted(sensors)
+
+    def force_move(self, sensor: int, time_us: int) -> None:
+        """Move `sensor` to a neighbouring relay at the first slot boundary from `time_us`.
+
+        Nothing happens if the sensor already moves at that boundary, or the fleet has one relay.
+        """
+        time_us = max(round_up(time_us, self._slot_us), self._slot_us)
+        relay, _, next_move_us = self.get_attachment(sensor, time_us - 1)
+        candidates: list[int] = self._neighbors[relay].tolist()
+        if next_move_us == time_us or not candidates:
+            return
+        if next_move_us != NEVER_US:
+            next_relay, _, _ = self.get_attachment(sensor, next_move_us)
+            candidates = [other for other in candidates if other != next_relay] or candidates
+        choice = int(self._forced_stream.draw_one(sensor, time_us) * len(candidates))
+        _, scheduled_count, _ = self._get_scheduled_attachment(sensor, time_us)
+        move = (time_us, candidates[choice], scheduled_count)
+        insort(self._forced_moves.setdefault(sensor, []), move)
+        for affected_relay in (relay, candidates[choice]):
+            self._forced_sensors.setdefault(affected_relay, set()).add(sensor)
+
+    def _get_scheduled_attachment(self, sensor: int, time_us: int) -> tuple[int, int, int]:
+        if not self.is_mobile.item(sensor):
+            return self._home_relay.item(sensor), 0, NEVER_US
+        time_us = max(time_us, 0)
+        return self._blocks.get_block(time_us).get_attachment(sensor, time_us)
+
+    def _is_listed(self, sensor: int, relay: int, time_us: int) -> bool:
+        """Return whether `sensor` is at `relay`, or left it untold within the timeout."""
+        earliest_us = time_us - self._blocks.timeout_us
+        current_relay, _, _ = self.get_attachment(sensor, earliest_us)
+        for move_us, next_relay, _ in self.list_moves(sensor, earliest_us, time_us):
+            if current_relay == relay:
+                ends_us = self._blocks.compute_listing_ends(np.array([sensor]), np.array([move_us]))
+                if time_us < ends_us[0]:
+                    return True
+            current_relay = next_relay
+        return current_relay == relay

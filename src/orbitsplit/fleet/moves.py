@@ -1,0 +1,161 @@
+"""Sources of sensor moves: a random walk and a trace file.
+
+A source answers, for many sensors at once, when and where each one's next move goes. Random
+values are hashes of seed, purpose, sensor and a counter, so the order of evaluation is irrelevant.
+"""
+
+import hashlib
+from pathlib import Path
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitsplit.fleet.columns import check_column, get_index_column
+from orbitsplit.fleet.sensors import Sensors
+from orbitsplit.scenario.sections.sensors import MAX_DURATION_S
+from orbitsplit.tables import read_table
+from orbitsplit.units import NEVER_US, SECOND_US
+
+Integers = NDArray[np.int64]
+
+
+class KeyedStream:
+    """Uniform values in (0, 1) as a function of sensor and counter (SplitMix64's finaliser)."""
+
+    def __init__(self, seed: int, purpose: str) -> None:
+        digest = hashlib.sha256(f"{seed}:{purpose}".encode()).digest()
+        self._key = np.uint64(int.from_bytes(digest[:8], "little"))
+
+    def draw_uniform(self, sensors: Integers, counters: Integers) -> NDArray[np.float64]:
+        state = np.full(len(sensors), self._key)
+        for word in (sensors, counters):
+            state += word.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+            state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+            state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+            state ^= state >> np.uint64(31)
+        return ((state >> np.uint64(12)) + 0.5) * 2.0**-52
+
+    def draw_one(self, sensor: int, counter: int) -> float:
+        return float(self.draw_uniform(np.array([sensor]), np.array([counter]))[0])
+
+
+class MoveSource(Protocol):
+    """`move_counts` is the number of moves that each sensor has already made."""
+
+    mobile_sensors: Integers
+    moves_per_second: float
+    digest: str
+
+    def compute_next_times(
+        self, sensors: Integers, move_counts: Integers, previous_us: Integers
+    ) -> Integers:
+        """Return the slot boundary of each next move, after `previous_us`, or `NEVER_US`."""
+
+    def compute_destinations(
+        self, sensors: Integers, move_counts: Integers, relays: Integers
+    ) -> Integers:
+        """Return the destination of each next move, which starts at `relays`."""
+
+
+class RandomWalk:
+    """An exponential dwell time, then a uniformly chosen neighbour of the current relay."""
+
+    def __init__(
+        self,
+        seed: int,
+        sensor_count: int,
+        mobile_fraction: float,
+        mean_dwell_s: float,
+        neighbors: Integers,
+        slot_us: int,
+    ) -> None:
+        mobile_count = round(mobile_fraction * sensor_count) if neighbors.size else 0
+        generator = np.random.default_rng([seed, *b"mobile sensors"])
+        self.mobile_sensors = np.sort(generator.permutation(sensor_count)[:mobile_count])
+        self.moves_per_second = mobile_count / mean_dwell_s
+        self.digest = compute_digest((seed, mean_dwell_s, slot_us), self.mobile_sensors, neighbors)
+        self._mean_dwell_slots = mean_dwell_s * SECOND_US / slot_us
+        self._slot_us = slot_us
+        self._neighbors = neighbors
+        self._dwell_stream = KeyedStream(seed, "dwell time")
+        self._destination_stream = KeyedStream(seed, "destination")
+
+    def compute_next_times(
+        self, sensors: Integers, move_counts: Integers, previous_us: Integers
+    ) -> Integers:
+        uniforms = self._dwell_stream.draw_uniform(sensors, move_counts)
+        dwell_slots: Integers = np.ceil(-np.log(uniforms) * self._mean_dwell_slots).astype(np.int64)
+        return previous_us + dwell_slots * self._slot_us
+
+    def compute_destinations(
+        self, sensors: Integers, move_counts: Integers, relays: Integers
+    ) -> Integers:
+        uniforms = self._destination_stream.draw_uniform(sensors, move_counts)
+        return self._neighbors[relays, (uniforms * self._neighbors.shape[1]).astype(np.int64)]
+
+
+class Trace:
+    """The moves of a CSV file `time_s,sensor,relay`, in any row order.
+
+    A time is rounded up to a slot boundary after time 0. Of one sensor's rows in a slot the latest
+    counts, and a row that names the sensor's current relay is not a move.
+    """
+
+    def __init__(self, path: Path, sensors: Sensors, relay_count: int, slot_us: int) -> None:
+        movers, times_us, relays = _read_trace(path, sensors.count, relay_count)
+        times_us = np.maximum(-(-times_us // slot_us), 1) * slot_us
+        is_last = np.ones(len(movers), dtype=bool)
+        is_last[:-1] = (movers[1:] != movers[:-1]) | (times_us[1:] != times_us[:-1])
+        movers, times_us, relays = movers[is_last], times_us[is_last], relays[is_last]
+        origins = sensors.home_relay[movers]
+        np.copyto(origins[1:], relays[:-1], where=movers[1:] == movers[:-1])
+        is_move = relays != origins
+        self._times_us = times_us[is_move]
+        self._relays = relays[is_move].astype(np.int32)
+        self._move_counts = np.bincount(movers[is_move], minlength=sensors.count)
+        self._offsets = np.cumsum(self._move_counts) - self._move_counts
+        self.mobile_sensors = np.flatnonzero(self._move_counts)
+        duration_s = float(self._times_us.max(initial=SECOND_US)) / SECOND_US
+        self.moves_per_second = len(self._times_us) / duration_s
+        self.digest = compute_digest((), self._times_us, self._relays, self._move_counts)
+
+    def compute_next_times(
+        self, sensors: Integers, move_counts: Integers, previous_us: Integers
+    ) -> Integers:
+        times_us = self._times_us.take(self._offsets[sensors] + move_counts, mode="clip")
+        return np.where(move_counts < self._move_counts[sensors], times_us, NEVER_US)
+
+    def compute_destinations(
+        self, sensors: Integers, move_counts: Integers, relays: Integers
+    ) -> Integers:
+        return self._relays[self._offsets[sensors] + move_counts].astype(np.int64)
+
+
+def compute_digest(scalars: tuple[object, ...], *arrays: NDArray[np.integer]) -> str:
+    """Return a cache key for `scalars` and the shapes and contents of `arrays`."""
+    digest = hashlib.sha256(repr((scalars, [array.shape for array in arrays])).encode())
+    for array in arrays:
+        digest.update(np.ascontiguousarray(array).reshape(-1).data)
+    return digest.hexdigest()[:24]
+
+
+def _read_trace(
+    path: Path, sensor_count: int, relay_count: int
+) -> tuple[Integers, Integers, Integers]:
+    """Return sensors, times and relays, sorted by sensor and then time."""
+    table = read_table(path, {"time_s": float, "sensor": int, "relay": int})
+    times_s = table["time_s"]
+    is_valid = (times_s >= 0) & (times_s <= MAX_DURATION_S)
+    requirement = f"must be between 0 and {MAX_DURATION_S:.0f} seconds from the start of the job"
+    check_column(path, table, "time_s", is_valid, requirement)
+    sensors = get_index_column(path, table, "sensor", sensor_count)
+    relays = get_index_column(path, table, "relay", relay_count)
+    times_us = np.rint(times_s * SECOND_US).astype(np.int64)
+    order = np.lexsort((times_us, sensors))
+    sensors, times_us, relays = sensors[order], times_us[order], relays[order]
+    is_repeat = (sensors[1:] == sensors[:-1]) & (times_us[1:] == times_us[:-1])
+    is_valid[order[1:][is_repeat & (relays[1:] != relays[:-1])]] = False
+    requirement = "contradicts an earlier line with the same sensor and time_s"
+    check_column(path, table, "relay", is_valid, requirement)
+    return sensors, times_us, relays
