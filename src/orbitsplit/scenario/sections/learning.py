@@ -15,18 +15,14 @@ class Model(Section):
 
     conv_channels: Annotated[
         tuple[LayerWidth, ...],
-        Meta(
-            description="Output channels of each block (3x3 convolution, ReLU, 2x2 max pooling)."
-        ),
+        Meta(description="Output channels of each block (3x3 convolution, ReLU, 2x2 max pooling)."),
     ] = (16, 32, 64)
     hidden_units: Annotated[
         tuple[LayerWidth, ...], Meta(description="Width of each hidden linear layer.")
     ] = ()
     cut: Annotated[
         int,
-        Meta(
-            ge=1, description="Number of the model's children that run on the sensor."
-        ),
+        Meta(ge=1, description="Number of the model's children that run on the sensor."),
     ] = 1
     initialization: Annotated[
         Literal["he", "pytorch"],
@@ -42,9 +38,7 @@ class Model(Section):
     ] = None
     initial_weights_path: Annotated[
         str | None,
-        Meta(
-            description="A safetensors `state_dict`, such as a saved version, used as version 0."
-        ),
+        Meta(description="A safetensors `state_dict`, such as a saved version, used as version 0."),
     ] = None
 
 
@@ -63,14 +57,10 @@ class Training(Section):
     steps_per_round: Annotated[
         int, Meta(ge=1, le=1_000_000, description="Split steps per contribution.")
     ] = 4
-    batch_size: Annotated[
-        int, Meta(ge=1, le=65536, description="Clips per sensor and step.")
-    ] = 8
+    batch_size: Annotated[int, Meta(ge=1, le=65536, description="Clips per sensor and step.")] = 8
     optimizer: Annotated[
         Literal["sgd", "adam"],
-        Meta(
-            description="The optimiser of sensors and relays. Its state is reset every round."
-        ),
+        Meta(description="The optimiser of sensors and relays. Its state is reset every round."),
     ] = "sgd"
     learning_rate: Annotated[
         float, Meta(gt=0, le=1e30, description="Learning rate of sensors and relays.")
@@ -116,9 +106,7 @@ class Training(Section):
 
     def __post_init__(self) -> None:
         if self.optimizer == "adam" and self.momentum:
-            raise ValueError(
-                f"momentum = {self.momentum} requires optimizer = 'sgd', not 'adam'"
-            )
+            raise ValueError(f"momentum = {self.momentum} requires optimizer = 'sgd', not 'adam'")
 
 
 class Strategy(Section):
@@ -138,9 +126,7 @@ class Strategy(Section):
     ] = 0.9
     weighting: Annotated[
         Literal["clips", "equal"],
-        Meta(
-            description="A contribution's weight is proportional to its clip count, or constant."
-        ),
+        Meta(description="A contribution's weight is proportional to its clip count, or constant."),
     ] = "clips"
     staleness_exponent: Annotated[
         float,

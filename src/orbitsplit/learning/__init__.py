@@ -1,0 +1,1 @@
+"""Split training, the fixed-point merge and the merge strategies."""

@@ -1,0 +1,152 @@
+"""The definition of the built-in model, and its stages.
+
+It does not import PyTorch: with the native kernels a job then forks smaller processes.
+`torch_model.create_builtin_module` turns the same definition into an `nn.Sequential`.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+
+from orbitsplit.errors import InputError
+from orbitsplit.learning import kernels
+from orbitsplit.learning.layout import Tensors
+from orbitsplit.learning.stages import Chain, ConvStage, LinearStage, ReluStage, SplitModel, Stage
+from orbitsplit.scenario.sections.learning import Model
+
+MAX_VALUE_COUNT = 2**28
+
+
+@dataclass(frozen=True)
+class Child:
+    """A child of the built-in `nn.Sequential`. Shapes are of one clip, channels first."""
+
+    index: int
+    kind: Literal["block", "flatten", "linear", "relu"]
+    input_shape: tuple[int, ...]
+    output_shape: tuple[int, ...]
+
+    def get_prefix(self) -> str:
+        """Return the prefix of this child's names in the `state_dict`."""
+        return f"{self.index}.0" if self.kind == "block" else str(self.index)
+
+    def get_weight_shape(self) -> tuple[int, ...]:
+        return (
+            self.output_shape[0],
+            self.input_shape[0],
+            *((3, 3) if self.kind == "block" else ()),
+        )
+
+    def has_parameters(self) -> bool:
+        return self.kind in ("block", "linear")
+
+
+def list_children(settings: Model, input_shape: tuple[int, ...], class_count: int) -> list[Child]:
+    """Return the children of the built-in model."""
+    children: list[Child] = []
+
+    def append_child(kind: Literal["block", "flatten", "linear", "relu"], *shape: int) -> None:
+        previous_shape = children[-1].output_shape if children else input_shape
+        children.append(Child(len(children), kind, previous_shape, shape))
+
+    channel_count, height, width = input_shape
+    for channel_count in settings.conv_channels:
+        height, width = height // 2, width // 2
+        append_child("block", channel_count, height, width)
+    if height == 0 or width == 0:
+        raise InputError(
+            f"model.conv_channels = {list(settings.conv_channels)} halves the "
+            f"{input_shape[1]} x {input_shape[2]} input to {height} x {width}; use fewer blocks"
+        )
+    append_child("flatten", channel_count * height * width)
+    for unit_count in settings.hidden_units:
+        append_child("linear", unit_count)
+        append_child("relu", unit_count)
+    append_child("linear", class_count)
+    value_count = sum(
+        math.prod(child.get_weight_shape()) for child in children if child.has_parameters()
+    )
+    if value_count > MAX_VALUE_COUNT:
+        raise InputError(
+            f"model.conv_channels = {list(settings.conv_channels)} and model.hidden_units = "
+            f"{list(settings.hidden_units)} give {value_count} weights; the limit is {MAX_VALUE_COUNT}"
+        )
+    return children
+
+
+def draw_initial_tensors(children: list[Child], settings: Model, seed: int) -> Tensors:
+    """Return the initial `state_dict`."""
+    generator = np.random.default_rng([seed % 2**64, *b"initial weights"])
+    tensors: Tensors = {}
+    for child in filter(Child.has_parameters, children):
+        shape = child.get_weight_shape()
+        bound = math.prod(shape[1:]) ** -0.5
+        if settings.initialization == "pytorch":
+            weight = generator.uniform(-bound, bound, shape)
+            bias = generator.uniform(-bound, bound, shape[0])
+        else:
+            weight = generator.normal(0, math.sqrt(2) * bound, shape)
+            bias = np.zeros(shape[0])
+        tensors[f"{child.get_prefix()}.weight"] = weight.astype(np.float32)
+        tensors[f"{child.get_prefix()}.bias"] = bias.astype(np.float32)
+    return tensors
+
+
+def check_cut(cut: int, child_count: int) -> None:
+    """Raise `InputError` unless both halves have a child."""
+    if not 1 <= cut < child_count:
+        raise InputError(
+            f"model.cut = {cut} must be from 1 to {child_count - 1}: "
+            f"the model has {child_count} children"
+        )
+
+
+def split_builtin_model(children: list[Child], tensors: Tensors, cut: int) -> SplitModel:
+    """Return the built-in model on the native kernels."""
+    check_cut(cut, len(children))
+    return SplitModel(
+        front=_build_chain(children, range(cut), tensors),
+        back=_build_chain(children, range(cut, len(children)), tensors),
+        initial_tensors=tensors,
+        buffer_names=[],
+        activation_shape=children[cut].input_shape,
+        front_forward_flops=_list_forward_flops(children[:cut]),
+        back_forward_flops=_list_forward_flops(children[cut:]),
+        child_count=len(children),
+        has_channels_last_input=children[0].kind == "block",
+        has_batch_norm=False,
+    )
+
+
+def _build_chain(children: list[Child], indices: range, tensors: Tensors) -> Chain:
+    stages: list[Stage] = []
+    for index in indices:
+        child, input_count = children[index], children[index].input_shape[0]
+        if child.kind == "block":
+            # The last block writes channels first, so that `flatten` needs no stage.
+            is_last_block = children[index + 1].kind == "flatten"
+            _, height, width = child.input_shape
+            block = kernels.ConvBlock(
+                height, width, input_count, child.output_shape[0], is_last_block
+            )
+            stages.append(ConvStage(child.get_prefix(), block))
+        elif child.kind == "linear":
+            linear = kernels.Linear(
+                input_count, child.output_shape[0], has_relu=index + 1 in indices
+            )
+            stages.append(LinearStage(child.get_prefix(), linear))
+        elif child.kind == "relu" and index == indices[0]:
+            stages.append(ReluStage(input_count))
+    own_tensors = {
+        name: value for name, value in tensors.items() if int(name.split(".")[0]) in indices
+    }
+    return Chain(stages, own_tensors, ())
+
+
+def _list_forward_flops(children: list[Child]) -> list[int]:
+    return [
+        2 * math.prod(child.get_weight_shape()) * math.prod(child.input_shape[1:])
+        for child in filter(Child.has_parameters, children)
+    ]

@@ -1,0 +1,39 @@
+"""Random linear checksums, which audit a merge without storing its payloads.
+
+For a version's merged sum, `compute_checksums(sum)` equals `combine_checksums` of the weights and
+checksums of its contributions.
+"""
+
+import functools
+import hashlib
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitsplit.learning.layout import Array
+
+CHECKSUM_COUNT = 2
+CHECKSUM_MODULUS = 2**64
+
+
+@functools.lru_cache(maxsize=4)
+def _generate_coefficients(value_count: int) -> NDArray[np.uint64]:
+    """Return odd coefficients: they are invertible, so any one wrong value changes a checksum."""
+    stream = hashlib.shake_128(b"orbitsplit").digest(8 * CHECKSUM_COUNT * value_count)
+    coefficients: NDArray[np.uint64] = np.frombuffer(stream, "<u8") | np.uint64(1)
+    return coefficients.reshape(CHECKSUM_COUNT, value_count)
+
+
+def compute_checksums(values: Array) -> tuple[int, ...]:
+    """Return the checksums of a vector of signed integers, each in [0, CHECKSUM_MODULUS)."""
+    unsigned_values = values.astype(np.int64, copy=False).view(np.uint64)
+    return tuple(np.dot(_generate_coefficients(len(values)), unsigned_values).tolist())
+
+
+def combine_checksums(terms: Iterable[tuple[int, Sequence[int]]]) -> tuple[int, ...]:
+    """Return the checksums of a weighted sum, given each term's weight and checksums."""
+    totals = [0] * CHECKSUM_COUNT
+    for weight, checksums in terms:
+        totals = [total + weight * value for total, value in zip(totals, checksums, strict=True)]
+    return tuple(total % CHECKSUM_MODULUS for total in totals)

@@ -1,0 +1,107 @@
+"""The byte formats of activations, gradients and contributions. No size depends on a value."""
+
+from typing import Protocol
+
+import numpy as np
+
+from orbitsplit.learning.layout import Array, Buffer, FloatArray, Layout, view_bytes
+
+MAX_FIXED_POINT_VALUE = 2**31 - 1
+MAX_INT8_VALUE = 127
+
+
+class ActivationCodec(Protocol):
+    """Encodes one sensor's activations, or their gradient."""
+
+    def count_bytes(self, value_count: int) -> int:
+        """Return the encoded size of `value_count` values."""
+
+    def encode_values(self, values: FloatArray) -> Buffer:
+        """Return the encoding, which may alias `values`."""
+
+    def decode_values(self, data: Buffer) -> FloatArray:
+        """Return a vector, which may alias `data`."""
+
+
+class Float32ActivationCodec:
+    """Float32 values, without a copy."""
+
+    def count_bytes(self, value_count: int) -> int:
+        return 4 * value_count
+
+    def encode_values(self, values: FloatArray) -> Buffer:
+        return view_bytes(values)
+
+    def decode_values(self, data: Buffer) -> FloatArray:
+        return np.frombuffer(data, np.float32)
+
+
+class Uint8ActivationCodec:
+    """A float32 minimum and step, then `round((value - minimum) / step)` as one byte a value.
+
+    A non-finite value makes the step non-finite, so the receiver decodes non-finite values too.
+    """
+
+    def count_bytes(self, value_count: int) -> int:
+        return 8 + value_count
+
+    def encode_values(self, values: FloatArray) -> Buffer:
+        with np.errstate(all="ignore"):
+            minimum = values.min()
+            step = np.maximum((values.max() - minimum) / 255, np.finfo(np.float32).tiny)
+            levels = np.rint((values - minimum) / step).astype(np.uint8)
+        return b"".join((np.array([minimum, step], np.float32).data, levels.data))
+
+    def decode_values(self, data: Buffer) -> FloatArray:
+        minimum, step = np.frombuffer(data, np.float32, 2)
+        values = np.frombuffer(data, np.uint8, offset=8).astype(np.float32)
+        with np.errstate(all="ignore"):
+            values *= step
+            values += minimum
+        return values
+
+
+class PayloadCodec(Protocol):
+    """Encodes a contribution's vector of fixed-point integers."""
+
+    byte_count: int
+
+    def encode_values(self, values: Array) -> bytes:
+        """Return the payload for int32 `values`."""
+
+    def decode_values(self, payload: Buffer) -> Array:
+        """Return the integers that the merge adds."""
+
+
+class Int32PayloadCodec:
+    """Little-endian int32 values."""
+
+    def __init__(self, layout: Layout) -> None:
+        self.byte_count = 4 * layout.value_count
+
+    def encode_values(self, values: Array) -> bytes:
+        return values.astype("<i4", copy=False).tobytes()
+
+    def decode_values(self, payload: Buffer) -> Array:
+        return np.frombuffer(payload, "<i4")
+
+
+class Int8PayloadCodec:
+    """One int32 step for each tensor, then each value as an int8 multiple of its step."""
+
+    def __init__(self, layout: Layout) -> None:
+        self._slices = list(layout.slices.values())
+        self._sizes = [indices.stop - indices.start for indices in self._slices]
+        self.byte_count = 4 * len(self._slices) + layout.value_count
+
+    def encode_values(self, values: Array) -> bytes:
+        peaks = np.array([np.abs(values[indices]).max(initial=1) for indices in self._slices])
+        steps = np.minimum(-(-peaks // MAX_INT8_VALUE), MAX_FIXED_POINT_VALUE // MAX_INT8_VALUE)
+        levels = np.rint(values / np.repeat(steps, self._sizes)).astype(np.int8)
+        return bytes(steps.astype("<i4").tobytes() + levels.tobytes())
+
+    def decode_values(self, payload: Buffer) -> Array:
+        steps = np.frombuffer(payload, "<i4", len(self._slices)).astype(np.int64)
+        return np.repeat(steps, self._sizes) * np.frombuffer(
+            payload, np.int8, offset=4 * len(steps)
+        )

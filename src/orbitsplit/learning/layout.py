@@ -1,0 +1,58 @@
+"""The mapping between named tensors and one flat vector."""
+
+import math
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
+
+Buffer = bytes | bytearray | memoryview
+Array = NDArray[Any]
+FloatArray = NDArray[np.float32]
+Tensors = dict[str, Array]
+
+
+def parse_tensors(file: Buffer) -> Tensors:
+    """Return the tensors of a safetensors `file`, sorted by name."""
+    return dict(sorted(safetensors.numpy.load(bytes(file)).items()))
+
+
+def format_tensors(tensors: Mapping[str, Array]) -> bytes:
+    """Return a safetensors file. Equal tensors give equal bytes."""
+    return safetensors.numpy.save(
+        {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
+    )
+
+
+def view_bytes(array: Array) -> memoryview:
+    """Return the bytes of a C-contiguous `array` without copying them."""
+    return array.data.cast("B")
+
+
+class Layout:
+    """The tensors called `names`, each in row-major order, concatenated in that order."""
+
+    def __init__(self, tensors: Mapping[str, Array], names: Sequence[str]) -> None:
+        self.shapes = {name: tensors[name].shape for name in names}
+        self.slices: dict[str, slice] = {}
+        self.value_count = 0
+        for name, shape in self.shapes.items():
+            self.slices[name] = slice(self.value_count, self.value_count + math.prod(shape))
+            self.value_count += math.prod(shape)
+
+    def flatten_tensors(self, tensors: Mapping[str, Array]) -> FloatArray:
+        """Return a new float32 vector."""
+        vector = np.empty(self.value_count, np.float32)
+        for name, indices in self.slices.items():
+            vector[indices] = tensors[name].reshape(-1)
+        return vector
+
+    def view_tensor(self, vector: Array, name: str) -> Array:
+        """Return a view of one tensor of `vector`."""
+        return vector[self.slices[name]].reshape(self.shapes[name])
+
+    def view_tensors(self, vector: Array) -> Tensors:
+        """Return a view of every tensor of `vector`."""
+        return {name: self.view_tensor(vector, name) for name in self.slices}

@@ -1,0 +1,154 @@
+"""The interface between the protocol and the model: buffers in, buffers out."""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from orbitsplit.data.datasets import Dataset
+from orbitsplit.data.partition import Partition
+from orbitsplit.errors import InputError, JobError
+from orbitsplit.fleet.relays import build_relays
+from orbitsplit.learning import kernels
+from orbitsplit.learning.codecs import Float32ActivationCodec, Uint8ActivationCodec
+from orbitsplit.learning.layout import Buffer, FloatArray, format_tensors, parse_tensors
+from orbitsplit.learning.losses import Evaluation, compute_evaluation
+from orbitsplit.learning.merge import Update, build_merger
+from orbitsplit.learning.models import build_split_model
+from orbitsplit.learning.sessions import BackSession, FrontSession, TrainingSetup
+from orbitsplit.scenario import Scenario
+
+__all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "build_learner"]
+
+EVALUATION_BATCH_SIZE = 64
+BATCH_NORM_POLICY = (
+    "batch statistics in training (front: one sensor's batch; back: the batch of a step); "
+    "running statistics are averaged, outside the server optimiser"
+)
+
+
+class Learner:
+    """Starts sessions and evaluates versions. Many sessions may be open at once, on one thread."""
+
+    def __init__(
+        self, scenario: Scenario, dataset: Dataset, partition: Partition, relay_count: int
+    ) -> None:
+        training = scenario.training
+        self._scenario, self._dataset, self.partition = scenario, dataset, partition
+        self._model = model = build_split_model(
+            scenario.model, tuple(dataset.input_shape), dataset.class_count, scenario.seed
+        )
+        self.initial_version = format_tensors(model.initial_tensors)
+        self.buffer_names = model.buffer_names
+        self.merger = build_merger(scenario, self.initial_version, model.buffer_names, relay_count)
+        self.setup = TrainingSetup(
+            training,
+            scenario.strategy.logit_adjustment,
+            dataset.class_count,
+            model,
+            self.merger,
+            Uint8ActivationCodec() if training.activation_bits == 8 else Float32ActivationCodec(),
+            self._order_images(dataset.train_images),
+            dataset.train_labels.astype(np.min_scalar_type(dataset.class_count)),
+        )
+        self.value_count = self.merger.layout.value_count
+        self.front_byte_count = 4 * model.front.layout.value_count
+        self.activation_byte_count = self.setup.codec.count_bytes(
+            training.batch_size * math.prod(model.activation_shape)
+        )
+        self.update_byte_count = self.merger.payload_byte_count
+
+    def describe(self) -> dict[str, Any]:
+        """Return the model's shapes, sizes, costs and implementation, as JSON values.
+
+        FLOPs are those of dense convolution and linear layers, forward and backward.
+        """
+        model = self._model
+        stage_names = [
+            [type(stage).__name__.removesuffix("Stage").lower() for stage in chain.stages]
+            for chain in (model.front, model.back)
+        ]
+        uses_kernels = not {"conv", "linear"}.isdisjoint(stage_names[0] + stage_names[1])
+        # The first layer needs no gradient for its input.
+        front_flops = 3 * sum(model.front_forward_flops) - sum(model.front_forward_flops[:1])
+        return {
+            "input_shape": list(self._dataset.input_shape),
+            "activation_shape": list(model.activation_shape),
+            "class_count": self._dataset.class_count,
+            "child_count": model.child_count,
+            "cut": self._scenario.model.cut,
+            "value_count": self.value_count,
+            "parameter_count": len(model.front.gradient) + len(model.back.gradient),
+            "front_value_count": model.front.layout.value_count,
+            "front_byte_count": self.front_byte_count,
+            "activation_byte_count": self.activation_byte_count,
+            "update_byte_count": self.update_byte_count,
+            "front_flops_per_clip": front_flops,
+            "back_flops_per_clip": 3 * sum(model.back_forward_flops),
+            "kernel": kernels.get_instruction_set() if uses_kernels else _describe_torch_path(),
+            "front_stages": stage_names[0],
+            "back_stages": stage_names[1],
+            "batch_norm_policy": BATCH_NORM_POLICY
+            if model.has_batch_norm
+            else "no BatchNorm layer",
+        }
+
+    def start_front(self, front: Buffer, sensor: int, seed: int) -> FrontSession:
+        """Start the round of `sensor`, which must hold a clip, from a `BackSession.front`."""
+        return FrontSession(self.setup, front, self.partition.get_clip_indices(sensor), seed)
+
+    def start_back(self, version_file: Buffer, seed: int) -> BackSession:
+        """Start a relay's round from a version."""
+        return BackSession(self.setup, version_file, seed)
+
+    @np.errstate(all="ignore")
+    def evaluate(self, version_file: Buffer) -> Evaluation:
+        """Return the metrics of a version on the whole test set."""
+        front, back, images = self._model.front, self._model.back, self._dataset.test_images
+        tensors = {
+            name: value.astype(np.float32) for name, value in parse_tensors(version_file).items()
+        }
+        logits = []
+        for start in range(0, len(images), EVALUATION_BATCH_SIZE):
+            inputs = self._order_images(images[start : start + EVALUATION_BATCH_SIZE])
+            logits.append(back.evaluate(front.evaluate(inputs, tensors), tensors))
+        return compute_evaluation(np.concatenate(logits), self._dataset.test_labels)
+
+    def check_training(self) -> None:
+        """Take one step, so that forked processes share what it initialises lazily.
+
+        Raises `InputError` if the model cannot be trained.
+        """
+        back = self.start_back(self.initial_version, 0)
+        front = FrontSession(self.setup, back.front, np.zeros(1, np.int64), 0)
+        try:
+            front.backward(back.step([(0, *front.forward())])[0])
+        except (JobError, RuntimeError, ValueError, MemoryError) as error:
+            raise InputError(
+                f"the model (model.factory = {self._scenario.model.factory!r}) cannot be trained "
+                f"with training.batch_size = {self._scenario.training.batch_size}: {error}"
+            ) from error
+        back.finish([(0, front.get_weights(), 1)])
+
+    def _order_images(self, images: FloatArray) -> FloatArray:
+        """Return `images` in the front's memory order. One channel needs no copy."""
+        if self._model.has_channels_last_input:
+            images = images.transpose(0, 2, 3, 1)
+        return np.require(images, np.float32, "C")
+
+
+def build_learner(
+    scenario: Scenario, dataset: Dataset, partition: Partition, relay_count: int | None = None
+) -> Learner:
+    """Return a checked learner. `relay_count` defaults to that of the scenario's fleet."""
+    if relay_count is None:
+        relay_count = build_relays(scenario).count
+    learner = Learner(scenario, dataset, partition, relay_count)
+    learner.check_training()
+    return learner
+
+
+def _describe_torch_path() -> str:
+    if kernels.is_available():
+        return "pytorch (no block matches a native kernel)"
+    return "pytorch (slower: the native kernels were not compiled)"

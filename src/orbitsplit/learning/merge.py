@@ -1,0 +1,265 @@
+"""The fixed-point merge.
+
+A contribution is a vector of int32 values and its weight is an integer, so the open round is an
+int64 sum that does not depend on arrival order. Tensors are concatenated in name order.
+docs/learning.md specifies the arithmetic.
+"""
+
+import functools
+import math
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitsplit.errors import InputError, JobError
+from orbitsplit.learning.checksums import compute_checksums
+from orbitsplit.learning.codecs import (
+    MAX_FIXED_POINT_VALUE,
+    Int8PayloadCodec,
+    Int32PayloadCodec,
+    PayloadCodec,
+)
+from orbitsplit.learning.layout import (
+    Array,
+    Buffer,
+    FloatArray,
+    Layout,
+    Tensors,
+    format_tensors,
+    parse_tensors,
+)
+from orbitsplit.learning.strategies import MergeStrategy, RoundSummary, build_strategy
+from orbitsplit.scenario import Scenario, load_factory
+
+FIXED_POINT_SCALE = 2**20
+MAX_TOTAL_WEIGHT = 2**32  # times MAX_FIXED_POINT_VALUE is below 2**63
+FRACTIONAL_WEIGHT_UNIT = 256
+
+
+@dataclass(frozen=True)
+class Update:
+    """A relay's encoded change of the model. With a `defect`, the payload holds zeros."""
+
+    payload: bytes
+    defect: str | None
+    checksums: tuple[int, ...]
+
+
+class Merger:
+    """Encodes, weights and sums contributions, and computes versions. Holds no round state."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        initial_version_file: Buffer,
+        buffer_names: Collection[str],
+        relay_count: int,
+    ) -> None:
+        tensors = parse_tensors(initial_version_file)
+        self.layout = Layout(tensors, list(tensors))
+        self._settings = scenario.strategy
+        self._relay_count = relay_count
+        self._parameter_names = [name for name in tensors if name not in buffer_names]
+        self._buffer_names = [name for name in tensors if name in buffer_names]
+        self._scales = self.layout.flatten_tensors(
+            {
+                name: np.array(FIXED_POINT_SCALE if tensor.dtype.kind == "f" else 1)
+                for name, tensor in tensors.items()
+            }
+        )
+        training = scenario.training
+        codec_class = Int8PayloadCodec if training.update_bits == 8 else Int32PayloadCodec
+        self._codec: PayloadCodec = codec_class(self.layout)
+        self.payload_byte_count = self._codec.byte_count
+
+        # A round holds at most one contribution for each relay and admissible base version.
+        max_staleness = scenario.round.max_staleness_versions
+        self.max_weight = MAX_TOTAL_WEIGHT // (relay_count * (max_staleness + 1))
+        if self.max_weight == 0:
+            raise InputError(
+                f"round.max_staleness_versions = {max_staleness} with {relay_count} relays allows "
+                f"more than {MAX_TOTAL_WEIGHT} contributions in one round"
+            )
+        self._max_clip_count = (
+            training.sensors_per_round * training.steps_per_round * training.batch_size
+        )
+        self._create_strategy = _load_strategy_factory(scenario)
+        self._has_custom_weights = hasattr(self._create_strategy(), "get_weight")
+        self.initial_state = self._create_initial_state(tensors)
+
+    def encode_change(self, change: FloatArray) -> Update:
+        """Quantise `change`, a vector in the order of `layout`."""
+        with np.errstate(all="ignore"):
+            scaled = np.rint(change * self._scales)
+        defect = None
+        if not float(np.abs(scaled).max()) <= MAX_FIXED_POINT_VALUE:
+            defect = "out_of_range" if np.isfinite(change).all() else "non_finite"
+            scaled[:] = 0
+        payload = self._codec.encode_values(scaled.astype(np.int32))
+        return Update(payload, defect, compute_checksums(self._codec.decode_values(payload)))
+
+    def get_weight(self, clip_count: int, staleness: int) -> int:
+        """Return a weight in [1, max_weight], or 0 for a contribution without clips."""
+        if clip_count <= 0:
+            return 0
+        is_proportional = self._has_custom_weights or self._settings.weighting == "clips"
+        exponent = self._settings.staleness_exponent
+        if self._has_custom_weights:
+            relative_weight = self._get_custom_weight(clip_count, staleness)
+        else:
+            relative_weight = (clip_count if is_proportional else 1) * (1 + staleness) ** -exponent
+        unit = min(
+            FRACTIONAL_WEIGHT_UNIT if self._has_custom_weights or exponent else 1,
+            self.max_weight / (self._max_clip_count if is_proportional else 1),
+        )
+        return round(min(max(unit * relative_weight, 1), self.max_weight))
+
+    def check_payload(self, payload: Buffer) -> str | None:
+        """Return the reason to refuse `payload`, if there is one."""
+        if len(payload) != self.payload_byte_count:
+            return "wrong_shape"
+        values = self._codec.decode_values(payload)
+        if max(int(values.max()), -int(values.min())) > MAX_FIXED_POINT_VALUE:
+            return "out_of_range"
+        return None
+
+    def create_sum(self) -> NDArray[np.int64]:
+        """Return the sum of an empty round."""
+        return np.zeros(self.layout.value_count, np.int64)
+
+    def add_payload(self, merged_sum: NDArray[np.int64], payload: Buffer, weight: int) -> None:
+        """Add `weight` times a payload that `check_payload` accepted to `merged_sum`."""
+        if not 1 <= weight <= self.max_weight:
+            raise ValueError(f"weight = {weight} is outside [1, {self.max_weight}]")
+        merged_sum += np.multiply(self._codec.decode_values(payload), weight, dtype=np.int64)
+
+    def format_payload(self, payload: Buffer) -> bytes:
+        """Return a safetensors file of each tensor's change. Float64 holds it exactly."""
+        change = self._codec.decode_values(payload).astype(np.float64) / self._scales
+        return format_tensors(self.layout.view_tensors(change))
+
+    def commit(
+        self,
+        parent_file: Buffer,
+        state: Buffer,
+        merged_sum: NDArray[np.int64],
+        total_weight: int,
+        contribution_count: int,
+        version: int,
+    ) -> tuple[bytes, bytes]:
+        """Return the file and the strategy state of `version`: a pure function of the arguments."""
+        if total_weight <= 0:
+            raise ValueError(f"total_weight = {total_weight} must be positive")
+        tensors = parse_tensors(parent_file)
+        change = self.layout.view_tensors(merged_sum / float(total_weight) / self._scales)
+        for name in self._buffer_names:
+            tensors[name] = _update_buffer(name, tensors[name], change[name])
+        parameters = {name: tensors[name].astype(np.float64) for name in self._parameter_names}
+        summary = RoundSummary(version, contribution_count, total_weight, self._relay_count)
+        try:
+            with np.errstate(all="ignore"):
+                new_parameters, new_state = self._create_strategy().update_parameters(
+                    parameters,
+                    {name: change[name] for name in self._parameter_names},
+                    parse_tensors(state),
+                    summary,
+                )
+                tensors.update(self._convert_parameters(new_parameters))
+            state_file = format_tensors(_convert_finite_tensors(new_state, "state tensor", None))
+        except Exception as error:
+            raise JobError(
+                f"{self._describe_strategy()} failed at version {version}: "
+                f"{type(error).__name__}: {error}"
+            ) from error
+        return format_tensors(tensors), state_file
+
+    def _create_initial_state(self, tensors: Tensors) -> bytes:
+        parameters = {name: tensors[name].astype(np.float64) for name in self._parameter_names}
+        try:
+            state = self._create_strategy().create_state(parameters)
+            return format_tensors(_convert_finite_tensors(state, "state tensor", None))
+        except Exception as error:
+            raise InputError(
+                f"{self._describe_strategy()}: create_state failed: {type(error).__name__}: {error}"
+            ) from error
+
+    def _convert_parameters(self, parameters: Mapping[str, Array]) -> Tensors:
+        if differing_names := set(parameters) ^ set(self._parameter_names):
+            raise ValueError(f"missing or unknown parameters {sorted(map(str, differing_names))}")
+        converted = _convert_finite_tensors(parameters, "parameter", np.float32)
+        for name, tensor in converted.items():
+            if tensor.shape != self.layout.shapes[name]:
+                raise ValueError(
+                    f"parameter {name!r} has shape {tensor.shape}, "
+                    f"expected {self.layout.shapes[name]}"
+                )
+        return converted
+
+    def _get_custom_weight(self, clip_count: int, staleness: int) -> float:
+        call = f"{self._describe_strategy()}: get_weight({clip_count}, {staleness})"
+        try:
+            strategy: Any = self._create_strategy()
+            weight = float(strategy.get_weight(clip_count, staleness))
+        except Exception as error:
+            raise JobError(f"{call} failed: {type(error).__name__}: {error}") from error
+        if not math.isfinite(weight):
+            raise JobError(f"{call} returned {weight}, expected a finite number")
+        return weight
+
+    def _describe_strategy(self) -> str:
+        if self._settings.factory is None:
+            return f"strategy.optimizer = {self._settings.optimizer!r}"
+        return f"strategy.factory = {self._settings.factory!r}"
+
+
+def build_merger(
+    scenario: Scenario,
+    initial_version_file: Buffer,
+    buffer_names: Collection[str],
+    relay_count: int,
+) -> Merger:
+    """Return the merger of a job. `buffer_names` are the tensors that are not trained."""
+    return Merger(scenario, initial_version_file, buffer_names, relay_count)
+
+
+def _load_strategy_factory(scenario: Scenario) -> Callable[[], MergeStrategy]:
+    specification = scenario.strategy.factory
+    if specification is None:
+        return functools.partial(build_strategy, scenario.strategy)
+    factory: Callable[[], MergeStrategy] = load_factory(specification)
+    try:
+        strategy = factory()
+    except Exception as error:
+        raise InputError(
+            f"strategy.factory = {specification!r} failed when called without arguments: "
+            f"{type(error).__name__}: {error}"
+        ) from error
+    if not callable(getattr(strategy, "update_parameters", None)):
+        raise InputError(
+            f"strategy.factory = {specification!r} returned a {type(strategy).__name__}, "
+            "which has no method update_parameters"
+        )
+    return factory
+
+
+def _convert_finite_tensors(
+    tensors: Mapping[str, Array], kind: str, dtype: type[np.float32] | None
+) -> Tensors:
+    converted = {name: np.asarray(tensor, dtype) for name, tensor in tensors.items()}
+    for name, tensor in converted.items():
+        if not np.isfinite(tensor).all():
+            raise ValueError(f"{kind} {name!r} has non-finite values")
+    return converted
+
+
+def _update_buffer(name: str, parent: Array, change: Array) -> Array:
+    if parent.dtype.kind != "f":
+        return np.asarray(parent + np.rint(change).astype(np.int64)).astype(parent.dtype)
+    updated = np.asarray(parent + change).astype(parent.dtype)
+    if name.endswith("running_var"):
+        # A stale contribution's decrease is relative to an older, larger variance.
+        return np.where(updated < 0, parent, updated)
+    return updated

@@ -1,0 +1,53 @@
+"""The optimisers of sensors and relays, on flat vectors, with the formulas of `torch.optim`."""
+
+import math
+
+import numpy as np
+
+from orbitsplit.learning.layout import FloatArray
+from orbitsplit.scenario.sections.learning import Training
+
+ADAM_FIRST_DECAY = 0.9
+ADAM_SECOND_DECAY = 0.999
+ADAM_EPSILON = 1e-8
+
+
+class Optimizer:
+    """Updates `parameters` in place. The proximal term refers to their values at construction."""
+
+    def __init__(self, settings: Training, parameters: FloatArray) -> None:
+        self._settings = settings
+        self._parameters = parameters
+        self._step_count = 0
+        if settings.proximal_coefficient:
+            self._base_parameters = parameters.copy()
+        if settings.momentum or settings.optimizer == "adam":
+            self._first_moment = np.zeros_like(parameters)
+        if settings.optimizer == "adam":
+            self._second_moment = np.zeros_like(parameters)
+
+    def apply_gradient(self, gradient: FloatArray) -> None:
+        """Take one step. `gradient` is overwritten."""
+        settings = self._settings
+        if settings.weight_decay:
+            gradient += settings.weight_decay * self._parameters
+        if settings.proximal_coefficient:
+            gradient += settings.proximal_coefficient * (self._parameters - self._base_parameters)
+        if settings.optimizer == "adam":
+            gradient = self._compute_adam_direction(gradient)
+        elif settings.momentum:
+            self._first_moment *= settings.momentum
+            self._first_moment += gradient
+            gradient[:] = self._first_moment
+        gradient *= settings.learning_rate
+        self._parameters -= gradient
+
+    def _compute_adam_direction(self, gradient: FloatArray) -> FloatArray:
+        self._step_count += 1
+        self._first_moment += (1 - ADAM_FIRST_DECAY) * (gradient - self._first_moment)
+        self._second_moment += (1 - ADAM_SECOND_DECAY) * (gradient * gradient - self._second_moment)
+        first_correction = 1 - ADAM_FIRST_DECAY**self._step_count
+        second_correction = math.sqrt(1 - ADAM_SECOND_DECAY**self._step_count)
+        denominator = np.sqrt(self._second_moment) / second_correction + ADAM_EPSILON
+        direction: FloatArray = self._first_moment / first_correction / denominator
+        return direction

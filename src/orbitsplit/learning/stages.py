@@ -1,0 +1,170 @@
+"""Each half of a model is a chain of stages over one flat float32 vector.
+
+A stage holds no weights, so all sessions of a process share it. Images pass between stages in
+channels-last order.
+"""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+import numpy as np
+
+from orbitsplit.learning import kernels
+from orbitsplit.learning.layout import FloatArray, Layout, Tensors
+
+# The samples of one array, or of several in order. Shapes are ignored: stages know their own.
+Batch = FloatArray | list[FloatArray]
+
+
+class Stage(Protocol):
+    """A differentiable function of a batch and of named tensors."""
+
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+        """Return the output in training mode, and the context that `backward` requires."""
+
+    def backward(
+        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
+    ) -> FloatArray | None:
+        """Overwrite this stage's entries of `gradients`, and return the input's gradient."""
+
+    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        """Return the output in evaluation mode."""
+
+
+def concatenate_batch(batch: Batch, sample_shape: Sequence[int]) -> FloatArray:
+    """Return `batch` as one aligned, writable array. Only a list is copied."""
+    array = np.concatenate(batch) if isinstance(batch, list) else batch
+    return array.reshape(-1, *sample_shape)
+
+
+class ConvStage:
+    """The fused convolution, ReLU and pooling kernel."""
+
+    def __init__(self, prefix: str, kernel: kernels.ConvBlock) -> None:
+        self._weight, self._bias, self._kernel = f"{prefix}.weight", f"{prefix}.bias", kernel
+
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+        weight = tensors[self._weight]
+        output, mask = self._kernel.forward(inputs, weight, tensors[self._bias])
+        return output, (inputs, weight, mask)
+
+    def backward(
+        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
+    ) -> FloatArray | None:
+        inputs, weight, mask = context
+        return self._kernel.backward(
+            inputs,
+            weight,
+            mask,
+            gradient,
+            gradients[self._weight],
+            gradients[self._bias],
+            needs_input_gradient,
+        )
+
+    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        return self._kernel.evaluate(inputs, tensors[self._weight], tensors[self._bias])
+
+
+class LinearStage:
+    """The linear kernel."""
+
+    def __init__(self, prefix: str, kernel: kernels.Linear) -> None:
+        self._weight, self._bias, self._kernel = f"{prefix}.weight", f"{prefix}.bias", kernel
+
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+        output = self.evaluate(inputs, tensors)
+        return output, (inputs, tensors[self._weight], output)
+
+    def backward(
+        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
+    ) -> FloatArray | None:
+        inputs, weight, output = context
+        return self._kernel.backward(
+            inputs,
+            weight,
+            output,
+            gradient,
+            gradients[self._weight],
+            gradients[self._bias],
+            needs_input_gradient,
+        )
+
+    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        return self._kernel.forward(inputs, tensors[self._weight], tensors[self._bias])
+
+
+class ReluStage:
+    """ReLU on vectors of `feature_count` values."""
+
+    def __init__(self, feature_count: int) -> None:
+        self._shape = (feature_count,)
+
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+        output = self.evaluate(inputs, tensors)
+        return output, output > 0
+
+    def backward(
+        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
+    ) -> FloatArray | None:
+        input_gradient: FloatArray = concatenate_batch(gradient, self._shape) * context
+        return input_gradient
+
+    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        return np.maximum(concatenate_batch(inputs, self._shape), np.float32(0))
+
+
+class Chain:
+    """One half of a model. Its vector holds the trained parameters first, then the buffers."""
+
+    def __init__(
+        self, stages: Sequence[Stage], tensors: Tensors, buffer_names: Collection[str]
+    ) -> None:
+        self.stages = list(stages)
+        parameter_names = [name for name in tensors if name not in buffer_names]
+        self.layout = Layout(tensors, sorted(tensors, key=lambda name: name in buffer_names))
+        parameter_layout = Layout(tensors, parameter_names)
+        # A gradient is consumed before the next one is computed, so sessions share this vector.
+        self.gradient = np.zeros(parameter_layout.value_count, np.float32)
+        self._gradients = parameter_layout.view_tensors(self.gradient)
+
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, list[Any]]:
+        """Return the output in training mode, and each stage's context."""
+        contexts = []
+        for index, stage in enumerate(self.stages):
+            inputs, context = stage.forward(inputs, tensors, seed + index)
+            contexts.append(context)
+        return np.concatenate(inputs) if isinstance(inputs, list) else inputs, contexts
+
+    def backward(self, contexts: list[Any], gradient: Batch, needs_input_gradient: bool) -> Any:
+        """Overwrite `self.gradient`, consume `contexts`, and return the input's gradient."""
+        result: Any = gradient
+        for stage in reversed(self.stages):
+            context = contexts.pop()
+            result = stage.backward(
+                context, result, self._gradients, needs_input_gradient or bool(contexts)
+            )
+        return result
+
+    def evaluate(self, inputs: FloatArray, tensors: Tensors) -> FloatArray:
+        """Return the output in evaluation mode."""
+        for stage in self.stages:
+            inputs = stage.evaluate(inputs, tensors)
+        return inputs
+
+
+@dataclass(frozen=True)
+class SplitModel:
+    """Both halves of a model. FLOP counts are per clip, of each convolution or linear layer."""
+
+    front: Chain
+    back: Chain
+    initial_tensors: Tensors
+    buffer_names: list[str]
+    activation_shape: tuple[int, ...]
+    front_forward_flops: list[int]
+    back_forward_flops: list[int]
+    child_count: int
+    has_channels_last_input: bool
+    has_batch_norm: bool
