@@ -1,9 +1,7 @@
-"""Statuses, summaries and verdicts as plain text."""
+"""Statuses and summaries as plain text."""
 
 from collections.abc import Mapping
 from typing import Any
-
-MAX_LISTED_VIOLATION_COUNT = 5
 
 
 def format_duration(time_s: float) -> str:
@@ -65,36 +63,3 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
         f"{format_duration(summary['simulated_time_s'])} simulated, "
         f"{summary['wall_time_s']:.1f} s wall time"
     )
-
-
-def format_verdict(verdict: Mapping[str, Any], include_passed: bool) -> str:
-    """Return one line per check, with its first violations, and then the overall result."""
-    lines = []
-    for check in verdict["checks"]:
-        if check["passed"] and not include_passed:
-            continue
-        result = "passed" if check["passed"] else "VIOLATED"
-        lines.append(f"{check['promise']:<3} {result:<8} {check['title']}: {check['detail']}")
-        lines += [f"      {text}" for text in check["violations"][:MAX_LISTED_VIOLATION_COUNT]]
-    violated = list(dict.fromkeys(c["promise"] for c in verdict["checks"] if not c["passed"]))
-    if "error" in verdict:
-        lines.append(f"Verdict: the run could not be verified: {verdict['error']}")
-    elif verdict["passed"]:
-        lines.append(f"Verdict: passed, no violation in {len(verdict['checks'])} checks")
-    else:
-        lines.append(f"Verdict: VIOLATED {', '.join(violated)}")
-    return "\n".join(lines)
-
-
-def format_sweep_verdict(verdicts: Mapping[str, Mapping[str, Any]], job_count: int) -> str:
-    """Return the violations of a sweep's jobs, and then the overall result."""
-    violated = {name: verdict for name, verdict in verdicts.items() if not verdict["passed"]}
-    lines = [f"{name}:\n{format_verdict(verdict, False)}" for name, verdict in violated.items()]
-    scope = f"{len(verdicts)} verified jobs of {job_count}"
-    if violated:
-        lines.append(f"Verdict: VIOLATED in {len(violated)} of the {scope}")
-    elif verdicts:
-        lines.append(f"Verdict: passed, no violation in {scope}")
-    else:
-        lines.append("Verdict: none, because no job could be verified")
-    return "\n".join(lines)

@@ -8,17 +8,15 @@ from collections import Counter
 from collections.abc import Mapping
 from enum import IntEnum
 from pathlib import Path
-from typing import Annotated, Any, NoReturn
+from typing import TYPE_CHECKING, Annotated, Any, NoReturn
 
 import typer
 
-from orbitsplit.cli.formatting import (
-    describe_outcome,
-    format_status,
-    format_sweep_verdict,
-    format_verdict,
-)
+from orbitsplit.cli.formatting import describe_outcome, format_status
 from orbitsplit.errors import InputError, JobError
+
+if TYPE_CHECKING:
+    from orbitsplit.verify import SweepVerdict, Verdict
 
 
 class ExitStatus(IntEnum):
@@ -114,11 +112,7 @@ def launch_job(
     for key in ("unplanned_faults", "unfired_faults"):
         if summary.get(key):
             print(f"Warning: summary.json lists {len(summary[key])} {key}")
-    if result.verdict is not None:
-        print(format_verdict(result.verdict, include_passed=False))
-    if result.report_path is not None:
-        print(f"Report: {result.report_path}")
-    raise typer.Exit(get_exit_status([summary["status"]], [result.verdict]))
+    _exit_with_result([summary["status"]], result.verdict, result.report_path)
 
 
 @app.command("sweep")
@@ -149,12 +143,7 @@ def launch_sweep(
     statuses = [job.get_status() for job in result.jobs]
     counts = ", ".join(f"{count} {status}" for status, count in sorted(Counter(statuses).items()))
     print(f"Jobs: {counts}\nResults: {result.path / 'results.csv'}")
-    verdicts = {job.name: job.verdict for job in result.jobs if job.verdict is not None}
-    if verify:
-        print(format_sweep_verdict(verdicts, len(result.jobs)))
-    if result.report_path is not None:
-        print(f"Report: {result.report_path}")
-    raise typer.Exit(get_exit_status(statuses, list(verdicts.values())))
+    _exit_with_result(statuses, result.verdict, result.report_path)
 
 
 @app.command("status")
@@ -178,17 +167,17 @@ def print_history(
     from orbitsplit.records.export import write_history
     from orbitsplit.records.run import load_run
 
-    write_history(load_run(run), sys.stdout.buffer, links=links, contribution=contribution)
+    write_history(load_run(run), sys.stdout, links=links, contribution=contribution)
 
 
 @app.command("verify")
 def print_verdict(path: RunOrSweepPath, as_json: JsonFlag = False) -> None:
     """Check every promise; exit with 1 on a violation."""
-    from orbitsplit.verify import verify_run
+    from orbitsplit.verify import verify_path
 
-    verdict = verify_run(path).to_dict()
-    print(_format_json(verdict) if as_json else format_verdict(verdict, include_passed=True))
-    raise typer.Exit(get_exit_status([], [verdict]))
+    verdict = verify_path(path)
+    print(_format_json(verdict.to_dict()) if as_json else verdict.format_text())
+    raise typer.Exit(get_exit_status([], not verdict.passed))
 
 
 @app.command("recover")
@@ -209,13 +198,25 @@ def write_report_files(path: RunOrSweepPath) -> None:
     print(f"Report: {write_report(path)}")
 
 
-def get_exit_status(statuses: list[str], verdicts: list[dict[str, Any] | None]) -> ExitStatus:
-    """Return the most severe exit status among some jobs' statuses and verdicts."""
-    if "failed" in statuses or any(verdict and not verdict["passed"] for verdict in verdicts):
+def get_exit_status(statuses: list[str], has_violation: bool) -> ExitStatus:
+    """Return the most severe exit status among some jobs' statuses and their verdict."""
+    if has_violation or "failed" in statuses:
         return ExitStatus.FAILURE
     if "target_not_reached" in statuses:
         return ExitStatus.TARGET_NOT_REACHED
     return ExitStatus.SUCCESS
+
+
+def _exit_with_result(
+    statuses: list[str], verdict: "Verdict | SweepVerdict | None", report_path: Path | None
+) -> NoReturn:
+    if verdict is not None:
+        if not verdict.passed:
+            print(verdict.format_text())
+        print(f"Verdict: {verdict.format_result()}")
+    if report_path is not None:
+        print(f"Report: {report_path}")
+    raise typer.Exit(get_exit_status(statuses, verdict is not None and not verdict.passed))
 
 
 def _format_json(content: Mapping[str, Any]) -> str:

@@ -50,11 +50,13 @@ class ForkServer:
     def serve_tasks(self) -> None:
         try:
             while True:
-                readable = select.select([self._connection, self._wakeup_reader], [], [])[0]
+                readable = select.select([self._connection.fileno(), self._wakeup_reader], [], [])[
+                    0
+                ]
                 if self._wakeup_reader in readable:
                     os.read(self._wakeup_reader, 65536)
                     self._reap_children()
-                if self._connection in readable:
+                if self._connection.fileno() in readable:
                     message = self._connection.recv(MAX_MESSAGE_BYTE_COUNT)
                     if not message:
                         return

@@ -5,7 +5,7 @@ import os
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import MAX_PROCESS_COUNT
@@ -24,6 +24,9 @@ from orbitsplit.experiment.scheduler import Job, ProgressCallback, Scheduler, ru
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Overrides, Scenario, apply_overrides, load_scenario
 
+if TYPE_CHECKING:
+    from orbitsplit.verify import Verdict
+
 PathLike = str | os.PathLike[str]
 
 
@@ -32,7 +35,7 @@ class JobResult(Run):
     """An ended job's run directory, with the verdict and the report if they were produced."""
 
     path: Path
-    verdict: dict[str, Any] | None
+    verdict: "Verdict | None"
     report_path: Path | None
 
 

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.executor import Executor, JobSize, Task, TaskKind, TaskResult
@@ -18,6 +18,9 @@ from orbitsplit.experiment.output_directory import (
 )
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
+
+if TYPE_CHECKING:
+    from orbitsplit.verify import Verdict
 
 POLL_INTERVAL_S = 0.1
 MAX_ATTEMPT_COUNT = 5
@@ -35,7 +38,7 @@ class Job:
     size: JobSize | None = None
     state: Literal["pending", "running", "verifying", "ended"] = "pending"
     summary: dict[str, Any] | None = None
-    verdict: dict[str, Any] | None = None
+    verdict: "Verdict | None" = None
     restart_reasons: list[str] = field(default_factory=list)
     attempt_count: int = 0  # Since the last attempt that committed a version.
     start_version_count: int = 0
@@ -208,9 +211,8 @@ class Scheduler:
 
     def _accept_summary(self, job: Job, summary: dict[str, Any]) -> None:
         job.summary = summary
-        verdict_path = job.directory / VERDICT_FILE_NAME
-        if verdict_path.exists():
-            job.verdict = read_json(verdict_path, dict[str, Any])
+        if (job.directory / VERDICT_FILE_NAME).exists():
+            job.verdict = _read_verdict(job.directory)
         needs_verdict = self.verify and job.verdict is None
         job.state = (
             "verifying" if needs_verdict and (job.directory / "run.json").exists() else "ended"
@@ -222,7 +224,22 @@ class Scheduler:
         if result.outcome == "lost" and attempt_count < MAX_ATTEMPT_COUNT:
             return
         if result.outcome == "completed":
-            job.verdict = read_json(job.directory / VERDICT_FILE_NAME, dict[str, Any])
+            job.verdict = _read_verdict(job.directory)
         else:
-            job.verdict = {"passed": False, "checks": [], "error": result.reason}
+            job.verdict = _create_error_verdict(job.directory, result.reason)
         job.state = "ended"
+
+
+# The checker imports NumPy, which must not delay the start of the fork server.
+def _read_verdict(directory: Path) -> "Verdict":
+    from orbitsplit.verify import Verdict
+
+    return read_json(directory / VERDICT_FILE_NAME, Verdict)
+
+
+def _create_error_verdict(directory: Path, reason: str) -> "Verdict":
+    from orbitsplit.verify import Check, Verdict
+
+    check = Check("record", "The run directory can be verified")
+    check.add_violation(reason)
+    return Verdict(str(directory), "failed", [check])

@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
@@ -22,6 +22,9 @@ from orbitsplit.experiment.output_directory import (
 )
 from orbitsplit.experiment.scheduler import Job, ProgressCallback, Scheduler, run_tasks
 from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
+
+if TYPE_CHECKING:
+    from orbitsplit.verify import SweepVerdict
 
 # These groups of tables determine a job's size, so each distinct value is built before the start.
 NODE_TABLES = ("fleet", "constellation")
@@ -56,6 +59,7 @@ class SweepResult:
     path: Path
     jobs: list[Job]
     rows: list[dict[str, Any]]
+    verdict: "SweepVerdict | None"
     report_path: Path | None
 
 
@@ -111,7 +115,8 @@ def run_sweep(
         write_json(directory / SWEEP_FILE_NAME, msgspec.to_builtins(record))
         scheduler.run_jobs()
         report_path = scheduler.write_report(directory) if report else None
-    return SweepResult(directory, jobs, [format_row(job) for job in jobs], report_path)
+    verdict = _combine_verdicts(directory, jobs) if verify else None
+    return SweepResult(directory, jobs, [format_row(job) for job in jobs], verdict, report_path)
 
 
 def format_row(job: Job) -> dict[str, Any]:
@@ -121,7 +126,7 @@ def format_row(job: Job) -> dict[str, Any]:
         if not isinstance(value, list | dict):
             row.setdefault(key, value)
     if job.verdict is not None:
-        row["verified"] = job.verdict["passed"]
+        row["verified"] = job.verdict.passed
     return row
 
 
@@ -157,6 +162,17 @@ class _ResultTable:
             write_table(self._path, [format_row(job) for job in jobs])
         if self._progress_callback is not None:
             self._progress_callback(jobs)
+
+
+def _combine_verdicts(directory: Path, jobs: Sequence[Job]) -> "SweepVerdict":
+    from orbitsplit.verify import SweepVerdict
+
+    return SweepVerdict(
+        str(directory),
+        jobs={job.name: job.verdict for job in jobs if job.verdict is not None},
+        errors={},
+        unstarted_jobs=[job.name for job in jobs if job.verdict is None],
+    )
 
 
 def _require_same_sweep(directory: Path, current: SweepRecord) -> None:

@@ -1,0 +1,126 @@
+"""Each command's output and exit status."""
+
+import json
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from orbitsplit.cli.main import get_exit_status
+
+QUICK_OPTIONS = ("--no-verify", "--no-report", "--processes", 1)
+
+
+def test_help_and_launcher_import_no_heavy_library():
+    program = (
+        "import sys, orbitsplit, orbitsplit.cli.main;"
+        "orbitsplit.run_job, orbitsplit.run_sweep, orbitsplit.load_run, orbitsplit.read_status;"
+        "print(sorted({'torch', 'matplotlib', 'dask', 'numpy'} & set(sys.modules)))"
+    )
+    assert subprocess.check_output([sys.executable, "-c", program], text=True).strip() == "[]"
+
+
+def test_run_prints_progress_verdict_and_report_path(reference_run):
+    directory, command = reference_run
+    assert "aggregator satellite-" in command.stderr
+    verdict_line, report_line = command.stdout.splitlines()[-2:]
+    assert verdict_line.startswith("Verdict: no violation")
+    assert report_line == f"Report: {directory / 'report.html'}"
+    assert (directory / "report.html").is_file()
+    assert not (directory / ".orbitsplit-cache").exists()
+
+
+def test_status_of_finished_run(reference_run, start_command):
+    status = json.loads(start_command("status", reference_run[0], "--json").expect_exit(0).stdout)
+    assert status["state"] == "finished"
+    assert status["version"] >= 4
+    assert len(status["replicas"]) >= 5
+    assert status["processes"] == []
+    assert "State: finished" in start_command("status", reference_run[0]).expect_exit(0).stdout
+
+
+@pytest.mark.parametrize(("options", "key"), [((), "client"), (("--links",), "byte_count")])
+def test_history_prints_json_lines(reference_run, start_command, options, key):
+    lines = start_command("history", reference_run[0], *options).expect_exit(0).stdout.splitlines()
+    assert lines
+    assert all(key in json.loads(line) for line in lines)
+
+
+def test_verify_exits_with_1_on_a_violation(reference_run, start_command, tmp_path):
+    directory = shutil.copytree(reference_run[0], tmp_path / "run")
+    assert json.loads(start_command("verify", directory, "--json").expect_exit(0).stdout)["passed"]
+    versions = directory / "versions"
+    shutil.copy(versions / "000001.safetensors", versions / "000002.safetensors")
+    assert "VIOLATED" in start_command("verify", directory).expect_exit(1).stdout
+
+
+def test_recover_rebuilds_the_versions(reference_run, start_command, tmp_path):
+    directory = reference_run[0]
+    start_command("recover", directory, "--output", tmp_path).expect_exit(0)
+    expected = {path.name: path.read_bytes() for path in directory.glob("versions/*.safetensors")}
+    assert {path.name: path.read_bytes() for path in tmp_path.rglob("*.safetensors")} == expected
+    start_command("recover", directory, "--output", tmp_path).expect_exit(2)
+
+
+def test_init_does_not_overwrite(start_command, tmp_path):
+    start_command("init", directory=tmp_path).expect_exit(0)
+    assert len(list(tmp_path.glob("*.toml"))) == 2
+    assert "already exists" in start_command("init", tmp_path).expect_exit(2).stderr
+
+
+@pytest.mark.parametrize("name", ["status", "history", "verify"])
+def test_reading_another_directory_is_invalid_input(start_command, tmp_path, name):
+    assert str(tmp_path) in start_command(name, tmp_path).expect_exit(2).stderr
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_text"),
+    [
+        (("--set", "training.learning_rat=1"), "learning_rate"),
+        (("--processes", 0), "--processes 0"),
+        (
+            ("--set", "data.species_per_relay=5"),
+            "species_per_relay",
+        ),  # Found by building the world.
+    ],
+)
+def test_invalid_input_leaves_no_directory(
+    start_command, tiny_scenario_path, tmp_path, options, expected_text
+):
+    command = start_command("run", tiny_scenario_path, "--output", tmp_path / "a" / "b", *options)
+    assert expected_text in command.expect_exit(2).stderr
+    assert "Traceback" not in command.stderr
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("arguments", [("run",), ("run", "--resume"), ("sweep",)])
+def test_existing_directory_is_not_changed(start_command, tiny_scenario_path, tmp_path, arguments):
+    shutil.copy(tiny_scenario_path, tmp_path / "scenario.toml")
+    command = start_command(*arguments, tiny_scenario_path, "--output", tmp_path).expect_exit(2)
+    assert "already exists" in command.stderr
+    assert [path.name for path in tmp_path.iterdir()] == ["scenario.toml"]
+
+
+def test_resuming_finished_run_only_reports_it(reference_run, start_command, tiny_scenario_path):
+    directory = reference_run[0]
+    summary = (directory / "summary.json").read_bytes()
+    arguments = ("run", tiny_scenario_path, "--output", directory, "--resume", "--no-report")
+    assert "Verdict: no violation" in start_command(*arguments).expect_exit(0).stdout
+    refused = start_command(*arguments, "--set", "seed=2").expect_exit(2)
+    assert "seed was 1 and is now 2" in refused.stderr
+    assert (directory / "summary.json").read_bytes() == summary
+
+
+def test_missed_target_exits_with_3(start_command, tiny_scenario_path, tmp_path):
+    overrides = ("--set", "stop.target_macro_recall=1", "--set", "stop.max_versions=1")
+    command = start_command(
+        "run", tiny_scenario_path, "--output", tmp_path, *overrides, *QUICK_OPTIONS
+    )
+    assert "did not reach the target" in command.expect_exit(3).stdout
+
+
+def test_violation_outranks_missed_target():
+    assert get_exit_status(["target_not_reached"], True) == 1
+    assert get_exit_status(["target_not_reached", "failed"], False) == 1
+    assert get_exit_status(["target_not_reached", "finished"], False) == 3

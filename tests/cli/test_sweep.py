@@ -1,0 +1,101 @@
+"""Sweeps with real processes."""
+
+import csv
+import json
+import os
+
+import pytest
+
+from orbitsplit import load_run, read_status
+
+
+@pytest.fixture
+def write_sweep(tiny_scenario_path, tmp_path):
+    def write(grid):
+        path = tmp_path / "sweep.toml"
+        path.write_text(f"base = {json.dumps(str(tiny_scenario_path))}\n[grid]\n{grid}\n")
+        return path
+
+    return write
+
+
+def read_results(directory):
+    with (directory / "results.csv").open(newline="") as stream:
+        return list(csv.DictReader(stream))
+
+
+def test_failed_job_spares_the_others(
+    start_command, write_sweep, reference_run, read_digests, tmp_path
+):
+    directory = tmp_path / "output"
+    sweep_path = write_sweep('"training.learning_rate" = [1e30, 0.05]')
+    command = start_command("sweep", sweep_path, "--output", directory, "--processes", 2)
+    assert command.expect_exit(1).stdout.endswith(f"Report: {directory / 'report.html'}\n")
+    failed, finished = read_results(directory)
+    assert (failed["status"], finished["status"]) == ("failed", "finished")
+    assert "diverged" in failed["reason"]
+    assert finished["training.learning_rate"] == "0.05"
+    assert finished["verified"] == "true"
+    assert finished["final_digest"] == read_digests(reference_run[0])[-1]
+    assert read_status(directory)["state"] == "finished"
+    verdict = json.loads(start_command("verify", directory, "--json").expect_exit(0).stdout)
+    assert verdict["passed"]
+
+
+def test_rerun_skips_finished_jobs_and_refuses_changed_settings(
+    start_command, write_sweep, reference_run, read_digests, wait_for_exit, tmp_path
+):
+    directory = tmp_path / "output"
+    arguments = ("sweep", write_sweep("seed = [2, 1]"), "--output", directory, "--no-report")
+    arguments += ("--no-verify",)
+    command = start_command(*arguments, "--processes", 1, shell_prefix=pin_to_one_core())
+    command.wait_until((directory / "results.csv").exists)
+    first, second = (directory / "jobs" / row["job"] for row in read_results(directory))
+    command.wait_until((first / "summary.json").exists)
+    command.wait_for_version(second, 1)
+    descendants = command.list_descendants()
+    command.process.kill()
+    command.expect_exit(-9)
+    wait_for_exit(descendants)
+    status = read_status(directory)
+    assert status["state"] == status["jobs"][second.name]["state"] == "interrupted"
+    first_summary = (first / "summary.json").read_bytes()
+
+    refused = start_command(*arguments, "--set", "stop.max_versions=5").expect_exit(2)
+    assert "stop.max_versions was 4 and is now 5" in refused.stderr
+    start_command(*arguments, "--processes", 2).expect_exit(0)
+    assert (first / "summary.json").read_bytes() == first_summary
+    assert read_digests(second) == read_digests(reference_run[0])
+    assert [row["status"] for row in read_results(directory)] == ["finished", "finished"]
+
+
+def test_job_with_unplanned_fault_runs_again(
+    start_command, write_sweep, reference_run, read_digests, tmp_path
+):
+    directory = tmp_path / "output"
+    command = start_command(
+        "sweep", write_sweep("seed = [1]"), "--output", directory, "--no-report", "--no-verify"
+    )
+    command.wait_until((directory / "results.csv").exists)
+    job_directory = directory / "jobs" / read_results(directory)[0]["job"]
+    command.wait_until(lambda: job_directory.is_dir() and read_status(job_directory)["processes"])
+    coordinator = command.get_coordinator()
+    coordinator.suspend()
+    entries = read_status(job_directory)["processes"]
+    (pid,) = (entry["pid"] for entry in entries if "relay-0" in entry["nodes"])
+    next(process for process in coordinator.children() if process.pid == pid).kill()
+    coordinator.resume()
+    assert "unplanned faults" in command.expect_exit(0).stderr
+    assert load_run(job_directory).summary["unplanned_faults"] == []
+    assert read_digests(job_directory) == read_digests(reference_run[0])
+
+
+def test_invalid_job_is_refused_before_any_job_starts(start_command, write_sweep, tmp_path):
+    sweep_path = write_sweep('"data.species_per_relay" = [3, 5]')
+    command = start_command("sweep", sweep_path, "--output", tmp_path / "output").expect_exit(2)
+    assert "species_per_relay = 5" in command.stderr
+    assert not (tmp_path / "output").exists()
+
+
+def pin_to_one_core():
+    return f"exec taskset -c {max(os.sched_getaffinity(0))}"

@@ -1,0 +1,103 @@
+"""Retry limits and input checks, with an executor whose outcomes are scripted."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from orbitsplit import InputError, load_scenario
+from orbitsplit.experiment.executor import TaskResult
+from orbitsplit.experiment.output_directory import describe_inputs, require_same_inputs
+from orbitsplit.experiment.scheduler import MAX_ATTEMPT_COUNT, Job, Scheduler
+from orbitsplit.experiment.sweep import format_row, select_checked_jobs
+
+
+class ScriptedExecutor:
+    def __init__(self, execute_task):
+        self.tasks = []
+        self._execute_task = execute_task
+        self._results = []
+
+    def has_capacity(self, task):
+        return True
+
+    def start_task(self, task):
+        self.tasks.append(task)
+        outcome = self._execute_task(task, Path(task.directory), len(self.tasks))
+        self._results.append(TaskResult(task=task, outcome=outcome, reason="scripted"))
+
+    def wait_for_results(self, timeout_s):
+        results, self._results = self._results, []
+        return results
+
+
+def run_scripted_job(directory, is_sweep, execute_task):
+    job = Job("job", load_scenario(), directory)
+    executor = ScriptedExecutor(execute_task)
+    Scheduler(executor, [job], directory, is_sweep, process_limit=None, verify=True).run_jobs()
+    return job, executor.tasks
+
+
+@pytest.mark.parametrize("is_sweep", [False, True])
+def test_job_that_is_always_lost_fails(tmp_path, is_sweep):
+    job, tasks = run_scripted_job(tmp_path, is_sweep, lambda *_: "lost")
+    assert len(tasks) == MAX_ATTEMPT_COUNT
+    assert json.loads((tmp_path / "summary.json").read_text())["status"] == "failed"
+    assert "scripted" in job.summary["reason"]
+
+
+def test_attempts_that_commit_a_version_do_not_count(tmp_path):
+    def execute_task(task, directory, task_count):
+        if task_count <= 2 * MAX_ATTEMPT_COUNT:
+            (directory / "run.json").write_text("{}")
+            (directory / "versions").mkdir(exist_ok=True)
+            (directory / "versions" / f"{task_count:06d}.json").write_text("{}")
+        return "lost"
+
+    _, tasks = run_scripted_job(tmp_path, False, execute_task)
+    resume_flags = [task.resume for task in tasks if task.kind == "job"]
+    assert resume_flags == [False] + [True] * (3 * MAX_ATTEMPT_COUNT - 1)
+
+
+def test_sweep_row_never_holds_a_result_with_unplanned_faults(tmp_path):
+    def execute_task(task, directory, task_count):
+        assert not (directory / "summary.json").exists()
+        summary = {"status": "finished", "target_version": 7, "unplanned_faults": [{"pid": 1}]}
+        (directory / "summary.json").write_text(json.dumps(summary))
+        return "completed"
+
+    job, _ = run_scripted_job(tmp_path, True, execute_task)
+    assert format_row(job)["status"] == "failed"
+    assert "target_version" not in format_row(job)
+
+
+def test_failed_verification_is_not_a_pass(tmp_path):
+    def execute_task(task, directory, task_count):
+        if task.kind == "verify":
+            return "failed"
+        (directory / "run.json").write_text("{}")
+        (directory / "summary.json").write_text('{"status": "finished"}')
+        return "completed"
+
+    job, _ = run_scripted_job(tmp_path, False, execute_task)
+    assert not job.verdict.passed
+
+
+def test_changed_input_file_is_refused(tmp_path):
+    path = tmp_path / "moves.csv"
+    path.write_text("time_s,sensor,relay\n10,0,1\n")
+    scenario = load_scenario(None, {"mobility.trace_path": str(path)})
+    recorded = describe_inputs(scenario)
+    require_same_inputs(recorded, describe_inputs(scenario), "run")
+    path.write_text("time_s,sensor,relay\n100,0,1\n")
+    with pytest.raises(InputError, match=r"sha256\(mobility.trace_path\) was"):
+        require_same_inputs(recorded, describe_inputs(scenario), "run")
+
+
+def test_checked_jobs_cover_each_table_but_not_each_seed(tmp_path):
+    jobs = [
+        Job(f"{cut}-{seed}", load_scenario(None, {"model.cut": cut, "seed": seed}), tmp_path)
+        for cut in (1, 2)
+        for seed in (1, 2, 3)
+    ]
+    assert [job.name for job in select_checked_jobs(jobs)] == ["1-1", "2-1"]
