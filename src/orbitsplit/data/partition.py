@@ -13,12 +13,11 @@ from numpy.typing import NDArray
 from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.shares import Integers, Shares, draw_shares
 from orbitsplit.errors import InputError
-from orbitsplit.fleet.columns import get_index_column
+from orbitsplit.fleet.columns import get_index_column, read_node_table
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import MAX_CLIPS_PER_SENSOR, Data, LogNormalCount
-from orbitsplit.tables import read_table
 
 MAX_HELD_CLIP_COUNT = 200_000_000
 
@@ -72,11 +71,9 @@ def _create_partition(clip_indices: NDArray[np.int32], clip_counts: Integers) ->
 
 def _read_partition(path: Path, dataset: Dataset, sensor_count: int) -> Partition:
     """The order of the rows is irrelevant, and a repeated row holds the clip twice."""
-    table = read_table(path, {"sensor": int, "clip_index": int})
-    if table.row_count == 0:
-        raise InputError(f"{path}: there are no rows, so no sensor holds a clip")
-    sensors = get_index_column(path, table, "sensor", sensor_count)
-    clip_indices = get_index_column(path, table, "clip_index", len(dataset.train_labels))
+    table = read_node_table(path, {"sensor": int, "clip_index": int})
+    sensors = get_index_column(table, "sensor", sensor_count)
+    clip_indices = get_index_column(table, "clip_index", len(dataset.train_labels))
     keys = np.sort(sensors.astype(np.int64) << 32 | clip_indices)
     return _create_partition(keys.astype(np.int32), np.bincount(sensors, minlength=sensor_count))
 
@@ -127,14 +124,13 @@ def _divide_pools(generator: np.random.Generator, shares: Shares, pool_sizes: In
             cumulative = np.cumsum(weights[members])
             boundaries = np.floor(cumulative / cumulative[-1] * size + generator.random())
             counts[members] = np.diff(np.minimum(boundaries, size), prepend=0)
-    counts = counts.reshape(shares.weights.shape)
-    empty_sensors = np.flatnonzero(counts.sum(axis=1) == 0)
+    empty_sensors = np.flatnonzero(counts.reshape(shares.weights.shape).sum(axis=1) == 0)
     if empty_sensors.size:
         raise InputError(
             f'data.clips_per_sensor = "all" leaves {empty_sensors.size} sensors without a clip '
             f"(the first is sensor-{empty_sensors[0]}); use fewer sensors, less skew, or a count"
         )
-    return counts
+    return counts.reshape(shares.weights.shape)
 
 
 def _rank_within_pools(pools: Integers, pool_sizes: Integers, names: list[str]) -> Integers:

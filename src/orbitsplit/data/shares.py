@@ -74,10 +74,8 @@ def draw_shares(
         pool_weights = class_sizes * class_weights
         if settings.zipf_exponent == 0:
             is_allowed, class_pools = np.unique(is_allowed, axis=1, return_inverse=True)
-            clip_pools, pool_weights = (
-                class_pools[clip_pools],
-                np.bincount(class_pools, class_sizes),
-            )
+            clip_pools = class_pools[clip_pools]
+            pool_weights = np.bincount(class_pools, class_sizes).astype(np.float64)
             names = [
                 f"classes {np.flatnonzero(class_pools == pool).tolist()}"
                 for pool in range(len(pool_weights))

@@ -66,8 +66,9 @@ def _draw_species(settings: SyntheticCalls) -> NDArray[np.float64]:
     genera = generator.permuted(strata, axis=1).T
     offsets = generator.choice([-1.0, 0.0, 1.0], (settings.class_count, len(_PARAMETER_RANGES)))
     offsets[:, 0] = np.arange(settings.class_count) // genus_count - 1  # distinct within a genus
-    species: NDArray[np.float64] = genera[np.arange(settings.class_count) % genus_count]
-    return species + _SPECIES_SPREAD * offsets
+    genus_indices = np.arange(settings.class_count) % genus_count
+    species: NDArray[np.float64] = genera[genus_indices] + _SPECIES_SPREAD * offsets
+    return species
 
 
 def _render_calls(

@@ -1,5 +1,9 @@
-"""Checks on the columns of CSV files that refer to sensors, relays or clips."""
+"""CSV files whose columns refer to sensors, relays or clips by index."""
 
+import contextlib
+import dataclasses
+import re
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -7,23 +11,64 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
-from orbitsplit.tables import Table
+from orbitsplit.tables import Table, read_table
+
+_NODE_COLUMNS = ("sensor", "relay")
+_HEAD_BYTE_COUNT = 2**16
 
 
-def check_column(
-    path: Path, table: Table, column: str, is_valid: NDArray[np.bool_], requirement: str
-) -> None:
+def read_node_table(
+    path: Path, required: Mapping[str, type], optional: Mapping[str, type] = {}
+) -> Table:
+    """Read a table whose `sensor` and `relay` columns hold indices or names such as `relay-3`.
+
+    Integer columns parse several times faster, so only a column with a name near the start of the
+    file is read as text.
+    """
+    head = b""
+    with contextlib.suppress(OSError):  # read_table reports the cause
+        if path.is_file():
+            with path.open("rb") as stream:
+                head = stream.read(_HEAD_BYTE_COUNT)
+    named = [
+        column
+        for column in _NODE_COLUMNS
+        if column in required and re.search(column.encode() + rb"-\d", head, re.IGNORECASE)
+    ]
+    table = read_table(path, {**required, **dict.fromkeys(named, str)}, optional)
+    if table.row_count == 0:
+        raise InputError(f"{path}: the file has a header but no rows")
+    indices = {column: _parse_node_column(table, column) for column in named}
+    return dataclasses.replace(table, columns={**table.columns, **indices})
+
+
+def parse_node_index(label: str, tier: str) -> int | None:
+    """Return 3 for "3" or "relay-3" with `tier` "relay", and None for any other form."""
+    match = re.fullmatch(rf"(?:{tier}-)?([0-9]{{1,15}})", label, re.IGNORECASE)
+    return int(match[1]) if match else None
+
+
+def _parse_node_column(table: Table, column: str) -> NDArray[np.int64]:
+    labels, label_indices = np.unique(table[column], return_inverse=True)
+    parsed = [parse_node_index(label, column) for label in labels.tolist()]
+    indices = np.array([-1 if index is None else index for index in parsed])[label_indices]
+    check_column(table, column, indices >= 0, f"must be an index or a name such as {column}-3")
+    return indices
+
+
+def check_column(table: Table, column: str, is_valid: NDArray[np.bool_], requirement: str) -> None:
     """Raise `InputError` for the first row in which `is_valid` is false."""
     if not is_valid.all():
         row = int(np.argmin(is_valid))
+        value = table[column][row].item()
         raise InputError(
-            f"{path}, line {table.get_line(row)}: {column} = {table[column][row]} {requirement}"
+            f"{table.path}, line {table.get_line(row)}: {column} = {value!r} {requirement}"
         )
 
 
-def get_index_column(path: Path, table: Table, column: str, count: int) -> NDArray[Any]:
+def get_index_column(table: Table, column: str, count: int) -> NDArray[Any]:
     """Return `column` after checking that each value is in `range(count)`."""
     values = table[column]
     is_valid = (values >= 0) & (values < count)
-    check_column(path, table, column, is_valid, f"must be between 0 and {count - 1}")
+    check_column(table, column, is_valid, f"must be between 0 and {count - 1}")
     return values

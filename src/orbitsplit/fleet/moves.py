@@ -11,10 +11,9 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitsplit.fleet.columns import check_column, get_index_column
+from orbitsplit.fleet.columns import check_column, get_index_column, read_node_table
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.scenario.sections.sensors import MAX_DURATION_S
-from orbitsplit.tables import read_table
 from orbitsplit.units import NEVER_US, SECOND_US
 
 Integers = NDArray[np.int64]
@@ -92,7 +91,9 @@ class RandomWalk:
         self, sensors: Integers, move_counts: Integers, relays: Integers
     ) -> Integers:
         uniforms = self._destination_stream.draw_uniform(sensors, move_counts)
-        return self._neighbors[relays, (uniforms * self._neighbors.shape[1]).astype(np.int64)]
+        columns = (uniforms * self._neighbors.shape[1]).astype(np.int64)
+        destinations: Integers = self._neighbors[relays, columns]
+        return destinations
 
 
 class Trace:
@@ -129,7 +130,7 @@ class Trace:
     def compute_destinations(
         self, sensors: Integers, move_counts: Integers, relays: Integers
     ) -> Integers:
-        return self._relays[self._offsets[sensors] + move_counts].astype(np.int64)
+        return np.asarray(self._relays[self._offsets[sensors] + move_counts], dtype=np.int64)
 
 
 def compute_digest(scalars: tuple[object, ...], *arrays: NDArray[np.integer]) -> str:
@@ -144,18 +145,18 @@ def _read_trace(
     path: Path, sensor_count: int, relay_count: int
 ) -> tuple[Integers, Integers, Integers]:
     """Return sensors, times and relays, sorted by sensor and then time."""
-    table = read_table(path, {"time_s": float, "sensor": int, "relay": int})
+    table = read_node_table(path, {"time_s": float, "sensor": int, "relay": int})
     times_s = table["time_s"]
     is_valid = (times_s >= 0) & (times_s <= MAX_DURATION_S)
     requirement = f"must be between 0 and {MAX_DURATION_S:.0f} seconds from the start of the job"
-    check_column(path, table, "time_s", is_valid, requirement)
-    sensors = get_index_column(path, table, "sensor", sensor_count)
-    relays = get_index_column(path, table, "relay", relay_count)
+    check_column(table, "time_s", is_valid, requirement)
+    sensors = get_index_column(table, "sensor", sensor_count)
+    relays = get_index_column(table, "relay", relay_count)
     times_us = np.rint(times_s * SECOND_US).astype(np.int64)
     order = np.lexsort((times_us, sensors))
     sensors, times_us, relays = sensors[order], times_us[order], relays[order]
     is_repeat = (sensors[1:] == sensors[:-1]) & (times_us[1:] == times_us[:-1])
     is_valid[order[1:][is_repeat & (relays[1:] != relays[:-1])]] = False
     requirement = "contradicts an earlier line with the same sensor and time_s"
-    check_column(path, table, "relay", is_valid, requirement)
+    check_column(table, "relay", is_valid, requirement)
     return sensors, times_us, relays

@@ -7,11 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
-from orbitsplit.fleet.columns import check_column, get_index_column
+from orbitsplit.fleet.columns import check_column, get_index_column, read_node_table
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.sensors import MAX_DURATION_S
-from orbitsplit.tables import read_table
 from orbitsplit.units import SECOND_US
 
 MAX_SENSOR_COUNT = 10_000_000
@@ -88,18 +87,18 @@ def _convert_to_microseconds(seconds: NDArray[np.float64]) -> NDArray[np.int64]:
 
 
 def _apply_trait_file(path: Path, traits: dict[str, NDArray[np.float64]], count: int) -> None:
-    table = read_table(path, {"sensor": int}, dict.fromkeys(_TRAIT_RANGES, float))
+    table = read_node_table(path, {"sensor": int}, dict.fromkeys(_TRAIT_RANGES, float))
     columns = [column for column in _TRAIT_RANGES if column in table]
     if not columns:
         raise InputError(f"{path}: the header has none of the columns {', '.join(_TRAIT_RANGES)}")
-    sensors = get_index_column(path, table, "sensor", count)
+    sensors = get_index_column(table, "sensor", count)
     is_first = np.zeros(table.row_count, dtype=bool)
     is_first[np.unique(sensors, return_index=True)[1]] = True
-    check_column(path, table, "sensor", is_first, "is already on an earlier line")
+    check_column(table, "sensor", is_first, "is already on an earlier line")
     for column in columns:
         values = table[column]
         low, high = _TRAIT_RANGES[column]
         is_blank = np.isnan(values)
         is_valid = is_blank | ((values >= low) & (values <= high))
-        check_column(path, table, column, is_valid, f"must be between {low:g} and {high:g}")
+        check_column(table, column, is_valid, f"must be between {low:g} and {high:g}")
         traits[column][sensors[~is_blank]] = values[~is_blank]
