@@ -18,18 +18,10 @@ REPLICA_COUNT = 5
 class Region(Section):
     """A disc over which relays are spread evenly."""
 
-    name: Annotated[
-        str, Meta(min_length=1, description="Unique among the regions.")
-    ] = "region"
-    latitude_deg: Annotated[
-        float, Meta(ge=-90, le=90, description="Of the centre.")
-    ] = 0.0
-    longitude_deg: Annotated[
-        float, Meta(ge=-180, le=360, description="Of the centre.")
-    ] = 0.0
-    radius_km: Annotated[
-        float, Meta(ge=0, le=10000, description="Along the ground.")
-    ] = 100.0
+    name: Annotated[str, Meta(min_length=1, description="Unique among the regions.")] = "region"
+    latitude_deg: Annotated[float, Meta(ge=-90, le=90, description="Of the centre.")] = 0.0
+    longitude_deg: Annotated[float, Meta(ge=-180, le=360, description="Of the centre.")] = 0.0
+    radius_km: Annotated[float, Meta(ge=0, le=10000, description="Along the ground.")] = 100.0
     relay_count: Annotated[
         int, Meta(ge=1, le=MAX_RELAY_COUNT, description="Relays in this region.")
     ] = 10
@@ -41,9 +33,9 @@ class Region(Section):
         int | None,
         Meta(description="Replaces `fleet.sensors_per_relay`."),
     ] = None
-    sensor_kbit_s: Annotated[
-        float | None, Meta(description="Replaces `links.sensor_kbit_s`.")
-    ] = None
+    sensor_kbit_s: Annotated[float | None, Meta(description="Replaces `links.sensor_kbit_s`.")] = (
+        None
+    )
     relay_uplink_kbit_s: Annotated[
         float | None, Meta(description="Replaces `links.relay_uplink_kbit_s`.")
     ] = None
@@ -56,9 +48,7 @@ class Region(Section):
     ] = ()
     motion: Annotated[
         Literal["fixed", "balloon", "drone"],
-        Meta(
-            description="A `balloon` drifts; a `drone` has no satellite contact while landed."
-        ),
+        Meta(description="A `balloon` drifts; a `drone` has no satellite contact while landed."),
     ] = "fixed"
     drift_speed_m_s: Annotated[
         float, Meta(ge=0, le=100, description="Mean ground speed of a balloon.")
@@ -83,9 +73,7 @@ class Region(Section):
         for key in ("sensor_kbit_s", "relay_uplink_kbit_s", "relay_downlink_kbit_s"):
             rate = getattr(self, key)
             if rate is not None and not 0 < rate < float("inf"):
-                raise ValueError(
-                    f"{key} = {rate} of region {self.name!r} must be positive"
-                )
+                raise ValueError(f"{key} = {rate} of region {self.name!r} must be positive")
         sensor_count = self.sensors_per_relay
         if sensor_count is not None and not 1 <= sensor_count <= MAX_SENSORS_PER_RELAY:
             raise ValueError(
@@ -178,9 +166,7 @@ class Constellation(Section):
     ] = 80
     plane_count: Annotated[
         int,
-        Meta(
-            ge=1, description="Orbital planes. Must divide a Walker `satellite_count`."
-        ),
+        Meta(ge=1, description="Orbital planes. Must divide a Walker `satellite_count`."),
     ] = 8
     phasing: Annotated[
         int,
@@ -190,9 +176,7 @@ class Constellation(Section):
         float,
         Meta(ge=200, le=40000, description="Of a Walker orbit, above the equator."),
     ] = 580.0
-    inclination_deg: Annotated[
-        float, Meta(ge=0, le=180, description="Of a Walker orbit.")
-    ] = 53.0
+    inclination_deg: Annotated[float, Meta(ge=0, le=180, description="Of a Walker orbit.")] = 53.0
     start_utc: Annotated[
         datetime.datetime,
         Meta(description="Simulated time 0. A time without an offset is UTC."),
@@ -227,9 +211,7 @@ class Constellation(Section):
     ] = None
     format: Annotated[
         Literal["csv", "ion", "hdtn", "pycgr", "asabr"] | None,
-        Meta(
-            description="Of a contact plan. Required, because the dialects look alike."
-        ),
+        Meta(description="Of a contact plan. Required, because the dialects look alike."),
     ] = None
     relay_nodes: Annotated[
         tuple[Annotated[int, Meta(ge=0)], ...],
@@ -268,9 +250,7 @@ class Constellation(Section):
                 'kind = "contact_plan" needs format: "csv", "ion", "hdtn", "pycgr" or "asabr"'
             )
         if len(set(self.relay_nodes)) != len(self.relay_nodes):
-            raise ValueError(
-                f"relay_nodes = {list(self.relay_nodes)} repeats a node number"
-            )
+            raise ValueError(f"relay_nodes = {list(self.relay_nodes)} repeats a node number")
 
     def get_start_utc(self) -> datetime.datetime:
         """Return `start_utc` in the UTC time zone."""

@@ -1,0 +1,1 @@
+"""The contact plan, its file formats and contact graph routing."""

@@ -1,0 +1,126 @@
+"""One hour of the contact plan as flat arrays, and the file cache that processes share.
+
+A block file is three row counts followed by the arrays. It is memory-mapped, so a process pays
+only for the rows that it reads, and all processes share one copy.
+"""
+
+import contextlib
+import mmap
+from pathlib import Path
+
+import numpy as np
+
+from orbitsplit.contacts.rows import (
+    CONTACT_DTYPE,
+    REGION_PASS_DTYPE,
+    Contact,
+    RegionPass,
+    Rows,
+    compute_region_passes,
+    order_contacts,
+    select_overlapping,
+    select_rows,
+)
+from orbitsplit.contacts.sources import ContactSource, compute_digest
+from orbitsplit.fleet.geodesy import IntArray
+from orbitsplit.records.files import write_atomically
+from orbitsplit.units import SECOND_US
+
+BLOCK_US = 3600 * SECOND_US
+RETAINED_BLOCK_COUNT = 6
+# Increase this when the file layout or the computation of contacts changes.
+CACHE_FORMAT_VERSION = 1
+_ROW_DTYPES = (CONTACT_DTYPE, CONTACT_DTYPE, REGION_PASS_DTYPE)
+_INDEX_DTYPE = np.dtype("<i8")
+
+
+class Block:
+    """Everything that overlaps one hour. Rows become Python objects on first use."""
+
+    def __init__(self, buffer: bytes | mmap.mmap, node_count: int) -> None:
+        """Raise ValueError if `buffer` is truncated."""
+        header = np.frombuffer(buffer, _INDEX_DTYPE, len(_ROW_DTYPES) + node_count + 1)
+        offset, arrays = header.nbytes, []
+        for dtype, row_count in zip(_ROW_DTYPES, header[: len(_ROW_DTYPES)].tolist(), strict=True):
+            arrays.append(np.frombuffer(buffer, dtype, row_count, offset))
+            offset += arrays[-1].nbytes
+        self.contacts: Rows = arrays[0]  # Sorted by source, destination and start.
+        self.crosslinks: Rows = arrays[1]  # Sorted by start.
+        self.region_pass_rows: Rows = arrays[2]  # Sorted by start.
+        self._source_offsets = header[len(_ROW_DTYPES) :]
+        self._by_destination: dict[int, dict[int, list[Contact]]] = {}
+        self._by_source: dict[int, list[Contact]] = {}
+        self._region_passes: list[RegionPass] | None = None
+
+    def list_contacts(self, source: int) -> list[Contact]:
+        contacts = self._by_source.get(source)
+        if contacts is None:
+            rows = self.contacts[self._source_offsets[source] : self._source_offsets[source + 1]]
+            contacts = self._by_source[source] = [Contact(*row) for row in rows.tolist()]
+        return contacts
+
+    def get_contacts_by_destination(self, source: int) -> dict[int, list[Contact]]:
+        contacts = self._by_destination.get(source)
+        if contacts is None:
+            contacts = self._by_destination[source] = {}
+            for contact in self.list_contacts(source):
+                contacts.setdefault(contact.destination, []).append(contact)
+        return contacts
+
+    def list_region_passes(self) -> list[RegionPass]:
+        if self._region_passes is None:
+            self._region_passes = [RegionPass(*row) for row in self.region_pass_rows.tolist()]
+        return self._region_passes
+
+
+class BlockStore:
+    """Blocks by index: from memory, else from the cache directory, else computed."""
+
+    def __init__(
+        self, source: ContactSource, region_index: IntArray, cache_directory: Path | None
+    ) -> None:
+        self.source = source
+        self.node_count = source.satellite_count + len(region_index)
+        self._region_index = region_index
+        self._blocks: dict[int, Block] = {}
+        digest = compute_digest(CACHE_FORMAT_VERSION, source.digest, region_index)
+        self._directory = cache_directory and cache_directory / f"contacts-{digest[:32]}"
+
+    def get_block(self, index: int) -> Block:
+        block = self._blocks.pop(index, None) or self._map_block(index) or self._build_block(index)
+        self._blocks[index] = block
+        if len(self._blocks) > RETAINED_BLOCK_COUNT:
+            del self._blocks[next(iter(self._blocks))]
+        return block
+
+    def _map_block(self, index: int) -> Block | None:
+        if self._directory is None:
+            return None
+        try:
+            with open(f"{self._directory}/{index}.bin", "rb", buffering=0) as stream:
+                return Block(mmap.mmap(stream.fileno(), 0, prot=mmap.PROT_READ), self.node_count)
+        except (OSError, ValueError):
+            return None
+
+    def _build_block(self, index: int) -> Block:
+        data = self._encode_block(index * BLOCK_US, (index + 1) * BLOCK_US)
+        if self._directory is not None:
+            # A full or read-only cache costs only time: each process then computes the block.
+            with contextlib.suppress(OSError):
+                self._directory.mkdir(parents=True, exist_ok=True)
+                write_atomically(self._directory / f"{index}.bin", data, sync=True)
+        return self._map_block(index) or Block(data, self.node_count)
+
+    def _encode_block(self, start_us: int, end_us: int) -> bytes:
+        satellite_count = self.source.satellite_count
+        contacts = self.source.compute_contacts(start_us, end_us)
+        passes = compute_region_passes(contacts, satellite_count, self._region_index)
+        contacts = select_overlapping(contacts, start_us, end_us)
+        contacts = select_rows(contacts, order_contacts(contacts))
+        is_crosslink = np.maximum(contacts["source"], contacts["destination"]) < satellite_count
+        crosslinks = select_rows(contacts, is_crosslink)
+        crosslinks = select_rows(crosslinks, np.argsort(crosslinks["start_us"], kind="stable"))
+        arrays = (contacts, crosslinks, select_overlapping(passes, start_us, end_us))
+        source_offsets = np.searchsorted(contacts["source"], np.arange(self.node_count + 1))
+        header = np.concatenate([[len(array) for array in arrays], source_offsets])
+        return b"".join(array.data for array in (header.astype(_INDEX_DTYPE), *arrays))

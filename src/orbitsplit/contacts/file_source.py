@@ -1,0 +1,94 @@
+"""Maps the nodes of a contact plan file to the scenario's satellites and relays."""
+
+import logging
+from pathlib import Path
+
+import numpy as np
+
+from orbitsplit.contacts.readers import PlanFile, read_plan
+from orbitsplit.contacts.rows import select_rows
+from orbitsplit.contacts.sources import TableSource
+from orbitsplit.errors import InputError
+from orbitsplit.fleet.relays import Relays
+from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT, Constellation
+
+_logger = logging.getLogger(__name__)
+
+
+def load_table_source(scenario: Scenario, relays: Relays) -> TableSource:
+    """Read the plan of a constellation whose kind is `contact_plan`."""
+    settings = scenario.constellation
+    path = Path(str(settings.path))
+    plan = read_plan(path, str(settings.format), settings.get_start_utc())
+    if len({bool(node.tier) for node in plan.nodes}) > 1:
+        raise InputError(
+            f"{path}, {plan.node_locations[0]}: node {plan.nodes[0].number} is a bare number, but "
+            "other nodes are named satellite-N or relay-N; use one form"
+        )
+    if plan.nodes[0].tier:
+        satellite_count, numbers = _map_named_nodes(path, plan, relays.count)
+    elif settings.relay_nodes:
+        satellite_count, numbers = _map_listed_nodes(path, plan, settings, relays.count)
+    else:
+        satellite_count, numbers = _map_consecutive_nodes(path, plan, settings, relays.count)
+    if not REPLICA_COUNT <= satellite_count <= MAX_SATELLITE_COUNT:
+        raise InputError(
+            f"{path}: the plan has {satellite_count} satellites; {REPLICA_COUNT} replicas need at "
+            f"least {REPLICA_COUNT}, and the limit is {MAX_SATELLITE_COUNT}"
+        )
+    contacts = plan.contacts.copy()
+    for name in ("source", "destination"):
+        contacts[name] = np.array(numbers)[contacts[name]]
+    has_satellite = np.minimum(contacts["source"], contacts["destination"]) < satellite_count
+    if not has_satellite.all():
+        _logger.warning(
+            "%s: %d contacts between two relays are ignored", path, np.count_nonzero(~has_satellite)
+        )
+    plane_count = min(settings.plane_count, satellite_count)
+    plane_index = np.arange(satellite_count) * plane_count // satellite_count
+    return TableSource(select_rows(contacts, has_satellite), plane_index)
+
+
+def _map_named_nodes(path: Path, plan: PlanFile, relay_count: int) -> tuple[int, list[int]]:
+    satellite_count = max((n.number + 1 for n in plan.nodes if n.tier == "satellite"), default=0)
+    for node, location in zip(plan.nodes, plan.node_locations, strict=True):
+        if node.tier == "relay" and node.number >= relay_count:
+            raise InputError(
+                f"{path}, {location}: relay-{node.number} does not exist; the fleet has "
+                f"{relay_count} relays, numbered from 0"
+            )
+    return satellite_count, [n.number + satellite_count * (n.tier == "relay") for n in plan.nodes]
+
+
+def _map_listed_nodes(
+    path: Path, plan: PlanFile, settings: Constellation, relay_count: int
+) -> tuple[int, list[int]]:
+    if len(settings.relay_nodes) != relay_count:
+        raise InputError(
+            f"constellation.relay_nodes has {len(settings.relay_nodes)} nodes, but the fleet has "
+            f"{relay_count} relays"
+        )
+    numbers = {node.number for node in plan.nodes}
+    if missing := sorted(set(settings.relay_nodes) - numbers):
+        raise InputError(
+            f"{path}: constellation.relay_nodes has {missing[0]}, which has no contact"
+        )
+    satellites = sorted(numbers - set(settings.relay_nodes))
+    mapping = {number: node for node, number in enumerate([*satellites, *settings.relay_nodes])}
+    return len(satellites), [mapping[node.number] for node in plan.nodes]
+
+
+def _map_consecutive_nodes(
+    path: Path, plan: PlanFile, settings: Constellation, relay_count: int
+) -> tuple[int, list[int]]:
+    satellite_count = settings.satellite_count
+    for node, location in zip(plan.nodes, plan.node_locations, strict=True):
+        if not 1 <= node.number <= satellite_count + relay_count:
+            raise InputError(
+                f"{path}, {location}: node {node.number} is neither a satellite (1 to "
+                f"constellation.satellite_count = {satellite_count}) nor a relay "
+                f"({satellite_count + 1} to {satellite_count + relay_count}); for other "
+                "numberings, list the relays in constellation.relay_nodes"
+            )
+    return satellite_count, [node.number - 1 for node in plan.nodes]

@@ -1,0 +1,51 @@
+"""Connectivity of the crosslinks that are open at one instant."""
+
+import numpy as np
+
+from orbitsplit.contacts.rows import Rows
+
+MAX_DIAMETER_SOURCE_COUNT = 256
+
+
+def find_components(crosslinks: Rows, satellite_count: int) -> list[list[int]]:
+    """Return the connected components, largest first, ignoring the direction of links."""
+    neighbors: list[list[int]] = [[] for _ in range(satellite_count)]
+    for source, destination in crosslinks[["source", "destination"]].tolist():
+        neighbors[source].append(destination)
+        neighbors[destination].append(source)
+    unvisited = set(range(satellite_count))
+    components = []
+    for satellite in range(satellite_count):
+        if satellite not in unvisited:
+            continue
+        unvisited.remove(satellite)
+        component = [satellite]
+        for member in component:
+            reached = unvisited.intersection(neighbors[member])
+            unvisited -= reached
+            component.extend(reached)
+        components.append(sorted(component))
+    return sorted(components, key=len, reverse=True)
+
+
+def compute_hop_diameter(crosslinks: Rows, satellite_count: int) -> int:
+    """Return the largest hop count of a shortest path between two satellites that have one.
+
+    All breadth-first searches advance together, one bit each. A large constellation is searched
+    from `MAX_DIAMETER_SOURCE_COUNT` evenly spaced satellites, which keeps the cost linear.
+    """
+    source_count = min(satellite_count, MAX_DIAMETER_SOURCE_COUNT)
+    searches = np.arange(source_count)
+    bits = np.zeros((satellite_count, MAX_DIAMETER_SOURCE_COUNT), dtype=bool)
+    bits[searches * satellite_count // source_count, searches] = True
+    reached = np.packbits(bits, axis=1).view(np.uint64)
+    order = np.argsort(crosslinks["destination"])
+    sources = crosslinks["source"][order]
+    destinations, first_rows = np.unique(crosslinks["destination"][order], return_index=True)
+    hop_count = 0
+    while True:
+        added = np.bitwise_or.reduceat(reached[sources], first_rows) & ~reached[destinations]
+        if not added.any():
+            return hop_count
+        reached[destinations] |= added
+        hop_count += 1

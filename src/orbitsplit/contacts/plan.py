@@ -1,0 +1,246 @@
+"""The contact plan: which node can transmit to which, when, and at what rate.
+
+The plan is unbounded in time and computed one block at a time. Every answer is a pure function
+of the scenario and the arguments, whatever was asked before and whatever is cached.
+"""
+
+import hashlib
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+
+from orbitsplit.contacts import graph
+from orbitsplit.contacts.blocks import BLOCK_US, Block, BlockStore
+from orbitsplit.contacts.file_source import load_table_source
+from orbitsplit.contacts.rows import (
+    CONTACT_DTYPE,
+    Contact,
+    RegionPass,
+    Rows,
+    concatenate_contacts,
+    merge_overlapping,
+    select_overlapping,
+    select_rows,
+    select_uplinks,
+)
+from orbitsplit.contacts.sources import AlwaysConnectedSource, OrbitSource, TableSource
+from orbitsplit.contacts.writers import write_plan
+from orbitsplit.errors import InputError
+from orbitsplit.fleet.relays import Relays
+from orbitsplit.scenario import Scenario
+from orbitsplit.units import SECOND_US
+
+__all__ = ["Contact", "ContactPlan", "RegionPass", "build_contact_plan"]
+
+RISE_SEARCH_BLOCK_COUNT = 2
+MAX_WINDOW_BLOCK_COUNT = 24
+MIN_WINDOW_BLOCK_COUNT = 4
+SUFFICIENT_REGION_PASS_COUNT = 500
+# The pass window of `links.always_connected` if the constellation has no pass to measure.
+FALLBACK_PASS_WINDOW_US = 480 * SECOND_US
+
+
+class ContactPlan:
+    """Parameters named `relay` and `satellite` are indices in the tier; others are node numbers."""
+
+    def __init__(
+        self,
+        blocks: BlockStore,
+        pass_window_us: int,
+        seed: int = 0,
+        failure_fraction: float = 0.0,
+        early_end_fraction: float = 0.0,
+    ) -> None:
+        self.blocks = blocks
+        self.satellite_count = blocks.source.satellite_count
+        self.plane_index = blocks.source.plane_index
+        self.pass_window_us = pass_window_us
+        self._failure_key = hashlib.sha256(f"contact-failures:{seed}".encode()).digest()
+        self._failure_fraction = failure_fraction
+        self._early_end_fraction = early_end_fraction
+        self._prepared_block_count = 0
+        self._block_index, self._block = 0, blocks.get_block(0)
+        self.hop_diameter = graph.compute_hop_diameter(
+            self._select_crosslinks(0), self.satellite_count
+        )
+
+    def prepare(self, until_us: int) -> None:
+        """Compute the plan through `until_us`, so that other processes find it in the cache."""
+        while self._prepared_block_count * BLOCK_US <= until_us:
+            self.blocks.get_block(self._prepared_block_count)
+            self._prepared_block_count += 1
+
+    def get_contact(self, source_node: int, destination_node: int, time_us: int) -> Contact | None:
+        """Return the contact that is planned to be open at `time_us`."""
+        block = self._get_block(time_us)
+        for contact in block.get_contacts_by_destination(source_node).get(destination_node, ()):
+            if contact.start_us <= time_us < contact.end_us:
+                return contact
+        return None
+
+    def list_relay_contacts(self, relay: int, time_us: int) -> list[Contact]:
+        """Return the relay's uplinks that are open at `time_us`, in order of satellite."""
+        contacts = self._get_block(time_us).list_contacts(self.satellite_count + relay)
+        return [contact for contact in contacts if contact.start_us <= time_us < contact.end_us]
+
+    def find_next_rise_us(self, relay: int, time_us: int) -> int:
+        """Return the start of the next uplink or, if none is near, a time at which to ask again."""
+        first_index = time_us // BLOCK_US
+        for index in range(first_index, first_index + RISE_SEARCH_BLOCK_COUNT):
+            contacts = self.blocks.get_block(index).list_contacts(self.satellite_count + relay)
+            starts_us = [contact.start_us for contact in contacts if contact.start_us > time_us]
+            if starts_us:
+                return min(starts_us)
+        return (first_index + RISE_SEARCH_BLOCK_COUNT) * BLOCK_US
+
+    def list_neighbors(self, satellite: int, time_us: int) -> list[int]:
+        """Return the satellites to which `satellite` has an open crosslink, in ascending order."""
+        neighbors = []
+        for contact in self._get_block(time_us).list_contacts(satellite):
+            if contact.destination >= self.satellite_count:
+                break
+            if contact.start_us <= time_us < contact.end_us:
+                neighbors.append(contact.destination)
+        return neighbors
+
+    def list_region_passes(self, start_us: int, end_us: int) -> list[RegionPass]:
+        """Return the passes that overlap the range, in order of start."""
+        first_index = max(0, start_us) // BLOCK_US
+        passes = []
+        for index in range(first_index, (end_us - 1) // BLOCK_US + 1):
+            earliest_us = 0 if index == first_index else index * BLOCK_US
+            passes += [
+                region_pass
+                for region_pass in self.blocks.get_block(index).list_region_passes()
+                if region_pass.end_us > start_us and earliest_us <= region_pass.start_us < end_us
+            ]
+        return passes
+
+    def find_components(self, time_us: int) -> list[list[int]]:
+        """Return the sets of satellites that crosslinks connect at `time_us`, largest first."""
+        return graph.find_components(self._select_crosslinks(time_us), self.satellite_count)
+
+    def get_real_end_us(self, contact: Contact) -> int:
+        """Return when the contact really closes: its start if it never opens."""
+        if not self._failure_fraction and not self._early_end_fraction:
+            return contact.end_us
+        identity = struct.pack(
+            "<3q", *sorted((contact.source, contact.destination)), contact.start_us
+        )
+        digest = hashlib.blake2b(identity, digest_size=12, key=self._failure_key).digest()
+        failure_draw, early_draw, time_draw = (n / 2**32 for n in struct.unpack("<3I", digest))
+        if failure_draw < self._failure_fraction:
+            return contact.start_us
+        if early_draw < self._early_end_fraction:
+            return contact.start_us + int(time_draw * (contact.end_us - contact.start_us))
+        return contact.end_us
+
+    def iterate_contacts(self, until_us: int, *, real: bool = False) -> Iterator[Rows]:
+        """Yield, in batches of `CONTACT_DTYPE` rows, each contact that starts by `until_us`.
+
+        With `real`, failed contacts are left out and the others have their real ends.
+        """
+        unfinished = np.empty(0, CONTACT_DTYPE)
+        for index in range(until_us // BLOCK_US + 1):
+            start_us, end_us = index * BLOCK_US, (index + 1) * BLOCK_US
+            contacts = self.blocks.get_block(index).contacts
+            contacts = select_rows(contacts, contacts["start_us"] <= until_us)
+            if real and (self._failure_fraction or self._early_end_fraction):
+                contacts["end_us"] = [self.get_real_end_us(Contact(*r)) for r in contacts.tolist()]
+            # The part of a contact before this block was described by the preceding blocks.
+            contacts["start_us"] = contacts["start_us"].clip(min=start_us)
+            contacts = select_rows(contacts, contacts["start_us"] < contacts["end_us"])
+            contacts = merge_overlapping(concatenate_contacts([unfinished, contacts]))
+            is_unfinished = contacts["end_us"] > end_us
+            unfinished = select_rows(contacts, is_unfinished)
+            yield select_rows(contacts, ~is_unfinished)
+        yield unfinished
+
+    def write_contacts_csv(self, path: Path, until_us: int) -> None:
+        """Write the contacts that really opened by `until_us`."""
+        write_plan(path, "csv", self.iterate_contacts(until_us, real=True), self.satellite_count)
+
+    def export_contacts(self, path: Path, format_name: str, until_us: int) -> None:
+        """Write the planned contacts that start by `until_us` as `csv`, `ion` or `hdtn`."""
+        write_plan(path, format_name, self.iterate_contacts(until_us), self.satellite_count)
+
+    def _get_block(self, time_us: int) -> Block:
+        index = time_us // BLOCK_US
+        if index != self._block_index:
+            self._block_index, self._block = index, self.blocks.get_block(index)
+        return self._block
+
+    def _select_crosslinks(self, time_us: int) -> Rows:
+        return select_overlapping(self._get_block(time_us).crosslinks, time_us, time_us + 1)
+
+
+def build_contact_plan(
+    scenario: Scenario, relays: Relays, cache_directory: Path | None = None
+) -> ContactPlan:
+    """Build the scenario's plan. Jobs that share `cache_directory` share computed blocks."""
+    links = scenario.links
+    is_table = scenario.constellation.kind == "contact_plan"
+    source = load_table_source(scenario, relays) if is_table else OrbitSource(scenario, relays)
+    blocks = BlockStore(source, relays.region_index, cache_directory)
+    durations_us = _list_pass_durations(blocks)
+    if len(durations_us) == 0 and not links.always_connected:
+        raise InputError(_explain_missing_passes(scenario, relays))
+    window_us = round(np.median(durations_us)) if len(durations_us) else FALLBACK_PASS_WINDOW_US
+    if links.always_connected:
+        filled_source = AlwaysConnectedSource(source, relays, window_us)
+        blocks = BlockStore(filled_source, relays.region_index, cache_directory)
+    return ContactPlan(
+        blocks,
+        window_us,
+        scenario.seed,
+        links.contact_failure_fraction,
+        links.contact_early_end_fraction,
+    )
+
+
+def _list_pass_durations(blocks: BlockStore) -> list[int]:
+    """Return the durations of a table's uplinks, or of the uplinks in the first hours of orbits."""
+    source = blocks.source
+    if isinstance(source, TableSource):
+        batches = [select_uplinks(source.contacts, source.satellite_count)]
+    else:
+        batches, region_pass_count = [], 0
+        for index in range(MAX_WINDOW_BLOCK_COUNT):
+            block = blocks.get_block(index)
+            uplinks = select_uplinks(block.contacts, source.satellite_count)
+            batches.append(select_rows(uplinks, uplinks["start_us"] >= index * BLOCK_US))
+            region_pass_count += len(block.region_pass_rows)
+            is_last = index + 1 >= MIN_WINDOW_BLOCK_COUNT
+            if region_pass_count >= (1 if is_last else SUFFICIENT_REGION_PASS_COUNT):
+                break
+    uplinks = concatenate_contacts(batches)
+    # A pass that is under way at time 0 has lost its beginning.
+    is_whole = uplinks["start_us"] > 0
+    if 2 * is_whole.sum() > len(uplinks):
+        uplinks = select_rows(uplinks, is_whole)
+    durations_us: list[int] = (uplinks["end_us"] - uplinks["start_us"]).tolist()
+    return durations_us
+
+
+def _explain_missing_passes(scenario: Scenario, relays: Relays) -> str:
+    settings = scenario.constellation
+    if settings.kind == "contact_plan":
+        return (
+            f"{settings.path}: no relay ever sees a satellite: no contact leads from a relay to a "
+            "satellite. In a plan with numbered nodes, constellation.relay_nodes lists the relays; "
+            f"without it they follow constellation.satellite_count = {settings.satellite_count}"
+        )
+    orbit_keys = (
+        f"path = {settings.path!r}"
+        if settings.kind == "tle"
+        else f"inclination_deg = {settings.inclination_deg:g}, "
+        f"altitude_km = {settings.altitude_km:g}"
+    )
+    return (
+        f"no relay ever sees a satellite: the first {MAX_WINDOW_BLOCK_COUNT} hours have no pass of "
+        f"at least constellation.min_pass_s = {settings.min_pass_s:g} above min_elevation_deg = "
+        f"{settings.min_elevation_deg:g}, with {orbit_keys} and relays at latitudes "
+        f"{relays.latitude_deg.min():.1f} to {relays.latitude_deg.max():.1f}"
+    )

@@ -1,0 +1,124 @@
+"""Contacts and region passes: as objects for nodes, and as array rows for bulk work."""
+
+from collections.abc import Sequence
+from typing import TypeAlias
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from orbitsplit.fleet.geodesy import IntArray
+
+Rows: TypeAlias = NDArray[np.void]
+Mask: TypeAlias = NDArray[np.bool_]
+
+
+class Contact(msgspec.Struct, frozen=True, gc=False):
+    """A one-way link between two node numbers, open from `start_us` until before `end_us`."""
+
+    source: int
+    destination: int
+    start_us: int
+    end_us: int
+    kbit_s: float
+    delay_us: int
+
+
+class RegionPass(msgspec.Struct, frozen=True, gc=False):
+    """The union of one satellite's overlapping contacts with the relays of one region."""
+
+    satellite: int
+    region: int
+    start_us: int
+    end_us: int
+    relay_count: int
+
+
+CONTACT_DTYPE = np.dtype(
+    list(zip(Contact.__struct_fields__, ("<i4", "<i4", "<i8", "<i8", "<f8", "<i8"), strict=True))
+)
+REGION_PASS_DTYPE = np.dtype(
+    list(zip(RegionPass.__struct_fields__, ("<i4", "<i4", "<i8", "<i8", "<i8"), strict=True))
+)
+
+
+def create_rows(dtype: np.dtype[np.void], *columns: ArrayLike) -> Rows:
+    """Return rows from columns in field order. All but the first column may be scalars."""
+    rows = np.empty(np.size(columns[0]), dtype)
+    for name, column in zip(dtype.names or (), columns, strict=True):
+        rows[name] = column
+    return rows
+
+
+def select_rows(rows: Rows, selection: Mask | IntArray) -> Rows:
+    """Return `rows[selection]`; `take` copies whole rows, and indexing copies field by field."""
+    return rows.take(np.flatnonzero(selection) if selection.dtype == bool else selection)
+
+
+def concatenate_contacts(parts: Sequence[Rows]) -> Rows:
+    return np.concatenate([part.view(np.uint8) for part in parts]).view(CONTACT_DTYPE)
+
+
+def select_overlapping(rows: Rows, start_us: int, end_us: int) -> Rows:
+    return select_rows(rows, (rows["start_us"] < end_us) & (rows["end_us"] > start_us))
+
+
+def compute_pair_keys(first: ArrayLike, second: ArrayLike) -> IntArray:
+    """Return integers that sort like the pairs (first, second) of 32-bit values."""
+    return np.asarray(first, dtype=np.int64) << 32 | np.asarray(second, dtype=np.int64)
+
+
+def order_contacts(contacts: Rows) -> IntArray:
+    """Return the indices that sort by source, destination and start."""
+    keys = compute_pair_keys(contacts["source"], contacts["destination"])
+    return np.lexsort((contacts["start_us"], keys))
+
+
+def find_union_starts(keys: IntArray, start_us: IntArray, end_us: IntArray) -> Mask:
+    """Mark the intervals that overlap no earlier one of their key. They are sorted by both."""
+    is_first = np.ones(len(keys), dtype=bool)
+    is_first[1:] = keys[1:] != keys[:-1]
+    # Ranks replace the end times, so that adding a per-key offset cannot overflow.
+    ends_us, ranks = np.unique(end_us, return_inverse=True)
+    offsets = np.cumsum(is_first) * len(ends_us)
+    latest_end_us = ends_us[np.maximum.accumulate(ranks + offsets) - offsets]
+    is_first[1:] |= start_us[1:] >= latest_end_us[:-1]
+    return is_first
+
+
+def merge_overlapping(contacts: Rows) -> Rows:
+    """Return sorted contacts in which each pair's overlapping contacts have become one."""
+    contacts = select_rows(contacts, order_contacts(contacts))
+    keys = compute_pair_keys(contacts["source"], contacts["destination"])
+    first = np.flatnonzero(find_union_starts(keys, contacts["start_us"], contacts["end_us"]))
+    merged = select_rows(contacts, first)
+    for name in ("end_us", "delay_us"):
+        merged[name] = np.maximum.reduceat(contacts[name], first)
+    return merged
+
+
+def select_uplinks(contacts: Rows, satellite_count: int) -> Rows:
+    return select_rows(contacts, contacts["source"] >= satellite_count)
+
+
+def compute_region_passes(contacts: Rows, satellite_count: int, region_index: IntArray) -> Rows:
+    """Return the region passes that the uplinks among `contacts` form, in order of start."""
+    uplinks = select_uplinks(contacts, satellite_count)
+    keys = compute_pair_keys(
+        uplinks["destination"], region_index[uplinks["source"] - satellite_count]
+    )
+    order = np.lexsort((uplinks["start_us"], keys))
+    uplinks, keys = select_rows(uplinks, order), keys[order]
+    is_first = find_union_starts(keys, uplinks["start_us"], uplinks["end_us"])
+    first = np.flatnonzero(is_first)
+    members = np.sort(compute_pair_keys(np.cumsum(is_first) - 1, uplinks["source"]))
+    members = members[np.diff(members, prepend=-1) != 0]
+    passes = create_rows(
+        REGION_PASS_DTYPE,
+        keys[first] >> 32,
+        keys[first] & 0xFFFFFFFF,
+        uplinks["start_us"][first],
+        np.maximum.reduceat(uplinks["end_us"], first),
+        np.bincount(members >> 32, minlength=len(first)),
+    )
+    return select_rows(passes, np.argsort(passes["start_us"], kind="stable"))

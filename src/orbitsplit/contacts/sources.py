@@ -1,0 +1,217 @@
+"""Where contacts come from: orbits, a table, or either of them with its coverage gaps filled."""
+
+import hashlib
+import math
+from typing import Protocol
+
+import numpy as np
+import sgp4
+
+from orbitsplit.contacts.rows import (
+    CONTACT_DTYPE,
+    Rows,
+    compute_pair_keys,
+    concatenate_contacts,
+    create_rows,
+    merge_overlapping,
+    select_overlapping,
+    select_uplinks,
+)
+from orbitsplit.errors import InputError
+from orbitsplit.fleet.geodesy import FloatArray, IntArray
+from orbitsplit.fleet.relays import Relays
+from orbitsplit.orbits.constellation import build_orbits, list_grid_pairs
+from orbitsplit.orbits.elements import DAY_S
+from orbitsplit.orbits.visibility import (
+    SHORT_PASS_STEP_S,
+    STEP_S,
+    Intervals,
+    compute_horizon_angle,
+    find_crosslinks,
+    find_passes,
+)
+from orbitsplit.scenario import Scenario
+from orbitsplit.units import SECOND_US
+
+LIGHT_SPEED_KM_US = 0.299792458
+DELAY_RESOLUTION_US = 100
+# How far beyond a requested range a source looks, so that the contacts in the range are whole.
+LOOKAROUND_S = 1800
+MAX_PASS_LOOKAROUND_S = 4 * 3600
+FILLER_DELAY_US = 10_000
+FILLER_PERIOD_RANGE_US = (60 * SECOND_US, 1200 * SECOND_US)
+
+
+class ContactSource(Protocol):
+    """A pure function from a time range to contacts. `digest` identifies the function."""
+
+    satellite_count: int
+    plane_index: IntArray
+    digest: str
+
+    def compute_contacts(self, start_us: int, end_us: int) -> Rows:
+        """Return the contacts that overlap the range, and those nearby that extend its passes."""
+
+
+def compute_digest(*values: object) -> str:
+    """Return a hash of arrays, and of other values through their `repr`."""
+    digest = hashlib.sha256()
+    for value in values:
+        data = value.tobytes() if isinstance(value, np.ndarray) else repr(value).encode()
+        digest.update(len(data).to_bytes(8) + data)
+    return digest.hexdigest()
+
+
+class OrbitSource:
+    """Contacts from geometry. They start and end on whole seconds."""
+
+    def __init__(self, scenario: Scenario, relays: Relays) -> None:
+        settings, links = scenario.constellation, scenario.links
+        self._settings, self._links, self._relays = settings, links, relays
+        self._pairs = None
+        if links.crosslink_topology == "grid":
+            if settings.kind == "tle":
+                raise InputError(
+                    'links.crosslink_topology = "grid" needs the planes of a Walker '
+                    'constellation; use "range" with constellation.kind = "tle"'
+                )
+            self._pairs = list_grid_pairs(settings)
+        self._orbits = orbits = build_orbits(settings)
+        self.satellite_count = orbits.satellite_count
+        self.plane_index = orbits.plane_index
+        period_s = DAY_S / np.array([element.revolutions_per_day for element in orbits.elements])
+        angle = compute_horizon_angle(orbits.apogee_radius_km, settings.min_elevation_deg)
+        # The factor allows for the Earth's rotation and for the extent of a region.
+        longest_pass_s = min(1.5 * (period_s * angle).max() / math.pi, MAX_PASS_LOOKAROUND_S)
+        self._pass_lookaround_s = math.ceil(max(longest_pass_s, settings.min_pass_s))
+        self.digest = compute_digest(
+            (sgp4.__version__, np.__version__, orbits.elements, orbits.start_utc),
+            (settings.min_elevation_deg, settings.min_pass_s),
+            (links.crosslink_kbit_s, links.crosslink_range_km),
+            self._pairs,
+            relays.uplink_kbit_s,
+            relays.downlink_kbit_s,
+            *relays.motion.iterate_arrays(),
+        )
+
+    def compute_contacts(self, start_us: int, end_us: int) -> Rows:
+        settings, relays = self._settings, self._relays
+        range_s = _widen_range(start_us, end_us, self._pass_lookaround_s)
+        step_s = STEP_S if settings.min_pass_s >= STEP_S else SHORT_PASS_STEP_S
+        passes = find_passes(
+            self._orbits, relays.motion, settings.min_elevation_deg, *range_s, step_s
+        )
+        flights = relays.motion.list_flights(*range_s)
+        if flights is not None:
+            passes = _intersect_flights(passes, *flights)
+        is_scheduled = passes.end_s - passes.start_s >= settings.min_pass_s
+        passes = Intervals(*(column[is_scheduled] for column in passes))
+        crosslinks = find_crosslinks(
+            self._orbits,
+            self._pairs,
+            self._links.crosslink_range_km,
+            *_widen_range(start_us, end_us, LOOKAROUND_S),
+        )
+        rate = self._links.crosslink_kbit_s
+        return concatenate_contacts(
+            _create_both_directions(
+                passes._replace(first=passes.first + self.satellite_count),
+                relays.uplink_kbit_s[passes.first],
+                relays.downlink_kbit_s[passes.first],
+            )
+            + _create_both_directions(crosslinks, rate, rate)
+        )
+
+
+class TableSource:
+    """A finite list of contacts, of which no two of one source and destination overlap."""
+
+    def __init__(self, contacts: Rows, plane_index: IntArray) -> None:
+        self.contacts = contacts
+        self.satellite_count = len(plane_index)
+        self.plane_index = plane_index
+        self.digest = compute_digest(contacts, self.satellite_count)
+
+    def compute_contacts(self, start_us: int, end_us: int) -> Rows:
+        lookaround_us = LOOKAROUND_S * SECOND_US
+        return select_overlapping(self.contacts, start_us - lookaround_us, end_us + lookaround_us)
+
+
+class AlwaysConnectedSource:
+    """Another source's contacts, and a filler contact wherever a relay would have no gateway.
+
+    Time is divided into periods of one pass window. A relay that has a gap in a period gets a
+    contact for all of it, with a satellite assigned in rotation, regardless of geometry. Fillers
+    overlap by a quarter period, so that a transmission fits at any time.
+    """
+
+    def __init__(self, source: ContactSource, relays: Relays, pass_window_us: int) -> None:
+        self._source, self._relays = source, relays
+        self._period_us = int(np.clip(pass_window_us, *FILLER_PERIOD_RANGE_US))
+        self.satellite_count = source.satellite_count
+        self.plane_index = source.plane_index
+        self.digest = compute_digest(
+            source.digest, self._period_us, relays.uplink_kbit_s, relays.downlink_kbit_s
+        )
+
+    def compute_contacts(self, start_us: int, end_us: int) -> Rows:
+        period_us, relays, satellite_count = self._period_us, self._relays, self.satellite_count
+        periods = range(max(0, start_us // period_us - 3), end_us // period_us + 3)
+        contacts = self._source.compute_contacts(
+            periods.start * period_us, periods.stop * period_us
+        )
+        # With one destination, the union of a relay's uplinks is its coverage.
+        coverage = select_uplinks(contacts, satellite_count)
+        coverage["destination"] = 0
+        coverage = merge_overlapping(coverage)
+        stride = max(1, satellite_count // len(relays.region_names))
+        parts = [contacts]
+        for period in periods:
+            first_us, last_us = period * period_us, (period + 1) * period_us
+            is_covering = (coverage["start_us"] <= first_us) & (coverage["end_us"] > last_us)
+            has_gap = np.ones(relays.count, dtype=bool)
+            has_gap[coverage["source"][is_covering] - satellite_count] = False
+            nodes = satellite_count + np.flatnonzero(has_gap)
+            satellites = (relays.region_index[has_gap] * stride + period) % satellite_count
+            times_us = (first_us, last_us + period_us // 4)
+            for pair, kbit_s in (
+                ((nodes, satellites), relays.uplink_kbit_s),
+                ((satellites, nodes), relays.downlink_kbit_s),
+            ):
+                parts.append(
+                    create_rows(CONTACT_DTYPE, *pair, *times_us, kbit_s[has_gap], FILLER_DELAY_US)
+                )
+        return merge_overlapping(concatenate_contacts(parts))
+
+
+def _widen_range(start_us: int, end_us: int, lookaround_s: int) -> tuple[int, int]:
+    return max(0, start_us // SECOND_US - lookaround_s), -(-end_us // SECOND_US) + lookaround_s
+
+
+def _intersect_flights(
+    passes: Intervals, relays: IntArray, takeoff_s: IntArray, landing_s: IntArray
+) -> Intervals:
+    """Return the parts of `passes` that lie within their relay's flights."""
+    start_keys = compute_pair_keys(passes.first, passes.start_s)
+    end_keys = compute_pair_keys(passes.first, passes.end_s)
+    first_flight = np.searchsorted(compute_pair_keys(relays, landing_s), start_keys, side="right")
+    counts = np.searchsorted(compute_pair_keys(relays, takeoff_s), end_keys) - first_flight
+    rows = np.repeat(np.arange(len(counts)), counts)
+    flights = first_flight[rows] + np.arange(len(rows)) - (np.cumsum(counts) - counts)[rows]
+    parts = Intervals(*(column[rows] for column in passes))
+    return parts._replace(
+        start_s=np.maximum(parts.start_s, takeoff_s[flights]),
+        end_s=np.minimum(parts.end_s, landing_s[flights]),
+    )
+
+
+def _create_both_directions(
+    intervals: Intervals, forward_kbit_s: FloatArray | float, reverse_kbit_s: FloatArray | float
+) -> list[Rows]:
+    first, second, start_s, end_s, distance_km = intervals
+    delay_us = np.ceil(distance_km / LIGHT_SPEED_KM_US / DELAY_RESOLUTION_US) * DELAY_RESOLUTION_US
+    times_us = (start_s * SECOND_US, end_s * SECOND_US)
+    return [
+        create_rows(CONTACT_DTYPE, first, second, *times_us, forward_kbit_s, delay_us),
+        create_rows(CONTACT_DTYPE, second, first, *times_us, reverse_kbit_s, delay_us),
+    ]

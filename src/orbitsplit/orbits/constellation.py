@@ -1,0 +1,191 @@
+"""Satellite positions in the Earth-fixed frame, from Walker parameters or element sets."""
+
+import datetime
+import logging
+import math
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+from sgp4.api import SGP4_ERRORS, SatrecArray
+from sgp4.earth_gravity import wgs72
+from sgp4.propagation import gstime
+
+from orbitsplit.errors import InputError
+from orbitsplit.fleet.geodesy import ECCENTRICITY_SQUARED, FloatArray, IntArray
+from orbitsplit.orbits.elements import DAY_S, Elements, compute_julian_date, read_elements
+from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT, Constellation
+
+EARTH_ROTATION_RAD_S = 7.292115855e-5
+# After a decay, SGP4 can report success again with a position far outside the orbit.
+MAX_APOGEE_FACTOR = 1.1
+DECAY_CHECK_STEP_S = 600
+MAX_LISTED_PROBLEM_COUNT = 10
+
+_logger = logging.getLogger(__name__)
+
+
+class Orbits:
+    """The satellites of one constellation. Times are seconds from `start_utc`."""
+
+    def __init__(
+        self, elements: Sequence[Elements], plane_index: IntArray, start_utc: datetime.datetime
+    ) -> None:
+        self.elements = tuple(elements)
+        self.plane_index = plane_index
+        self.start_utc = start_utc
+        propagators = [element.create_propagator() for element in elements]
+        self.apogee_radius_km: FloatArray = np.array(
+            [(1 + propagator.alta) * wgs72.radiusearthkm for propagator in propagators]
+        )
+        self._propagators = SatrecArray(propagators)
+        self._julian_day, self._day_fraction = compute_julian_date(start_utc)
+        self._start_angle = gstime(self._julian_day + self._day_fraction)
+        self._decayed: set[int] = set()
+
+    @property
+    def satellite_count(self) -> int:
+        return len(self.elements)
+
+    def compute_positions_km(self, times_s: FloatArray) -> FloatArray:
+        """Return positions of shape (3, satellite, time).
+
+        A satellite that has decayed is at the origin, where it has no contacts.
+        """
+        errors, (x, y, z) = self._propagate(times_s)
+        for satellite in sorted(set(np.nonzero(errors)[0].tolist()) - self._decayed):
+            self._decayed.add(satellite)
+            problem = self._describe_error(satellite, errors[satellite], times_s)
+            _logger.warning("%s; satellite-%d has no further contacts", problem, satellite)
+        angle = self._start_angle + EARTH_ROTATION_RAD_S * times_s
+        cosine, sine = np.cos(angle), np.sin(angle)
+        positions_km = np.stack([cosine * x + sine * y, cosine * y - sine * x, z])
+        positions_km[:, errors != 0] = 0
+        return positions_km
+
+    def compute_ground_tracks(self, times_s: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return latitudes and longitudes in degrees, each of shape (satellite, time)."""
+        x, y, z = self.compute_positions_km(times_s)
+        latitude = np.arctan2(z, np.hypot(x, y) * (1 - ECCENTRICITY_SQUARED))
+        return np.degrees(latitude), np.degrees(np.arctan2(y, x))
+
+    def list_propagation_errors(self, until_s: float) -> list[str]:
+        """Describe each satellite that SGP4 cannot propagate from time 0 to `until_s`."""
+        times_s = np.arange(0.0, until_s + 1, DECAY_CHECK_STEP_S)
+        errors, _ = self._propagate(times_s)
+        return [
+            self._describe_error(satellite, errors[satellite], times_s)
+            for satellite in np.flatnonzero(errors.any(axis=1)).tolist()
+        ]
+
+    def _propagate(self, times_s: FloatArray) -> tuple[IntArray, FloatArray]:
+        errors, positions_km, _ = self._propagators.sgp4(
+            np.full(len(times_s), self._julian_day), self._day_fraction + times_s / DAY_S
+        )
+        squared_radius = np.einsum("stc,stc->st", positions_km, positions_km)
+        is_plausible = squared_radius <= (MAX_APOGEE_FACTOR * self.apogee_radius_km[:, None]) ** 2
+        errors = np.where((errors == 0) & ~is_plausible, -1, errors.astype(np.int64))
+        return errors, positions_km.transpose(2, 0, 1)
+
+    def _describe_error(self, satellite: int, errors: IntArray, times_s: FloatArray) -> str:
+        index = int((errors != 0).argmax())
+        reason = SGP4_ERRORS.get(int(errors[index]), "the position is outside the orbit")
+        return (
+            f"{self.elements[satellite].origin} has decayed or cannot be propagated at "
+            f"{times_s[index]:g} s from start_utc ({reason})"
+        )
+
+
+def build_orbits(settings: Constellation) -> Orbits:
+    """Build the orbits of a constellation whose kind is not `contact_plan`."""
+    if settings.path is None:
+        plane_size = settings.satellite_count // settings.plane_count
+        plane_index = np.arange(settings.satellite_count) // plane_size
+        return Orbits(_generate_walker_elements(settings), plane_index, settings.get_start_utc())
+    path, start_utc = Path(settings.path), settings.get_start_utc()
+    elements = read_elements(path)
+    if not REPLICA_COUNT <= len(elements) <= MAX_SATELLITE_COUNT:
+        raise InputError(
+            f"{path}: the file has {len(elements)} satellites; {REPLICA_COUNT} replicas need at "
+            f"least {REPLICA_COUNT}, and the limit is {MAX_SATELLITE_COUNT}"
+        )
+    _check_epochs(elements, settings)
+    node_deg = np.array([element.ascending_node_deg % 360 for element in elements])
+    orbits = Orbits(elements, (node_deg * settings.plane_count // 360).astype(np.int64), start_utc)
+    _raise_problems(orbits.list_propagation_errors(DAY_S), "Remove these element sets.")
+    return orbits
+
+
+def list_grid_pairs(settings: Constellation) -> IntArray:
+    """Return the pairs of `links.crosslink_topology = "grid"`, of shape (2, pair).
+
+    Each satellite links to the next in its plane, and to the nearest in phase in the next plane.
+    The seam of a star has no links, because its two planes move in opposite directions.
+    """
+    plane_count = settings.plane_count
+    plane_size = settings.satellite_count // plane_count
+    satellites = np.arange(settings.satellite_count)
+    plane, slot = np.divmod(satellites, plane_size)
+    next_plane = (plane + 1) % plane_count
+    shift = np.floor(settings.phasing * (plane - next_plane) / plane_count + 0.5).astype(np.int64)
+    fore = plane * plane_size + (slot + 1) % plane_size
+    adjacent = next_plane * plane_size + (slot + shift) % plane_size
+    if settings.kind == "walker_star" or plane_count <= 2:
+        adjacent = np.where(next_plane == 0, satellites, adjacent)
+    pairs = np.sort([np.tile(satellites, 2), np.concatenate([fore, adjacent])], axis=0)
+    return np.unique(pairs[:, pairs[0] != pairs[1]], axis=1)
+
+
+def _generate_walker_elements(settings: Constellation) -> list[Elements]:
+    start_utc = settings.get_start_utc()
+    plane_size = settings.satellite_count // settings.plane_count
+    span_deg = 180 if settings.kind == "walker_star" else 360
+    sidereal_deg = math.degrees(gstime(sum(compute_julian_date(start_utc))))
+    first_node_deg = sidereal_deg + settings.first_node_longitude_deg
+    radius_km = wgs72.radiusearthkm + settings.altitude_km
+    revolutions_per_day = math.sqrt(wgs72.mu / radius_km**3) * DAY_S / math.tau
+    phase_deg = 360 * (settings.phasing % settings.satellite_count) / settings.satellite_count
+    return [
+        Elements(
+            origin=f"satellite-{plane * plane_size + slot}",
+            catalog_number=0,
+            epoch=start_utc,
+            revolutions_per_day=revolutions_per_day,
+            eccentricity=0.0,
+            inclination_deg=settings.inclination_deg,
+            ascending_node_deg=(first_node_deg + span_deg * plane / settings.plane_count) % 360,
+            perigee_argument_deg=0.0,
+            mean_anomaly_deg=(360 * slot / plane_size + phase_deg * plane) % 360,
+            drag_term=0.0,
+        )
+        for plane in range(settings.plane_count)
+        for slot in range(plane_size)
+    ]
+
+
+def _check_epochs(elements: Sequence[Elements], settings: Constellation) -> None:
+    start_utc = settings.get_start_utc()
+    problems = []
+    for element in elements:
+        age_days = abs((start_utc - element.epoch).total_seconds()) / DAY_S
+        if age_days > settings.max_element_age_days:
+            problems.append(
+                f"{element.origin} is stale: its epoch {element.epoch:%Y-%m-%d} is "
+                f"{age_days:.1f} days from constellation.start_utc = {start_utc:%Y-%m-%dT%H:%M:%SZ}"
+            )
+    median_epoch = sorted(element.epoch for element in elements)[len(elements) // 2]
+    _raise_problems(
+        problems,
+        f"Set start_utc near the file's median epoch, {median_epoch:%Y-%m-%dT%H:%M:%SZ}, remove "
+        f"these element sets, or raise constellation.max_element_age_days = "
+        f"{settings.max_element_age_days:g}.",
+    )
+
+
+def _raise_problems(problems: list[str], remedy: str) -> None:
+    if not problems:
+        return
+    lines = problems[:MAX_LISTED_PROBLEM_COUNT]
+    if len(problems) > len(lines):
+        lines.append(f"... and {len(problems) - len(lines)} more")
+    raise InputError("\n".join([*lines, remedy]))
