@@ -25,6 +25,8 @@ from orbitsplit.records.files import write_atomically
 MAX_ROW_COUNT = 100_000_000
 MAX_BYTE_COUNT = 4 * 2**30
 MAX_HEADER_LINE = 100
+MAX_TEXT_LENGTH = 1024
+MAX_COLUMN_BYTE_COUNT = 8 * 2**30
 BLOCK_CHARACTER_COUNT = 2**18
 
 _DTYPES: dict[type, Any] = {int: np.int64, float: np.float64, str: object}
@@ -33,6 +35,7 @@ _NUMBER = re.compile(r"[+-]?(\d+[.,]?\d*|[.,]\d+)([eE][+-]?\d+)?")
 _GROUPED_NUMBER = re.compile(r"[+-]?[1-9]\d{0,2}[.,]\d{3}")
 
 _Columns = dict[str, NDArray[Any]]
+_Block = tuple[_Columns, NDArray[np.uint32]]  # Columns and line numbers.
 
 
 @dataclass(frozen=True)
@@ -74,10 +77,9 @@ def read_table(
         _check_size(path, max_row_count)
         with path.open(encoding="utf-8-sig") as stream:
             return _TableParser(path, stream, required, optional).parse_rows(max_row_count)
-    except UnicodeDecodeError as error:
+    except UnicodeDecodeError:
         raise InputError(
-            f"{path}: byte {error.object[error.start]:#04x} is not UTF-8; "
-            'save the file as "CSV UTF-8"'
+            f'{path}, line {_find_undecodable_line(path)}: not UTF-8; save the file as "CSV UTF-8"'
         ) from None
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
@@ -114,6 +116,11 @@ def _check_size(path: Path, max_row_count: int) -> None:
             line_count += int(np.count_nonzero(np.frombuffer(block, np.uint8) == ord("\n")))
             if line_count > max_row_count + MAX_HEADER_LINE:
                 raise InputError(f"{path}: exceeds the limit of {max_row_count:,} rows")
+
+
+def _find_undecodable_line(path: Path) -> int:
+    with path.open(encoding="utf-8", errors="replace") as stream:
+        return next(number for number, line in enumerate(stream, 1) if "\ufffd" in line)
 
 
 def _normalize_name(cell: str) -> str:
@@ -184,16 +191,8 @@ class _TableParser:
         blocks = [self._parse_irregular_block("")]
         row_count = 0
         for text in self._read_blocks():
-            line_count = text.count("\n")
-            columns = self._parse_regular_block(text, line_count)
-            if columns is None:
-                blocks.append(self._parse_irregular_block(text))
-            else:
-                first_line = self.line_count + 1
-                blocks.append(
-                    (columns, np.arange(first_line, first_line + line_count, dtype=np.uint32))
-                )
-            self.line_count += line_count
+            blocks.append(self._parse_regular_block(text) or self._parse_irregular_block(text))
+            self.line_count += text.count("\n")
             row_count += len(blocks[-1][1])
             if row_count > max_row_count:
                 raise InputError(f"{self.path}: exceeds the limit of {max_row_count:,} rows")
@@ -207,11 +206,21 @@ class _TableParser:
         return Table(
             self.path,
             {
-                name: np.concatenate([columns.pop(name) for columns, _ in blocks])
+                name: self._join_column(name, [columns.pop(name) for columns, _ in blocks])
                 for name in self.types
             },
             np.concatenate([line_numbers for _, line_numbers in blocks]),
         )
+
+    def _join_column(self, name: str, parts: list[NDArray[Any]]) -> NDArray[Any]:
+        # In a string array, every item is as wide as the longest.
+        byte_count = max(part.itemsize for part in parts) * sum(map(len, parts))
+        if byte_count > MAX_COLUMN_BYTE_COUNT:
+            raise InputError(
+                f"{self.path}: column {name} needs {byte_count:,} bytes, above the limit of "
+                f"{MAX_COLUMN_BYTE_COUNT:,}; shorten its longest value"
+            )
+        return np.concatenate(parts)
 
     def _read_blocks(self) -> Iterator[str]:
         """Yield whole lines, without splitting a quoted cell of up to 100 lines."""
@@ -223,8 +232,8 @@ class _TableParser:
                 text += self.stream.readline()
             yield text if text.endswith("\n") else text + "\n"
 
-    def _parse_regular_block(self, text: str, line_count: int) -> _Columns | None:
-        """Return the columns if every line is a complete, valid row, and otherwise None."""
+    def _parse_regular_block(self, text: str) -> _Block | None:
+        """Return None unless every non-empty line is a complete, valid row."""
         kinds = self.types.values()
         has_point = self.decimal_separator == "." and self.is_separator_certain
         if text.isspace() or (float in kinds and "." in text and not has_point):
@@ -232,32 +241,32 @@ class _TableParser:
         has_comma = self.decimal_separator == "," and self.is_separator_certain
         if has_comma and self.delimiter != "," and str not in kinds:
             text = text.replace(",", ".")
+        lines = text.split("\n")
+        line_indices = np.flatnonzero(np.fromiter(map(bool, lines), bool, len(lines)))
         try:
             rows = np.loadtxt(
-                io.StringIO(text),
-                self.dtype,
-                comments=None,
-                delimiter=self.delimiter,
-                quotechar='"',
-                ndmin=1,
+                lines, self.dtype, comments=None, delimiter=self.delimiter, quotechar='"', ndmin=1
             )
         except ValueError:
             return None
-        if len(rows) != line_count:
+        if len(rows) != len(line_indices):
             return None
         columns: _Columns = {}
         for name, kind in self.types.items():
             if kind is str:
-                columns[name] = np.strings.strip(rows[name].astype(str))
+                length = max(map(len, rows[name].tolist()))
+                if length > MAX_TEXT_LENGTH:
+                    return None
+                columns[name] = np.strings.strip(rows[name].astype(f"U{length}"))
                 is_valid = (columns[name] != "") & ~np.strings.startswith(columns[name], '"')
             else:
                 columns[name] = rows[name].copy()
                 is_valid = np.isfinite(columns[name])
             if not is_valid.all():
                 return None
-        return columns
+        return columns, (line_indices + self.line_count + 1).astype(np.uint32)
 
-    def _parse_irregular_block(self, text: str) -> tuple[_Columns, NDArray[np.uint32]]:
+    def _parse_irregular_block(self, text: str) -> _Block:
         indices = {name: self.header.index(name) for name in self.types}
         values: dict[str, list[object]] = {name: [] for name in self.types}
         line_numbers = []
@@ -295,6 +304,10 @@ class _TableParser:
             return math.nan
         if not cell and (kind is int or name in self.required):
             raise self._create_error(line_number, f"{name} is blank")
+        if len(cell) > MAX_TEXT_LENGTH:
+            raise self._create_error(
+                line_number, f"{name} exceeds the limit of {MAX_TEXT_LENGTH:,} characters"
+            )
         if kind is str:
             return cell
         cell = cell.replace("\N{MINUS SIGN}", "-")
@@ -307,10 +320,8 @@ class _TableParser:
             self._check_decimal_separator(line_number, name, cell)
             return number
         expected = "an integer" if kind is int else "a finite number"
-        raise self._create_error(
-            line_number,
-            f"{name} = {cell[:80]!r} is not {expected} without units or thousands separators",
-        )
+        hint = " without units or thousands separators" if cell[:1].isdigit() else ""
+        raise self._create_error(line_number, f"{name} = {cell[:80]!r}: expected {expected}{hint}")
 
     def _check_decimal_separator(self, line_number: int, name: str, cell: str) -> None:
         """Require one decimal separator per file, and track whether it could group thousands."""

@@ -27,6 +27,7 @@ MAX_TIME_S = 1e12  # In microseconds, this fits a 64-bit integer with room for s
 SCENARIO_TYPE = inspect.type_info(Scenario)
 
 _SWEEP_KEYS = ("grid", "variants")
+_FILE_KEYS = ("base", *_SWEEP_KEYS)
 
 
 def list_alternatives(schema: inspect.Type) -> list[inspect.Type]:
@@ -79,7 +80,8 @@ def _describe_alternative(schema: inspect.Type) -> str:
             return " or ".join(map(format_value, schema.values))
         case inspect.CollectionType():
             prefix = "non-empty " if schema.min_length else ""
-            return f"{prefix}array of ({describe_type(schema.item_type)})"
+            items = describe_type(schema.item_type)
+            return f"{prefix}array of " + (f"({items})" if " " in items else f"{items}s")
         case inspect.TupleType():
             return f"[{', '.join(map(describe_type, schema.item_types))}]"
         case inspect.StrType():
@@ -133,7 +135,8 @@ def _check_key(key: Key, value: object) -> None:
         hint = f"did you mean {' or '.join(homonyms)}?"
     else:
         prefix = "".join(f"{part}." for part in parent)
-        hint = format_suggestion(name, (sibling.removeprefix(prefix) for sibling in siblings))
+        candidates = [sibling.removeprefix(prefix) for sibling in siblings]
+        hint = format_suggestion(name, candidates if parent else [*candidates, *_FILE_KEYS])
     raise create_value_error(key, value, f"unknown key {format_value(name)}; {hint}")
 
 

@@ -102,7 +102,8 @@ def apply_assignment(table: dict[str, Any], assignment: Assignment) -> None:
             isinstance(part, int) and part >= len(container)
         ):
             expected = (
-                f"is an array of length {len(container)}, which needs an index below that"
+                f"is an array of length {len(container)}; use an index below that, "
+                f"or append a table with [[{format_key(key[:depth])}]]"
                 if isinstance(container, list)
                 else "is not an array"
             )

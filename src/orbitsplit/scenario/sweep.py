@@ -135,9 +135,9 @@ def _list_variant_choices(path: Path, variants: dict[str, Any]) -> list[_Choice]
 
 def _list_axis_choices(key: Key, axis: _Axis) -> list[_Choice]:
     name = format_key(key)
-    for text, count in Counter(map(repr, axis.values)).items():
-        if count > 1:
-            raise InputError(f"{axis.source}: grid.{name} has the value {text} {count} times")
+    for index, value in enumerate(axis.values):
+        if axis.values.index(value) < index:
+            raise InputError(f"{axis.source}: grid.{name} repeats the value {format_value(value)}")
     source = axis.source if axis.source == OVERRIDE_SOURCE else f"{axis.source} [grid]"
     return [
         _Choice(key, value, create_assignments(source, {name: value}, axis.directory))
