@@ -5,7 +5,9 @@ import shutil
 import subprocess
 import sys
 
+import numpy as np
 import pytest
+import soundfile
 
 from orbitsplit.cli.main import get_exit_status
 
@@ -124,3 +126,36 @@ def test_violation_outranks_missed_target():
     assert get_exit_status(["target_not_reached"], True) == 1
     assert get_exit_status(["target_not_reached", "failed"], False) == 1
     assert get_exit_status(["target_not_reached", "finished"], False) == 3
+
+
+def test_plan_prints_text_or_json(start_command, tiny_scenario_path):
+    commands = [start_command("plan", tiny_scenario_path, *options) for options in ((), ["--json"])]
+    assert "pass" in commands[0].expect_exit(0).stdout.lower()
+    assert json.loads(commands[1].expect_exit(0).stdout)
+
+
+def test_export_contacts_writes_each_format(start_command, tiny_scenario_path, tmp_path):
+    arguments = ("export-contacts", tiny_scenario_path, "--duration-s", 600)
+    assert start_command(*arguments).expect_exit(0).stdout.startswith("source,destination,start_s")
+    assert (
+        start_command(*arguments, "--format", "ion").expect_exit(0).stdout.startswith("a contact")
+    )
+    arguments += ("--format", "hdtn", "--output", tmp_path / "plan.json")
+    start_command(*arguments).expect_exit(0)
+    assert json.loads((tmp_path / "plan.json").read_text())["contacts"]
+    assert "already exists" in start_command(*arguments).expect_exit(2).stderr
+
+
+def test_import_audio_names_the_skipped_files(start_command, tmp_path):
+    times_s = np.arange(32000) / 32000
+    for species, frequency_hz in (("owl", 500), ("wren", 4000)):
+        (tmp_path / species).mkdir()
+        for index in range(3):
+            samples = np.sin(2 * np.pi * (frequency_hz + 200 * index) * times_s) * times_s
+            soundfile.write(tmp_path / species / f"{index}.wav", samples, 32000)
+    (tmp_path / "owl" / "empty.wav").touch()
+    output_path = tmp_path / "data.npz"
+    command = start_command("import-audio", tmp_path, "--output", output_path, "--band-count", 16)
+    assert "Found 7 files: 6 loaded, 1 skipped" in command.expect_exit(0).stdout
+    assert "empty.wav" in command.stdout
+    assert np.load(output_path)["train_images"].shape[1:] == (16, 32)

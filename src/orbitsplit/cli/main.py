@@ -12,7 +12,20 @@ from typing import TYPE_CHECKING, Annotated, Any, NoReturn
 
 import typer
 
+from orbitsplit.cli.conversions import export_contacts, import_recordings
 from orbitsplit.cli.formatting import describe_outcome, format_status
+from orbitsplit.cli.parameters import (
+    Cluster,
+    JsonFlag,
+    OutputDirectory,
+    Overrides,
+    ProcessLimit,
+    ReportFlag,
+    RunOrSweepPath,
+    RunPath,
+    ScenarioPath,
+    VerifyFlag,
+)
 from orbitsplit.errors import InputError, JobError
 
 if TYPE_CHECKING:
@@ -34,27 +47,6 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
-
-ScenarioPath = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario's TOML file.")]
-RunPath = Annotated[Path, typer.Argument(metavar="RUN", help="A run directory.")]
-RunOrSweepPath = Annotated[
-    Path, typer.Argument(metavar="RUN_OR_SWEEP", help="The directory of a run or a sweep.")
-]
-OutputDirectory = Annotated[
-    Path, typer.Option("--output", metavar="DIRECTORY", help="Never overwritten.")
-]
-Overrides = Annotated[
-    list[str] | None,
-    typer.Option("--set", metavar="KEY=VALUE", help="A dotted key and a TOML value; repeatable."),
-]
-ProcessLimit = Annotated[
-    int | None,
-    typer.Option("--processes", metavar="N", help="Pack each job's nodes into N processes."),
-]
-Cluster = Annotated[str | None, typer.Option(metavar="ADDRESS", help="A Dask scheduler.")]
-VerifyFlag = Annotated[bool, typer.Option(help="Check every promise when a job ends.")]
-ReportFlag = Annotated[bool, typer.Option(help="Write report.html at the end.")]
-JsonFlag = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]
 
 
 @app.command("init")
@@ -196,6 +188,10 @@ def write_report_files(path: RunOrSweepPath) -> None:
     from orbitsplit.experiment.report import write_report
 
     print(f"Report: {write_report(path)}")
+
+
+app.command("import-audio")(import_recordings)
+app.command("export-contacts")(export_contacts)
 
 
 def get_exit_status(statuses: list[str], has_violation: bool) -> ExitStatus:

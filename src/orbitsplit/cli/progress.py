@@ -3,11 +3,12 @@
 import contextlib
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from rich.console import Console, Group
 from rich.live import Live
+from rich.progress import Progress
 from rich.table import Table
 from rich.text import Text
 
@@ -33,6 +34,30 @@ def show_progress(interruption_hint: str) -> Iterator[ProgressCallback]:
     except KeyboardInterrupt:
         console.print(f"Interrupted. {interruption_hint}", soft_wrap=True)
         raise
+
+
+@contextlib.contextmanager
+def show_file_progress() -> Iterator[Callable[[int, int], None]]:
+    """Yield a callback for the numbers of finished and of found files."""
+    console = Console(stderr=True)
+    # No refresh thread, because the importer forks its workers.
+    progress = Progress(
+        console=console, auto_refresh=False, transient=True, disable=not console.is_terminal
+    )
+    task_id = progress.add_task("Decoding", total=None)
+    refresh_time_s = time.monotonic()
+
+    def update_progress(finished_count: int, found_count: int) -> None:
+        nonlocal refresh_time_s
+        interval_s = REFRESH_INTERVAL_S if console.is_terminal else MAX_LINE_INTERVAL_S
+        if time.monotonic() - refresh_time_s >= interval_s:
+            refresh_time_s = time.monotonic()
+            progress.update(task_id, completed=finished_count, total=found_count, refresh=True)
+            if not console.is_terminal:
+                console.print(f"Decoded {finished_count} of {found_count} files")
+
+    with progress if console.is_terminal else contextlib.nullcontext():
+        yield update_progress
 
 
 class _Progress:

@@ -1,0 +1,114 @@
+"""The commands that convert between orbitsplit's files and other tools' formats."""
+
+import os
+import shutil
+import sys
+import tempfile
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from orbitsplit.cli.parameters import Overrides, ScenarioPath
+from orbitsplit.errors import InputError
+
+MAX_EXPORT_DURATION_S = 366 * 86400
+
+
+class ContactFormat(StrEnum):
+    CSV = "csv"
+    ION = "ion"
+    HDTN = "hdtn"
+
+
+def import_recordings(
+    source: Annotated[
+        Path,
+        typer.Argument(
+            metavar="SOURCE",
+            help="One directory per species, or a CSV of file, species and optionally sensor.",
+        ),
+    ],
+    output_path: Annotated[Path, typer.Option("--output", metavar="DATA.npz")],
+    clip_duration_s: Annotated[float | None, typer.Option(help="Length of a clip.")] = None,
+    band_count: Annotated[int | None, typer.Option(help="Height of a spectrogram.")] = None,
+    frame_count: Annotated[int | None, typer.Option(help="Width of a spectrogram.")] = None,
+    min_frequency_hz: Annotated[float | None, typer.Option(help="Lowest frequency.")] = None,
+    max_frequency_hz: Annotated[float | None, typer.Option(help="Highest frequency.")] = None,
+    max_clips_per_recording: Annotated[
+        int | None, typer.Option(help="The most active clips are kept.")
+    ] = None,
+    test_fraction: Annotated[float, typer.Option(help="Of each species' recordings.")] = 0.2,
+    seed: Annotated[int, typer.Option(min=0, help="Selects the test recordings.")] = 0,
+) -> None:
+    """Convert WAV, FLAC and MP3 recordings into a data set."""
+    from orbitsplit.cli.progress import show_file_progress
+    from orbitsplit.data.audio import import_audio
+    from orbitsplit.data.spectrogram import ClipSettings
+
+    options: dict[str, Any] = {
+        "clip_duration_s": clip_duration_s,
+        "band_count": band_count,
+        "frame_count": frame_count,
+        "min_frequency_hz": min_frequency_hz,
+        "max_frequency_hz": max_frequency_hz,
+        "max_clips_per_recording": max_clips_per_recording,
+    }
+    settings = ClipSettings(**{key: value for key, value in options.items() if value is not None})
+    with show_file_progress() as progress_callback:
+        report = import_audio(
+            source,
+            output_path,
+            progress_callback,
+            settings=settings,
+            test_fraction=test_fraction,
+            seed=seed,
+        )
+    for file, reason in report.skipped:
+        print(f"Skipped {file}: {reason}")
+    print(
+        f"Found {report.found_count} files: {report.loaded_count} loaded, "
+        f"{len(report.skipped)} skipped\n"
+        f"Wrote {output_path}: {len(report.class_names)} species, "
+        f"{report.train_clip_count} training clips, {report.test_clip_count} test clips"
+    )
+    if report.partition_path is not None:
+        print(f"Wrote {report.partition_path}, for data.partition_path")
+
+
+def export_contacts(
+    scenario_path: ScenarioPath,
+    contact_format: Annotated[ContactFormat, typer.Option("--format")] = ContactFormat.CSV,
+    output_path: Annotated[
+        Path | None, typer.Option("--output", metavar="FILE", help="Absent: standard output.")
+    ] = None,
+    duration_s: Annotated[float, typer.Option(help="Contacts that start by this time.")] = 86400,
+    overrides: Overrides = None,
+) -> None:
+    """Write the planned contacts as CSV, or for ION or HDTN."""
+    from orbitsplit.contacts.plan import build_contact_plan
+    from orbitsplit.fleet.relays import build_relays
+    from orbitsplit.scenario import load_scenario
+    from orbitsplit.units import SECOND_US
+
+    if not 0 < duration_s <= MAX_EXPORT_DURATION_S:
+        raise InputError(
+            f"--duration-s {duration_s}: expected more than 0 and at most {MAX_EXPORT_DURATION_S}"
+        )
+    if output_path is not None and os.path.lexists(output_path):
+        raise InputError(f"--output {output_path} already exists")
+    if output_path is not None and not output_path.parent.is_dir():
+        raise InputError(f"--output {output_path}: {output_path.parent} is not a directory")
+    scenario = load_scenario(scenario_path, overrides or ())
+    plan = build_contact_plan(scenario, build_relays(scenario))
+    # An interrupted export must not leave a plan that looks complete.
+    with tempfile.TemporaryDirectory(dir=output_path.parent if output_path else None) as directory:
+        path = Path(directory, "contacts")
+        plan.export_contacts(path, contact_format.value, round(duration_s * SECOND_US))
+        if output_path is not None:
+            path.rename(output_path)
+            print(f"Wrote {output_path}")
+        else:
+            with path.open("rb") as stream:
+                shutil.copyfileobj(stream, sys.stdout.buffer)

@@ -1,0 +1,27 @@
+"""The arguments and options that several commands share."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+ScenarioPath = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario's TOML file.")]
+RunPath = Annotated[Path, typer.Argument(metavar="RUN", help="A run directory.")]
+RunOrSweepPath = Annotated[
+    Path, typer.Argument(metavar="RUN_OR_SWEEP", help="The directory of a run or a sweep.")
+]
+OutputDirectory = Annotated[
+    Path, typer.Option("--output", metavar="DIRECTORY", help="Never overwritten.")
+]
+Overrides = Annotated[
+    list[str] | None,
+    typer.Option("--set", metavar="KEY=VALUE", help="A dotted key and a TOML value; repeatable."),
+]
+ProcessLimit = Annotated[
+    int | None,
+    typer.Option("--processes", metavar="N", help="Pack each job's nodes into N processes."),
+]
+Cluster = Annotated[str | None, typer.Option(metavar="ADDRESS", help="A Dask scheduler.")]
+VerifyFlag = Annotated[bool, typer.Option(help="Check every promise when a job ends.")]
+ReportFlag = Annotated[bool, typer.Option(help="Write report.html at the end.")]
+JsonFlag = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]
