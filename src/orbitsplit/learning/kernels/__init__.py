@@ -25,6 +25,9 @@ MaskArray = NDArray[np.uint8]
 Buffer = FloatArray | memoryview | bytes | bytearray
 Batch = Buffer | list[Any]
 
+# A mask value is the argmax in the window (2 * row + column), or this where the output is zero.
+MASK_INACTIVE = 4
+
 try:
     _native: Any = importlib.import_module(f"{__name__}._native")
 except ImportError:

@@ -1,0 +1,69 @@
+/* The kernels for AVX2 with FMA: 16 registers of 8 lanes. */
+#include "kernels.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+
+#define KERNEL_TABLE avx2_kernels
+#define INSTRUCTION_SET_NAME "avx2"
+#define TARGET __attribute__((target("avx2,fma,bmi,bmi2")))
+#define LANE_COUNT 8
+#define REGISTER_COUNT 16
+#include "vector.h"
+
+/* Only the sign bit of each lane is significant. */
+typedef IntVector Predicate;
+
+INLINE __m256i get_first_lanes(Index count) {
+    return (__m256i)((IntVector){0, 1, 2, 3, 4, 5, 6, 7} < (int32_t)count);
+}
+
+INLINE Vector broadcast(float value) { return _mm256_set1_ps(value); }
+INLINE Vector multiply_add(Vector a, Vector b, Vector c) { return _mm256_fmadd_ps(a, b, c); }
+INLINE Vector get_maximum(Vector a, Vector b) { return _mm256_max_ps(a, b); }
+INLINE float sum_lanes(Vector a) {
+    __m128 half = _mm256_castps256_ps128(a) + _mm256_extractf128_ps(a, 1);
+    half += _mm_movehl_ps(half, half);
+    return half[0] + half[1];
+}
+
+INLINE Predicate is_greater(Vector a, Vector b) { return a > b; }
+INLINE Predicate is_at_most(Vector a, Vector b) { return a <= b; }
+INLINE Predicate has_nan(Vector a, Vector b) {
+    return (Predicate)_mm256_cmp_ps(a, b, _CMP_UNORD_Q);
+}
+INLINE Predicate has_bit(IntVector a, int bit) {
+    return (Predicate)_mm256_slli_epi32((__m256i)a, __builtin_clz(bit));
+}
+INLINE Vector blend(Predicate condition, Vector if_true, Vector if_false) {
+    return _mm256_blendv_ps(if_false, if_true, (Vector)condition);
+}
+
+INLINE Vector load_partial(const Value *source, Index count) {
+    return _mm256_maskload_ps((const float *)source, get_first_lanes(count));
+}
+INLINE void store_partial(Value *target, Vector values, Index count) {
+    _mm256_maskstore_ps((float *)target, get_first_lanes(count), values);
+}
+INLINE IntVector load_bytes(const uint8_t *source, Index count) {
+    uint64_t bytes = 0;
+    if (count == LANE_COUNT)
+        memcpy(&bytes, source, LANE_COUNT);
+    else
+        for (Index lane = 0; lane < count; lane++)
+            bytes |= (uint64_t)source[lane] << 8 * lane;
+    return (IntVector)_mm256_cvtepu8_epi32(_mm_cvtsi64_si128(bytes));
+}
+INLINE void store_bytes(uint8_t *target, IntVector values, Index count) {
+    __m128i words = _mm_packs_epi32(_mm256_castsi256_si128((__m256i)values),
+                                    _mm256_extracti128_si256((__m256i)values, 1));
+    uint64_t bytes = _mm_cvtsi128_si64(_mm_packus_epi16(words, words));
+    if (count == LANE_COUNT)
+        memcpy(target, &bytes, LANE_COUNT);
+    else
+        for (Index lane = 0; lane < count; lane++)
+            target[lane] = bytes >> 8 * lane;
+}
+
+#include "instantiate.h"
+#endif

@@ -1,0 +1,71 @@
+/* The interface between the Python module and the kernels of one instruction set.
+ *
+ * avx512.c, avx2.c and portable.c each define the vector primitives and then include
+ * instantiate.h, so every algorithm is written once. */
+#ifndef ORBITSPLIT_KERNELS_H
+#define ORBITSPLIT_KERNELS_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <string.h>
+
+typedef ptrdiff_t Index;
+
+/* A float at any address: callers pass slices of receive buffers. */
+typedef float Value __attribute__((aligned(1), may_alias));
+
+/* A mask byte is the argmax within the window (2 * row + column), or this value where ReLU
+ * blocks the gradient. */
+enum { MASK_INACTIVE = 4 };
+
+typedef struct {
+    Index height, width, input_channels, output_channels;
+    bool channels_first_output;
+    Index sample_count;
+    const Value *const *inputs; /* One pointer per sample. */
+    const Value *weight;
+    uint8_t *mask; /* NULL in evaluation mode. */
+    /* Forward pass only. */
+    const Value *bias;
+    Value *output;
+    /* Backward pass only. */
+    const Value *const *output_gradients; /* One pointer per sample. */
+    Value *weight_gradient, *bias_gradient;
+    Value *input_gradient; /* NULL if not required. */
+} ConvCall;
+
+typedef struct {
+    Index input_features, output_features;
+    bool has_relu;
+    Index sample_count;
+    const Value *const *inputs; /* One pointer per sample. */
+    const Value *weight;
+    Value *output;
+    /* Forward pass only. */
+    const Value *bias;
+    /* Backward pass only. */
+    const Value *const *output_gradients; /* One pointer per sample. */
+    Value *weight_gradient, *bias_gradient;
+    Value *input_gradient; /* NULL if not required. */
+} LinearCall;
+
+/* Each kernel returns false if it cannot allocate its scratch memory. */
+typedef struct {
+    const char *name;
+    bool (*forward_conv)(const ConvCall *);
+    bool (*backward_conv)(const ConvCall *);
+    bool (*forward_linear)(const LinearCall *);
+    bool (*backward_linear)(const LinearCall *);
+} KernelTable;
+
+extern const KernelTable portable_kernels;
+#ifdef __x86_64__
+extern const KernelTable avx2_kernels, avx512_kernels;
+#endif
+
+/* Divide the process's scratch memory into region_count uninitialised regions, each aligned to a
+ * cache line and valid until the next call. The caller holds the GIL. */
+bool reserve_scratch(int region_count, const Index *byte_counts, void **regions);
+
+#endif

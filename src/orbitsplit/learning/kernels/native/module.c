@@ -1,0 +1,332 @@
+/* The Python module: argument validation and the choice of instruction set.
+ *
+ * It uses only the limited API and the buffer protocol. Calls hold the GIL, which serialises the
+ * use of the scratch memory. */
+#define PY_SSIZE_T_CLEAN
+#ifndef Py_LIMITED_API
+#define Py_LIMITED_API 0x030B0000
+#endif
+#include <Python.h>
+
+#include "kernels.h"
+
+/* The limit on the values of one sample or weight: offsets within a sample are 32-bit. */
+#define MAX_VALUE_COUNT (1 << 28)
+
+static const KernelTable *supported_tables[3];
+static int supported_count;
+static const KernelTable *selected_table;
+
+/* The buffers that one call has acquired, as a linked list. */
+typedef struct Acquisition {
+    struct Acquisition *next;
+    Py_buffer view;
+    void *sample_pointers; /* Owned; NULL except in one acquisition per batch. */
+} Acquisition;
+
+static void release_buffers(Acquisition *acquisition) {
+    while (acquisition) {
+        Acquisition *next = acquisition->next;
+        PyBuffer_Release(&acquisition->view);
+        PyMem_Free(acquisition->sample_pointers);
+        PyMem_Free(acquisition);
+        acquisition = next;
+    }
+}
+
+static bool is_float_or_byte_format(const char *format) {
+    if (!format)
+        return true;
+    if (*format == '=' || *format == '@' || *format == (PY_LITTLE_ENDIAN ? '<' : '>'))
+        format++;
+    return strcmp(format, "f") == 0 || strcmp(format, "B") == 0;
+}
+
+static Py_buffer *acquire_buffer(Acquisition **list, PyObject *object, const char *name, int flags) {
+    Acquisition *acquisition = PyMem_Calloc(1, sizeof(Acquisition));
+    if (!acquisition) {
+        PyErr_NoMemory();
+        return NULL;
+    }
+    if (PyObject_GetBuffer(object, &acquisition->view, flags | PyBUF_C_CONTIGUOUS | PyBUF_FORMAT)) {
+        PyMem_Free(acquisition);
+        return NULL;
+    }
+    acquisition->next = *list;
+    *list = acquisition;
+    if (!is_float_or_byte_format(acquisition->view.format)) {
+        PyErr_Format(PyExc_ValueError, "%s has format '%s', expected float32 or bytes", name,
+                     acquisition->view.format);
+        return NULL;
+    }
+    return &acquisition->view;
+}
+
+/* Return the address of a buffer of exactly byte_count bytes. Like acquire_batch, it does nothing
+ * once an exception is set, so a caller checks for one after its last acquisition. */
+static void *acquire_array(Acquisition **list, PyObject *object, const char *name, Index byte_count,
+                           int flags) {
+    Py_buffer *view = PyErr_Occurred() ? NULL : acquire_buffer(list, object, name, flags);
+    if (view && view->len != byte_count)
+        PyErr_Format(PyExc_ValueError, "%s has %zd bytes, expected %zd", name, view->len, byte_count);
+    return view ? view->buf : NULL;
+}
+
+static void *acquire_optional_output(Acquisition **list, PyObject *object, const char *name,
+                                     Index byte_count) {
+    return object == Py_None ? NULL : acquire_array(list, object, name, byte_count, PyBUF_WRITABLE);
+}
+
+/* Return one pointer per sample of a buffer or a list of buffers. *sample_count is the expected
+ * count, or -1 to accept any; it receives the actual count. */
+static const Value *const *acquire_batch(Acquisition **list, PyObject *batch, const char *name,
+                                         Index sample_bytes, Index *sample_count) {
+    if (PyErr_Occurred())
+        return NULL;
+    const Acquisition *previous = *list;
+    const bool is_list = PyList_Check(batch);
+    Index count = 0;
+    for (Index index = 0; index < (is_list ? PyList_Size(batch) : 1); index++) {
+        Py_buffer *view = acquire_buffer(list, is_list ? PyList_GetItem(batch, index) : batch, name, 0);
+        if (!view)
+            return NULL;
+        if (view->len % sample_bytes) {
+            PyErr_Format(PyExc_ValueError, "%s has %zd bytes, expected a multiple of %zd", name,
+                         view->len, sample_bytes);
+            return NULL;
+        }
+        count += view->len / sample_bytes;
+    }
+    if (*sample_count >= 0 && count != *sample_count) {
+        PyErr_Format(PyExc_ValueError, "%s has %zd samples, expected %zd", name, count, *sample_count);
+        return NULL;
+    }
+    *sample_count = count;
+    if (count == 0)
+        return NULL;
+    const Value **pointers = PyMem_Calloc(count, sizeof(Value *));
+    if (!pointers) {
+        PyErr_NoMemory();
+        return NULL;
+    }
+    (*list)->sample_pointers = pointers;
+    /* The list is in reverse order of acquisition. */
+    for (const Acquisition *entry = *list; entry != previous; entry = entry->next)
+        for (Index end = entry->view.len; end > 0; end -= sample_bytes)
+            pointers[--count] = (const Value *)((const char *)entry->view.buf + end - sample_bytes);
+    return pointers;
+}
+
+static PyObject *finish_call(Acquisition *list, bool has_succeeded) {
+    if (!has_succeeded && !PyErr_Occurred())
+        PyErr_NoMemory();
+    release_buffers(list);
+    return has_succeeded ? Py_NewRef(Py_None) : NULL;
+}
+
+/* A converter for PyArg_ParseTuple. */
+static int parse_conv_shape(PyObject *shape, void *address) {
+    ConvCall *call = address;
+    int channels_first_output;
+    if (!PyArg_Parse(shape, "(nnnnp)", &call->height, &call->width, &call->input_channels,
+                     &call->output_channels, &channels_first_output))
+        return 0;
+    call->channels_first_output = channels_first_output;
+    double pixel_count = (double)call->height * call->width;
+    if (call->height >= 2 && call->width >= 2 && call->input_channels >= 1 &&
+        call->output_channels >= 1 && pixel_count * call->input_channels <= MAX_VALUE_COUNT &&
+        pixel_count * call->output_channels <= MAX_VALUE_COUNT &&
+        (double)call->input_channels * call->output_channels <= MAX_VALUE_COUNT)
+        return 1;
+    PyErr_Format(PyExc_ValueError,
+                 "unsupported shape: height = %zd, width = %zd, input_channels = %zd, "
+                 "output_channels = %zd",
+                 call->height, call->width, call->input_channels, call->output_channels);
+    return 0;
+}
+
+static Index count_input_bytes(const ConvCall *call) {
+    return 4 * call->height * call->width * call->input_channels;
+}
+
+static Index count_output_values(const ConvCall *call) {
+    return (call->height / 2) * (call->width / 2) * call->output_channels;
+}
+
+static Index count_filter_bytes(const ConvCall *call) {
+    return 4 * 9 * call->input_channels * call->output_channels;
+}
+
+static PyObject *forward_conv(PyObject *module, PyObject *arguments) {
+    ConvCall call = {.sample_count = -1};
+    PyObject *inputs, *weight, *bias, *output, *mask;
+    if (!PyArg_ParseTuple(arguments, "O&OOOOO", parse_conv_shape, &call, &inputs, &weight, &bias,
+                          &output, &mask))
+        return NULL;
+    Acquisition *list = NULL;
+    call.inputs = acquire_batch(&list, inputs, "inputs", count_input_bytes(&call), &call.sample_count);
+    Index output_count = call.sample_count * count_output_values(&call);
+    call.weight = acquire_array(&list, weight, "weight", count_filter_bytes(&call), 0);
+    call.bias = acquire_array(&list, bias, "bias", 4 * call.output_channels, 0);
+    call.output = acquire_array(&list, output, "output", 4 * output_count, PyBUF_WRITABLE);
+    call.mask = acquire_optional_output(&list, mask, "mask", output_count);
+    return finish_call(list, !PyErr_Occurred() && selected_table->forward_conv(&call));
+}
+
+static PyObject *backward_conv(PyObject *module, PyObject *arguments) {
+    ConvCall call = {.sample_count = -1};
+    PyObject *inputs, *weight, *mask, *output_gradient, *weight_gradient, *bias_gradient,
+        *input_gradient;
+    if (!PyArg_ParseTuple(arguments, "O&OOOOOOO", parse_conv_shape, &call, &inputs, &weight, &mask,
+                          &output_gradient, &weight_gradient, &bias_gradient, &input_gradient))
+        return NULL;
+    Acquisition *list = NULL;
+    Index input_bytes = count_input_bytes(&call), output_count = count_output_values(&call);
+    call.inputs = acquire_batch(&list, inputs, "inputs", input_bytes, &call.sample_count);
+    call.weight = acquire_array(&list, weight, "weight", count_filter_bytes(&call), 0);
+    call.mask = acquire_array(&list, mask, "mask", call.sample_count * output_count, 0);
+    call.output_gradients = acquire_batch(&list, output_gradient, "output_gradient",
+                                          4 * output_count, &call.sample_count);
+    call.weight_gradient = acquire_array(&list, weight_gradient, "weight_gradient",
+                                         count_filter_bytes(&call), PyBUF_WRITABLE);
+    call.bias_gradient = acquire_array(&list, bias_gradient, "bias_gradient",
+                                       4 * call.output_channels, PyBUF_WRITABLE);
+    call.input_gradient = acquire_optional_output(&list, input_gradient, "input_gradient",
+                                                  call.sample_count * input_bytes);
+    return finish_call(list, !PyErr_Occurred() && selected_table->backward_conv(&call));
+}
+
+/* A converter for PyArg_ParseTuple. */
+static int parse_linear_shape(PyObject *shape, void *address) {
+    LinearCall *call = address;
+    int has_relu;
+    if (!PyArg_Parse(shape, "(nnp)", &call->input_features, &call->output_features, &has_relu))
+        return 0;
+    call->has_relu = has_relu;
+    if (call->input_features >= 1 && call->input_features <= MAX_VALUE_COUNT &&
+        call->output_features >= 1 && call->output_features <= MAX_VALUE_COUNT)
+        return 1;
+    PyErr_Format(PyExc_ValueError, "unsupported shape: input_features = %zd, output_features = %zd",
+                 call->input_features, call->output_features);
+    return 0;
+}
+
+static PyObject *forward_linear(PyObject *module, PyObject *arguments) {
+    LinearCall call = {.sample_count = -1};
+    PyObject *inputs, *weight, *bias, *output;
+    if (!PyArg_ParseTuple(arguments, "O&OOOO", parse_linear_shape, &call, &inputs, &weight, &bias,
+                          &output))
+        return NULL;
+    Acquisition *list = NULL;
+    Index input_bytes = 4 * call.input_features, output_bytes = 4 * call.output_features;
+    call.inputs = acquire_batch(&list, inputs, "inputs", input_bytes, &call.sample_count);
+    call.weight = acquire_array(&list, weight, "weight", call.output_features * input_bytes, 0);
+    call.bias = acquire_array(&list, bias, "bias", output_bytes, 0);
+    call.output =
+        acquire_array(&list, output, "output", call.sample_count * output_bytes, PyBUF_WRITABLE);
+    return finish_call(list, !PyErr_Occurred() && selected_table->forward_linear(&call));
+}
+
+static PyObject *backward_linear(PyObject *module, PyObject *arguments) {
+    LinearCall call = {.sample_count = -1};
+    PyObject *inputs, *weight, *output, *output_gradient, *weight_gradient, *bias_gradient,
+        *input_gradient;
+    if (!PyArg_ParseTuple(arguments, "O&OOOOOOO", parse_linear_shape, &call, &inputs, &weight,
+                          &output, &output_gradient, &weight_gradient, &bias_gradient,
+                          &input_gradient))
+        return NULL;
+    Acquisition *list = NULL;
+    Index input_bytes = 4 * call.input_features, output_bytes = 4 * call.output_features;
+    Index weight_bytes = call.output_features * input_bytes;
+    call.inputs = acquire_batch(&list, inputs, "inputs", input_bytes, &call.sample_count);
+    call.weight = acquire_array(&list, weight, "weight", weight_bytes, 0);
+    call.output = acquire_array(&list, output, "output", call.sample_count * output_bytes, 0);
+    call.output_gradients =
+        acquire_batch(&list, output_gradient, "output_gradient", output_bytes, &call.sample_count);
+    call.weight_gradient =
+        acquire_array(&list, weight_gradient, "weight_gradient", weight_bytes, PyBUF_WRITABLE);
+    call.bias_gradient =
+        acquire_array(&list, bias_gradient, "bias_gradient", output_bytes, PyBUF_WRITABLE);
+    call.input_gradient = acquire_optional_output(&list, input_gradient, "input_gradient",
+                                                  call.sample_count * input_bytes);
+    return finish_call(list, !PyErr_Occurred() && selected_table->backward_linear(&call));
+}
+
+static PyObject *count_samples(PyObject *module, PyObject *arguments) {
+    PyObject *inputs;
+    Index sample_bytes, sample_count = -1;
+    if (!PyArg_ParseTuple(arguments, "On", &inputs, &sample_bytes))
+        return NULL;
+    if (sample_bytes < 1)
+        return PyErr_Format(PyExc_ValueError, "unsupported shape: %zd bytes per sample", sample_bytes);
+    Acquisition *list = NULL;
+    acquire_batch(&list, inputs, "inputs", sample_bytes, &sample_count);
+    release_buffers(list);
+    return PyErr_Occurred() ? NULL : PyLong_FromSsize_t(sample_count);
+}
+
+static PyObject *list_instruction_sets(PyObject *module, PyObject *unused) {
+    PyObject *names = PyList_New(supported_count);
+    for (int index = 0; names && index < supported_count; index++) {
+        PyObject *name = PyUnicode_FromString(supported_tables[index]->name);
+        if (!name || PyList_SetItem(names, index, name))
+            Py_CLEAR(names);
+    }
+    return names;
+}
+
+static PyObject *get_instruction_set(PyObject *module, PyObject *unused) {
+    return PyUnicode_FromString(selected_table->name);
+}
+
+static PyObject *set_instruction_set(PyObject *module, PyObject *arguments) {
+    const char *name;
+    if (!PyArg_ParseTuple(arguments, "s", &name))
+        return NULL;
+    for (int index = 0; index < supported_count; index++)
+        if (strcmp(name, supported_tables[index]->name) == 0) {
+            selected_table = supported_tables[index];
+            return Py_NewRef(Py_None);
+        }
+    return PyErr_Format(PyExc_ValueError, "instruction set '%s' is not supported on this CPU", name);
+}
+
+static void detect_instruction_sets(void) {
+    supported_count = 0;
+#ifdef __x86_64__
+    bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") &&
+                    __builtin_cpu_supports("bmi") && __builtin_cpu_supports("bmi2");
+    if (has_avx2 && __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512bw") &&
+        __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl"))
+        supported_tables[supported_count++] = &avx512_kernels;
+    if (has_avx2)
+        supported_tables[supported_count++] = &avx2_kernels;
+#endif
+    supported_tables[supported_count++] = &portable_kernels;
+    selected_table = supported_tables[0];
+}
+
+static PyMethodDef methods[] = {
+    {"forward_conv", forward_conv, METH_VARARGS, NULL},
+    {"backward_conv", backward_conv, METH_VARARGS, NULL},
+    {"forward_linear", forward_linear, METH_VARARGS, NULL},
+    {"backward_linear", backward_linear, METH_VARARGS, NULL},
+    {"count_samples", count_samples, METH_VARARGS, NULL},
+    {"list_instruction_sets", list_instruction_sets, METH_NOARGS, NULL},
+    {"get_instruction_set", get_instruction_set, METH_NOARGS, NULL},
+    {"set_instruction_set", set_instruction_set, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};
+
+static PyModuleDef definition = {
+    .m_base = PyModuleDef_HEAD_INIT,
+    .m_name = "_native",
+    .m_doc = "Compiled kernels. orbitsplit.learning.kernels is the public interface.",
+    .m_size = -1,
+    .m_methods = methods,
+};
+
+PyMODINIT_FUNC PyInit__native(void) {
+    detect_instruction_sets();
+    return PyModule_Create(&definition);
+}

@@ -1,0 +1,46 @@
+/* The kernels for any CPU: 4 lanes, which the compiler maps to SSE2, NEON or scalar code. */
+#include "kernels.h"
+
+#define KERNEL_TABLE portable_kernels
+#define INSTRUCTION_SET_NAME "portable"
+#define TARGET
+#define LANE_COUNT 4
+#define REGISTER_COUNT 16
+#include "vector.h"
+
+/* Each lane is all ones or all zeros. */
+typedef IntVector Predicate;
+
+INLINE Predicate is_greater(Vector a, Vector b) { return a > b; }
+INLINE Predicate is_at_most(Vector a, Vector b) { return a <= b; }
+INLINE Predicate has_nan(Vector a, Vector b) { return (a != a) | (b != b); }
+INLINE Predicate has_bit(IntVector a, int bit) { return (a & bit) == bit; }
+INLINE Vector blend(Predicate condition, Vector if_true, Vector if_false) {
+    return (Vector)((condition & (IntVector)if_true) | (~condition & (IntVector)if_false));
+}
+
+INLINE Vector broadcast(float value) { return (Vector){value, value, value, value}; }
+INLINE Vector multiply_add(Vector a, Vector b, Vector c) { return a * b + c; }
+INLINE Vector get_maximum(Vector a, Vector b) { return blend(a > b, a, b); }
+INLINE float sum_lanes(Vector a) { return (a[0] + a[2]) + (a[1] + a[3]); }
+
+INLINE Vector load_partial(const Value *source, Index count) {
+    return (Vector){source[0], count > 1 ? source[1] : 0, count > 2 ? source[2] : 0,
+                    count > 3 ? source[3] : 0};
+}
+INLINE void store_partial(Value *target, Vector values, Index count) {
+    FOR_UNROLLED(lane, LANE_COUNT)
+        if (lane < count)
+            target[lane] = values[lane];
+}
+INLINE IntVector load_bytes(const uint8_t *source, Index count) {
+    return (IntVector){source[0], count > 1 ? source[1] : 0, count > 2 ? source[2] : 0,
+                       count > 3 ? source[3] : 0};
+}
+INLINE void store_bytes(uint8_t *target, IntVector values, Index count) {
+    FOR_UNROLLED(lane, LANE_COUNT)
+        if (lane < count)
+            target[lane] = values[lane];
+}
+
+#include "instantiate.h"
