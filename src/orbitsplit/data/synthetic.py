@@ -18,7 +18,7 @@ _PARAMETER_RANGES = {
     "frequency": (0.15, 0.8),
     "sweep": (-0.4, 0.4),
     "curvature": (-0.8, 0.8),
-    "syllable_rate": (1.0, 6.0),
+    "syllable_rate": (1.5, 6.0),
     "duty": (0.35, 1.0),
     "bandwidth": (0.02, 0.08),
     "overtone_offset": (0.12, 0.4),
@@ -26,7 +26,7 @@ _PARAMETER_RANGES = {
 }
 _SPECIES_PER_GENUS = 3
 _SPECIES_SPREAD = 0.16  # standard deviations, as fractions of each parameter's range
-_CLIP_SPREAD = 0.09
+_CLIP_SPREAD = 0.13
 _MAX_INTERFERENCE_GAIN = 0.6
 _MAX_BAND_GAIN = 0.4
 _NOISE_GAIN = 0.4
