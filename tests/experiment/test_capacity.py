@@ -12,7 +12,7 @@ from orbitsplit.experiment.capacity import (
 from orbitsplit.experiment.executor import JobSize, Task
 
 GIB = 1 << 30
-LAB_SIZE = JobSize(80, 200, 20_000, 216_900, 312)
+LAB_SIZE = JobSize(80, 200, 216_900, 312)
 
 
 def create_task(process_limit=None):
@@ -34,7 +34,7 @@ def create_task(process_limit=None):
         (None, 2, 20, 2),
         (None, 32, 9, 2),
         (1, 32, 100, 32),
-        (1000, 32, 100, 1),
+        (1000, 32, 100, 3),
     ],
 )
 def test_concurrent_job_count(process_limit, core_count, memory_gib, expected_job_count):
@@ -52,7 +52,7 @@ def test_finishing_job_leaves_capacity_for_the_next():
 
 
 def test_process_limit_includes_launcher_server_coordinator_and_evaluator():
-    assert limit_process_count(1000, LAB_SIZE) == 996
+    assert limit_process_count(1000) == 996
 
 
 @pytest.mark.parametrize(

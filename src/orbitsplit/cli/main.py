@@ -175,10 +175,8 @@ def print_verdict(path: RunOrSweepPath, as_json: JsonFlag = False) -> None:
 @app.command("recover")
 def write_recovered_versions(run: RunPath, output_directory: OutputDirectory) -> None:
     """Rebuild every version from the satellites' disks alone."""
-    from orbitsplit.experiment.output_directory import require_empty_directory
     from orbitsplit.runtime.recovery import recover_versions
 
-    require_empty_directory(output_directory)
     print(f"Recovered {recover_versions(run, output_directory)} versions in {output_directory}")
 
 

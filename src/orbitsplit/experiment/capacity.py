@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
-from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.executor import Task
 
 MAX_PROCESS_COUNT = 1000
 LAUNCHER_PROCESS_COUNT = 2  # The launcher and the fork server.
@@ -33,10 +33,9 @@ class Resources(NamedTuple):
     memory_byte_count: int
 
 
-def limit_process_count(process_limit: int | None, size: JobSize) -> int:
-    """Return the number of node-hosting processes for `--processes`, or for its absence."""
-    node_count = size.satellite_count + size.relay_count + size.sensor_count
-    return min(process_limit or size.default_process_count, node_count, MAX_NODE_PROCESS_COUNT)
+def limit_process_count(process_limit: int | None) -> int:
+    """Return the most node-hosting processes that a job may have, given `--processes`."""
+    return min(process_limit or MAX_NODE_PROCESS_COUNT, MAX_NODE_PROCESS_COUNT)
 
 
 def estimate_resources(task: Task, machine: Resources, is_finishing: bool = False) -> Resources:
@@ -48,7 +47,7 @@ def estimate_resources(task: Task, machine: Resources, is_finishing: bool = Fals
     if is_finishing:
         return Resources(JOB_SERVICE_PROCESS_COUNT, 0.0, TASK_BYTE_COUNT)
     size = task.size
-    process_count = limit_process_count(task.process_limit, size)
+    process_count = min(limit_process_count(task.process_limit), size.default_process_count)
     model_count = MODEL_COPIES_PER_NODE * (size.satellite_count + size.relay_count)
     return Resources(
         process_count + JOB_SERVICE_PROCESS_COUNT,

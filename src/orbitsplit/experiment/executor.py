@@ -13,7 +13,6 @@ class JobSize(msgspec.Struct, frozen=True):
 
     satellite_count: int
     relay_count: int
-    sensor_count: int
     version_byte_count: int
     default_process_count: int
 

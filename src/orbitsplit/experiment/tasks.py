@@ -1,6 +1,7 @@
-"""The body of each kind of task. Importing this module imports PyTorch and the whole simulator."""
+"""The body of each kind of task. Importing this module imports the whole simulator."""
 
 import contextlib
+import importlib
 import traceback
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from orbitsplit.experiment.output_directory import (
     VERDICT_FILE_NAME,
     write_json,
 )
+from orbitsplit.learning import kernels
 from orbitsplit.runtime.world import build_world
 from orbitsplit.scenario import Scenario, load_scenario
 
@@ -22,10 +24,14 @@ MAX_REASON_LENGTH = 4000
 
 
 def preload_inputs(task: Task) -> None:
-    """Load the data set into this process's cache, so that forked tasks share one copy."""
-    if task.kind in ("check", "job"):
-        with contextlib.suppress(Exception):  # The task itself raises the error again.
-            load_dataset(_load_task_scenario(task))
+    """Load the data set, and PyTorch if the model needs it, so that forked tasks share them."""
+    if task.kind not in ("check", "job"):
+        return
+    with contextlib.suppress(Exception):  # The task itself raises the error again.
+        scenario = _load_task_scenario(task)
+        load_dataset(scenario)
+        if scenario.model.factory is not None or not kernels.is_available():
+            importlib.import_module("orbitsplit.learning.torch_model")
 
 
 def execute_task(task: Task) -> TaskResult:
@@ -76,18 +82,16 @@ def _measure_job(task: Task) -> JobSize:
     return JobSize(
         satellite_count=satellite_count,
         relay_count=relay_count,
-        sensor_count=world.sensors.count,
         version_byte_count=len(world.learner.initial_version),
         default_process_count=count_default_processes(satellite_count, relay_count),
     )
 
 
 def _execute_job_task(task: Task) -> None:
-    size = task.size or _measure_job(task)
     execute_job(
         _load_task_scenario(task),
         Path(task.directory),
-        process_limit=limit_process_count(task.process_limit, size),
+        process_limit=limit_process_count(task.process_limit),
         resume=task.resume,
         cache_directory=Path(task.cache_directory),
     )
