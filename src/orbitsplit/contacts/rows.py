@@ -12,6 +12,9 @@ from orbitsplit.fleet.geodesy import IntArray
 Rows: TypeAlias = NDArray[np.void]
 Mask: TypeAlias = NDArray[np.bool_]
 
+NODE_BIT_COUNT = 18
+RANK_BIT_COUNT = 64 - 2 * NODE_BIT_COUNT
+
 
 class Contact(msgspec.Struct, frozen=True, gc=False):
     """A one-way link between two node numbers, open from `start_us` until before `end_us`."""
@@ -65,13 +68,25 @@ def select_overlapping(rows: Rows, start_us: int, end_us: int) -> Rows:
 
 def compute_pair_keys(first: ArrayLike, second: ArrayLike) -> IntArray:
     """Return integers that sort like the pairs (first, second) of 32-bit values."""
-    return np.asarray(first, dtype=np.int64) << 32 | np.asarray(second, dtype=np.int64)
+    keys: IntArray = np.asarray(first, dtype=np.int64) << 32 | np.asarray(second, dtype=np.int64)
+    return keys
 
 
 def order_contacts(contacts: Rows) -> IntArray:
     """Return the indices that sort by source, destination and start."""
-    keys = compute_pair_keys(contacts["source"], contacts["destination"])
-    return np.lexsort((contacts["start_us"], keys))
+    return _order_intervals(contacts["source"], contacts["destination"], contacts["start_us"])
+
+
+def _order_intervals(first: IntArray, second: IntArray, start_us: IntArray) -> IntArray:
+    """Return the order of `np.lexsort((start_us, second, first))`, from two vectorised sorts.
+
+    Two node numbers and the rank of the start time fit in one 64-bit key.
+    """
+    by_start = np.argsort(start_us)
+    pairs = first.astype(np.uint64) << NODE_BIT_COUNT | second.astype(np.uint64)
+    keys = pairs[by_start] << RANK_BIT_COUNT | np.arange(len(pairs), dtype=np.uint64)
+    keys.sort()
+    return by_start.take((keys & (2**RANK_BIT_COUNT - 1)).astype(np.int64))
 
 
 def find_union_starts(keys: IntArray, start_us: IntArray, end_us: IntArray) -> Mask:
@@ -104,11 +119,10 @@ def select_uplinks(contacts: Rows, satellite_count: int) -> Rows:
 def compute_region_passes(contacts: Rows, satellite_count: int, region_index: IntArray) -> Rows:
     """Return the region passes that the uplinks among `contacts` form, in order of start."""
     uplinks = select_uplinks(contacts, satellite_count)
-    keys = compute_pair_keys(
-        uplinks["destination"], region_index[uplinks["source"] - satellite_count]
-    )
-    order = np.lexsort((uplinks["start_us"], keys))
-    uplinks, keys = select_rows(uplinks, order), keys[order]
+    regions = region_index[uplinks["source"] - satellite_count]
+    order = _order_intervals(uplinks["destination"], regions, uplinks["start_us"])
+    uplinks = select_rows(uplinks, order)
+    keys = compute_pair_keys(uplinks["destination"], regions[order])
     is_first = find_union_starts(keys, uplinks["start_us"], uplinks["end_us"])
     first = np.flatnonzero(is_first)
     members = np.sort(compute_pair_keys(np.cumsum(is_first) - 1, uplinks["source"]))

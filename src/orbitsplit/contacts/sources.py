@@ -104,8 +104,7 @@ class OrbitSource:
         flights = relays.motion.list_flights(*range_s)
         if flights is not None:
             passes = _intersect_flights(passes, *flights)
-        is_scheduled = passes.end_s - passes.start_s >= settings.min_pass_s
-        passes = Intervals(*(column[is_scheduled] for column in passes))
+        passes = passes.select_entries(passes.end_s - passes.start_s >= settings.min_pass_s)
         crosslinks = find_crosslinks(
             self._orbits,
             self._pairs,
@@ -198,7 +197,7 @@ def _intersect_flights(
     counts = np.searchsorted(compute_pair_keys(relays, takeoff_s), end_keys) - first_flight
     rows = np.repeat(np.arange(len(counts)), counts)
     flights = first_flight[rows] + np.arange(len(rows)) - (np.cumsum(counts) - counts)[rows]
-    parts = Intervals(*(column[rows] for column in passes))
+    parts = passes.select_entries(rows)
     return parts._replace(
         start_s=np.maximum(parts.start_s, takeoff_s[flights]),
         end_s=np.minimum(parts.end_s, landing_s[flights]),

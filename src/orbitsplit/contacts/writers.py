@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitsplit.contacts.parsers import BYTES_PER_KBIT
 from orbitsplit.contacts.rows import Rows
 from orbitsplit.errors import InputError
 from orbitsplit.records.names import NodeNames
@@ -66,7 +67,7 @@ def _iterate_integer_contacts(
 def _format_ion(batches: Iterable[Rows]) -> Iterator[str]:
     # Each direction has its own range, because ION routes over no contact without one.
     for source, destination, start_s, end_s, rate, delay_s in _iterate_integer_contacts(
-        batches, 125
+        batches, BYTES_PER_KBIT
     ):
         fields = f"+{start_s} +{end_s} {source} {destination}"
         yield f"a contact {fields} {rate}\na range {fields} {delay_s}\n"

@@ -17,7 +17,7 @@ from orbitsplit.orbits.elements import DAY_S, Elements, compute_julian_date, rea
 from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT, Constellation
 
 EARTH_ROTATION_RAD_S = 7.292115855e-5
-# After a decay, SGP4 can report success again with a position far outside the orbit.
+# With extreme drag, SGP4 can report success with a position far outside the orbit.
 MAX_APOGEE_FACTOR = 1.1
 DECAY_CHECK_STEP_S = 600
 MAX_LISTED_PROBLEM_COUNT = 10
@@ -41,7 +41,8 @@ class Orbits:
         self._propagators = SatrecArray(propagators)
         self._julian_day, self._day_fraction = compute_julian_date(start_utc)
         self._start_angle = gstime(self._julian_day + self._day_fraction)
-        self._decayed: set[int] = set()
+        self._decay_s = np.full(len(elements), np.inf)
+        self._checked_day_count = 0
 
     @property
     def satellite_count(self) -> int:
@@ -52,15 +53,13 @@ class Orbits:
 
         A satellite that has decayed is at the origin, where it has no contacts.
         """
+        for problem in self.find_decays(times_s.max(initial=0)):
+            _logger.warning("%s; it has no contacts from then on", problem)
         errors, (x, y, z) = self._propagate(times_s)
-        for satellite in sorted(set(np.nonzero(errors)[0].tolist()) - self._decayed):
-            self._decayed.add(satellite)
-            problem = self._describe_error(satellite, errors[satellite], times_s)
-            _logger.warning("%s; satellite-%d has no further contacts", problem, satellite)
         angle = self._start_angle + EARTH_ROTATION_RAD_S * times_s
         cosine, sine = np.cos(angle), np.sin(angle)
         positions_km = np.stack([cosine * x + sine * y, cosine * y - sine * x, z])
-        positions_km[:, errors != 0] = 0
+        positions_km[:, (errors != 0) | (times_s >= self._decay_s[:, None])] = 0
         return positions_km
 
     def compute_ground_tracks(self, times_s: FloatArray) -> tuple[FloatArray, FloatArray]:
@@ -69,14 +68,25 @@ class Orbits:
         latitude = np.arctan2(z, np.hypot(x, y) * (1 - ECCENTRICITY_SQUARED))
         return np.degrees(latitude), np.degrees(np.arctan2(y, x))
 
-    def list_propagation_errors(self, until_s: float) -> list[str]:
-        """Describe each satellite that SGP4 cannot propagate from time 0 to `until_s`."""
-        times_s = np.arange(0.0, until_s + 1, DECAY_CHECK_STEP_S)
-        errors, _ = self._propagate(times_s)
-        return [
-            self._describe_error(satellite, errors[satellite], times_s)
-            for satellite in np.flatnonzero(errors.any(axis=1)).tolist()
-        ]
+    def find_decays(self, until_s: float) -> list[str]:
+        """Check each day not yet checked up to `until_s`, and describe the new failures of SGP4.
+
+        The first failure is final, because SGP4 reports success again at some later times.
+        """
+        problems = []
+        while self._checked_day_count * DAY_S <= until_s:
+            times_s = self._checked_day_count * DAY_S + np.arange(0.0, DAY_S, DECAY_CHECK_STEP_S)
+            errors, _ = self._propagate(times_s)
+            for satellite in np.flatnonzero(errors.any(axis=1) & np.isinf(self._decay_s)).tolist():
+                index = np.flatnonzero(errors[satellite])[0]
+                self._decay_s[satellite] = times_s[index]
+                reason = SGP4_ERRORS.get(errors[satellite, index], "the position is off the orbit")
+                problems.append(
+                    f"{self.elements[satellite].origin} has decayed or cannot be propagated at "
+                    f"{times_s[index]:.0f} s from start_utc ({reason})"
+                )
+            self._checked_day_count += 1
+        return problems
 
     def _propagate(self, times_s: FloatArray) -> tuple[IntArray, FloatArray]:
         errors, positions_km, _ = self._propagators.sgp4(
@@ -86,14 +96,6 @@ class Orbits:
         is_plausible = squared_radius <= (MAX_APOGEE_FACTOR * self.apogee_radius_km[:, None]) ** 2
         errors = np.where((errors == 0) & ~is_plausible, -1, errors.astype(np.int64))
         return errors, positions_km.transpose(2, 0, 1)
-
-    def _describe_error(self, satellite: int, errors: IntArray, times_s: FloatArray) -> str:
-        index = int((errors != 0).argmax())
-        reason = SGP4_ERRORS.get(int(errors[index]), "the position is outside the orbit")
-        return (
-            f"{self.elements[satellite].origin} has decayed or cannot be propagated at "
-            f"{times_s[index]:g} s from start_utc ({reason})"
-        )
 
 
 def build_orbits(settings: Constellation) -> Orbits:
@@ -112,7 +114,7 @@ def build_orbits(settings: Constellation) -> Orbits:
     _check_epochs(elements, settings)
     node_deg = np.array([element.ascending_node_deg % 360 for element in elements])
     orbits = Orbits(elements, (node_deg * settings.plane_count // 360).astype(np.int64), start_utc)
-    _raise_problems(orbits.list_propagation_errors(DAY_S), "Remove these element sets.")
+    _raise_problems(orbits.find_decays(0), "Remove these element sets.")
     return orbits
 
 

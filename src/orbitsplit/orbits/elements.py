@@ -17,8 +17,8 @@ from sgp4.api import WGS72, Satrec, jday
 from sgp4.io import compute_checksum
 
 from orbitsplit.errors import InputError
-from orbitsplit.tables import read_table
 from orbitsplit.orbits.text_files import read_text
+from orbitsplit.tables import read_table
 
 DAY_S = 86400
 MAX_FILE_BYTE_COUNT = 256 * 2**20
@@ -178,10 +178,9 @@ def _parse_xml(path: Path, text: str) -> _Records:
 
 
 def _parse_csv(path: Path) -> _Records:
-    required = {"NORAD_CAT_ID": int, "EPOCH": str, **dict.fromkeys(_NUMERIC_FIELDS, float)}
-    optional = {"OBJECT_NAME": str, "EPHEMERIS_TYPE": str}
-    table = read_table(path, required, optional)
-    columns = {key: table[key].tolist() for key in (*required, *optional) if key in table}
+    required = {"norad_cat_id": int, "epoch": str} | {key.lower(): float for key in _NUMERIC_FIELDS}
+    table = read_table(path, required, {"object_name": str, "ephemeris_type": str})
+    columns = {name.upper(): values.tolist() for name, values in table.columns.items()}
     for row in range(table.row_count):
         yield f"line {table.get_line(row)}", {key: values[row] for key, values in columns.items()}
 

@@ -10,7 +10,7 @@ except that it is clipped to that range.
 
 import math
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,6 +44,9 @@ class Intervals(NamedTuple):
     start_s: IntArray
     end_s: IntArray
     max_distance_km: FloatArray
+
+    def select_entries(self, selection: NDArray[np.bool_] | IntArray) -> "Intervals":
+        return Intervals._make(column[selection] for column in self)
 
 
 def compute_horizon_angle(radius_km: FloatArray, min_elevation_deg: float) -> FloatArray:
@@ -136,7 +139,7 @@ def _dot(left: FloatArray, right: FloatArray) -> FloatArray:
 
 def _list_sample_times(start_s: int, end_s: int, step_s: int) -> FloatArray:
     first, last = start_s // step_s - PADDING, -(-end_s // step_s) + PADDING
-    return np.arange(first, last + 1) * float(step_s)
+    return np.arange(first * step_s, last * step_s + 1, step_s, dtype=np.float64)
 
 
 def _split_rows(rows: IntArray, column_count: int) -> list[IntArray]:
@@ -205,13 +208,10 @@ def _find_positive_runs(
     return rows[::2], columns[::2], edge_s[::2], edge_s[1::2], max_km
 
 
-def _join_parts(
-    parts: list[tuple[IntArray | FloatArray, ...]], start_s: int, end_s: int
-) -> Intervals:
+def _join_parts(parts: list[tuple[NDArray[Any], ...]], start_s: int, end_s: int) -> Intervals:
     if not parts:
         empty = np.empty(0, dtype=np.int64)
         return Intervals(empty, empty, empty, empty, np.empty(0))
     first, second, starts_s, ends_s, max_km = map(np.concatenate, zip(*parts, strict=True))
     starts_s, ends_s = starts_s.clip(min=start_s), ends_s.clip(max=end_s)
-    keep = starts_s < ends_s
-    return Intervals(first[keep], second[keep], starts_s[keep], ends_s[keep], max_km[keep])
+    return Intervals(first, second, starts_s, ends_s, max_km).select_entries(starts_s < ends_s)
