@@ -1,0 +1,271 @@
+"""The measures that papers report, computed from a run directory. See docs/reports.md."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from operator import attrgetter
+from typing import Any
+
+import numpy as np
+
+from orbitsplit.records import events
+from orbitsplit.records.names import parse_contribution_id
+from orbitsplit.records.run import Run
+from orbitsplit.units import to_microseconds, to_seconds
+from orbitsplit.verify import verify_run
+from orbitsplit.verify.faults import is_disconnecting
+from orbitsplit.verify.measures import compute_inclusion_waits
+
+TIER_LABELS = {
+    "sensor_uplink": "Sensor to relay",
+    "sensor_downlink": "Relay to sensor",
+    "relay_uplink": "Relay to satellite",
+    "relay_downlink": "Satellite to relay",
+    "crosslink": "Crosslinks",
+}
+WATT_HOUR_J = 3600.0
+DAY_S = 86400.0
+
+_RowsByType = Mapping[type, list[Any]]
+
+
+def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict[str, Any]:
+    """Return the content of `measures.json`.
+
+    Outcomes and commit gaps are those that the checker counted. `verdict` is the run's
+    `Verdict.to_dict()`; without it, the run is verified first.
+    """
+    summary, metrics = run.summary or {}, run.metrics
+    measures: dict[str, Any] = {
+        key: summary.get(key) for key in ("target_version", "target_time_s")
+    }
+    if run.settings["training"]["scheme"] == "central":
+        return measures
+    checks = (verdict or verify_run(run.path).to_dict())["checks"]
+    checked = defaultdict(dict, {check["promise"]: check["measures"] for check in checks})
+    rows: defaultdict[type, list[Any]] = defaultdict(list)
+    for row in run.read_history():
+        rows[type(row)].append(row)
+    end_s = get_end_time_s(run)
+    measures |= _measure_traffic(run, rows[events.TrainingFinished], metrics)
+    relays = _measure_relays(run, rows, to_microseconds(end_s))
+    return measures | {
+        "staleness": _measure_staleness(run.manifests),
+        "contributions": _measure_contributions(rows, checked["P5"]),
+        "steps": _measure_steps(rows),
+        "commit_gaps": checked["P4"],
+        "takeovers": list_takeovers(sorted(run.read_events(), key=attrgetter("time_us"))),
+        "sensor_energy": _estimate_energy(run, rows[events.StepSent], measures["bytes"], end_s),
+        "regions": _summarize_regions(relays, run.info["region_names"]),
+        "relays": relays,
+    }
+
+
+def get_end_time_s(run: Run) -> float:
+    """Return the job's last simulated time, also if it is live or was interrupted."""
+    times_s = [(run.summary or {}).get("simulated_time_s"), (run.status or {}).get("time_s")]
+    times_s += [manifest["time_s"] for manifest in run.manifests[-1:]]
+    return float(max(time_s or 0 for time_s in times_s))
+
+
+def list_class_recalls(metric_row: Mapping[str, Any]) -> dict[int, float]:
+    """Return recall by class index, without the classes that have no test clips."""
+    return {
+        int(index): value
+        for column, value in metric_row.items()
+        if (index := column.removeprefix("recall_")).isdecimal()
+        and value is not None
+        and not np.isnan(value)
+    }
+
+
+def list_takeovers(event_rows: list[events.Row]) -> list[dict[str, Any]]:
+    """Return each term that began by takeover, given the rows of `events.log` in time order.
+
+    `latency_s` runs from the fault that silenced or partitioned the previous aggregator to the
+    new term's first quorum write. It is None if there was no such fault.
+    """
+    takeovers = []
+    aggregator = None
+    faults: list[events.FaultFired] = []
+    for row in event_rows:
+        if isinstance(row, events.FaultFired):
+            faults.append(row)
+        elif isinstance(row, events.TermStarted):
+            silencing = [
+                item for item in faults if is_disconnecting(item) and aggregator in item.nodes
+            ]
+            causes = silencing or [item for item in faults if item.kind == "partition"]
+            if row.cause == "takeover":
+                latency_s = to_seconds(row.time_us - causes[0].time_us) if causes else None
+                time_s, satellite = to_seconds(row.time_us), f"satellite-{row.satellite}"
+                takeovers.append({"time_s": time_s, "satellite": satellite, "latency_s": latency_s})
+            aggregator, faults = row.satellite, []
+    return takeovers
+
+
+def _measure_traffic(
+    run: Run, trainings: list[events.TrainingFinished], metrics: list[dict[str, Any]]
+) -> dict[str, Any]:
+    """Return the bytes of each tier: in total, by kind, and up to each version's commit."""
+    transfers: defaultdict[tuple[str, str], list[float]] = defaultdict(list)  # end, bytes, end...
+    for training in trainings:
+        transfers["sensor_uplink", "step"] += training.time_us, training.received_byte_count
+        transfers["sensor_downlink", "step"] += training.time_us, training.sent_byte_count
+    first_relay = run.names.satellite_count
+    for row in run.read_transmissions():
+        if row.source_node >= first_relay:
+            tier = "relay_uplink"
+        else:
+            tier = "relay_downlink" if row.destination_node >= first_relay else "crosslink"
+        transfers[tier, row.kind] += row.end_us, row.byte_count
+    commits_us = [to_microseconds(row["time_s"]) for row in metrics]
+    by_kind: dict[str, dict[str, int]] = {tier: {} for tier in TIER_LABELS}
+    cumulative = {tier: np.zeros(len(metrics) + 1) for tier in TIER_LABELS}
+    for (tier, kind), values in sorted(transfers.items()):
+        ends_us, byte_counts = np.array(values, dtype=float).reshape(-1, 2).T
+        by_kind[tier][kind] = round(byte_counts.sum())
+        rounds = np.searchsorted(commits_us, ends_us)
+        cumulative[tier] += np.bincount(rounds, byte_counts, len(metrics) + 1).cumsum()
+    return {
+        "bytes": {tier: sum(kinds.values()) for tier, kinds in by_kind.items()},
+        "bytes_by_kind": by_kind,
+        "bytes_by_version": [
+            {key: row[key] for key in ("version", "time_s", "macro_recall")}
+            | {f"{tier}_byte_count": round(cumulative[tier][index]) for tier in TIER_LABELS}
+            for index, row in enumerate(metrics)
+        ],
+    }
+
+
+def _measure_staleness(manifests: list[dict[str, Any]]) -> dict[str, Any]:
+    values = [
+        max(manifest["version"] - 1 - entry["base_version"], 0)
+        for manifest in manifests
+        for entry in manifest["contributions"]
+    ]
+    return {
+        "mean": _divide(sum(values), len(values)),
+        "max": max(values, default=None),
+        "counts": np.bincount(np.array(values, dtype=int)).tolist(),
+    }
+
+
+def _measure_contributions(rows: _RowsByType, checked: Mapping[str, Any]) -> dict[str, Any]:
+    get_key = attrgetter("relay", "base_version", "payload_digest")
+    uploaded = {get_key(row) for row in rows[events.UploadSent] if row.is_last_part}
+    accepted = uploaded.intersection(map(get_key, rows[events.ContributionAcknowledged]))
+    counts = checked.get("contribution_counts", {})
+    outcomes = ("acknowledged", "refused", "lost", "superseded", "open")
+    return {f"{outcome}_count": counts.get(outcome, 0) for outcome in outcomes} | {
+        "refusals_by_reason": dict(sorted(checked.get("refusal_counts", {}).items())),
+        "complete_upload_count": len(uploaded),
+        "accepted_upload_fraction": _divide(len(accepted), len(uploaded)),
+    }
+
+
+def _measure_steps(rows: _RowsByType) -> dict[str, Any]:
+    def count_reasons(row_type: type) -> dict[str, int]:
+        return dict(sorted(Counter(row.reason for row in rows[row_type]).items()))
+
+    return {
+        "sent_count": len(rows[events.StepSent]),
+        "applied_count": len(rows[events.StepApplied]),
+        "refused_by_reason": count_reasons(events.StepRefused),
+        "abandoned_by_reason": count_reasons(events.StepAbandoned),
+        "gradients_refused_by_reason": count_reasons(events.GradientRefused),
+    }
+
+
+def _measure_relays(run: Run, rows: _RowsByType, end_us: int) -> list[dict[str, Any]]:
+    info, relay_count = run.info, run.names.relay_count
+    inclusion_counts, weights = [0] * relay_count, [0] * relay_count
+    versions, times_us = [], []
+    for manifest in run.manifests:
+        for entry in manifest["contributions"]:
+            relay, _ = parse_contribution_id(entry["id"])
+            if relay < relay_count:
+                inclusion_counts[relay] += 1
+                weights[relay] += entry["weight"]
+                versions.append((relay, manifest["version"]))
+                times_us.append((relay, to_microseconds(manifest["time_s"])))
+    latest_version = run.manifests[-1]["version"] if run.manifests else 0
+    version_waits = compute_inclusion_waits(versions, relay_count, latest_version)
+    waits_us = compute_inclusion_waits(times_us, relay_count, end_us - 1)
+
+    # A round that a crash interrupted has no TrainingFinished row, and counts as idle.
+    starts_us: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
+    for row in rows[events.TrainingStarted]:
+        starts_us[row.relay, row.base_version].append(row.time_us)
+    idle_us = [end_us] * relay_count
+    for row in rows[events.TrainingFinished]:
+        earlier_us = [time for time in starts_us[row.relay, row.base_version] if time < row.time_us]
+        start_us = max(earlier_us, default=row.time_us)
+        idle_us[row.relay] -= min(row.time_us, end_us) - min(start_us, end_us)
+    total_weight = sum(weights)
+    return [
+        {
+            "relay": f"relay-{relay}",
+            "region": info["region_names"][info["relay_regions"][relay]],
+            "inclusion_count": inclusion_counts[relay],
+            "inclusion_share": _divide(inclusion_counts[relay], len(versions)),
+            "weight_share": _divide(weights[relay], total_weight),
+            "longest_wait_versions": version_waits[relay],
+            "longest_wait_s": to_seconds(waits_us[relay]),
+            "idle_time_s": to_seconds(idle_us[relay]),
+            "idle_fraction": _divide(idle_us[relay], end_us),
+        }
+        for relay in range(relay_count)
+    ]
+
+
+def _summarize_regions(relays: list[dict[str, Any]], names: list[str]) -> list[dict[str, Any]]:
+    members: dict[str, list[dict[str, Any]]] = {name: [] for name in names}
+    for relay in relays:
+        members[relay["region"]].append(relay)
+
+    def sum_column(region: str, column: str) -> float:
+        return float(sum(relay[column] or 0 for relay in members[region]))
+
+    return [
+        {
+            "region": region,
+            "relay_count": len(group),
+            "mean_inclusion_count": sum_column(region, "inclusion_count") / len(group),
+            "inclusion_share": sum_column(region, "inclusion_share"),
+            "weight_share": sum_column(region, "weight_share"),
+            "longest_wait_versions": max(relay["longest_wait_versions"] for relay in group),
+            "longest_wait_s": max(relay["longest_wait_s"] for relay in group),
+            "idle_fraction": sum_column(region, "idle_fraction") / len(group),
+        }
+        for region, group in members.items()
+        if group
+    ]
+
+
+def _estimate_energy(
+    run: Run, steps: list[events.StepSent], byte_counts: Mapping[str, int], end_s: float
+) -> dict[str, Any]:
+    """Apply `[energy]`. Each sensor is charged the total in proportion to its steps."""
+    model = run.settings["energy"]
+    clip_count = len(steps) * run.settings["training"]["batch_size"]
+    flop_count = clip_count * run.info["model"]["front_flops_per_clip"]
+    parts_j = {
+        "transmit_j": byte_counts["sensor_uplink"] * 8e-9 * model["transmit_nj_per_bit"],
+        "receive_j": byte_counts["sensor_downlink"] * 8e-9 * model["receive_nj_per_bit"],
+        "compute_j": flop_count * 1e-9 * model["compute_nj_per_flop"],
+    }
+    total_j = sum(parts_j.values())
+    max_step_count = max(Counter(map(attrgetter("sensor"), steps)).values(), default=0)
+    max_sensor_j = total_j * max_step_count / max(len(steps), 1)
+    battery_j = model["battery_wh"] * WATT_HOUR_J
+    return parts_j | {
+        "total_j": total_j,
+        "mean_sensor_j": total_j / run.names.sensor_count,
+        "max_sensor_j": max_sensor_j,
+        "max_battery_fraction_per_day": _divide(max_sensor_j / battery_j * DAY_S, end_s),
+        "model": model,
+    }
+
+
+def _divide(numerator: float, denominator: float) -> float | None:
+    return numerator / denominator if denominator else None

@@ -1,0 +1,170 @@
+"""The dry run of `orbitsplit plan`: what a scenario implies, without training."""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from orbitsplit.data.skew import summarise_skew
+from orbitsplit.experiment.preview_contacts import (
+    RelayCycles,
+    choose_horizon_us,
+    estimate_cycles,
+    get_plan_end_us,
+    load_contacts,
+    summarize_crosslinks,
+    summarize_passes,
+)
+from orbitsplit.experiment.preview_costs import estimate_costs, estimate_traffic
+from orbitsplit.experiment.preview_text import format_preview
+from orbitsplit.protocol.record import QUORUM_SIZE, REPLICA_COUNT
+from orbitsplit.runtime.world import World, build_world
+from orbitsplit.scenario import Scenario
+from orbitsplit.units import to_seconds
+
+__all__ = ["format_preview", "preview_scenario"]
+
+
+def preview_scenario(scenario: Scenario) -> dict[str, Any]:
+    """Return the JSON values of `orbitsplit plan --json`. docs/reports.md describes them."""
+    world = build_world(scenario)
+    horizon_us = choose_horizon_us(world)
+    contacts = load_contacts(world.plan, horizon_us)
+    cycles = estimate_cycles(contacts, world, horizon_us)
+    crosslinks = summarize_crosslinks(contacts, world.plan, horizon_us)
+    preview = {
+        "satellite_count": world.names.satellite_count,
+        "relay_count": world.names.relay_count,
+        "sensor_count": world.names.sensor_count,
+        "horizon_s": to_seconds(horizon_us),
+        "pass_window_s": to_seconds(world.timing.pass_window_us),
+        "round_s": to_seconds(world.timing.round_us),
+        "training_s": to_seconds(world.timing.training_us),
+        "passes": summarize_passes(contacts, world.plan),
+        "regions": _summarize_regions(world, cycles),
+        "crosslinks": crosslinks,
+        "skew": summarise_skew(world.dataset, world.partition, world.relays, world.sensors),
+        "model": world.learner.describe(),
+        "bytes": estimate_traffic(world),
+        "waits": _summarize_waits(world, cycles),
+        "costs": estimate_costs(world),
+        "three_window_promise": _assess_promise(world, cycles, crosslinks),
+    }
+    return preview | {"warnings": _list_warnings(world, preview)}
+
+
+def _summarize_regions(world: World, cycles: RelayCycles) -> list[dict[str, Any]]:
+    return [
+        {
+            "name": name,
+            "relay_count": len(relays),
+            "covered_fraction": float(cycles.covered_fraction[relays].mean()),
+            "longest_gap_s": float(cycles.longest_gap_s[relays].max()),
+            "longest_wait_s": _round_duration(cycles.longest_wait_s[relays].max()),
+        }
+        for index, name in enumerate(world.relays.region_names)
+        if len(relays := np.flatnonzero(world.relays.region_index == index))
+    ]
+
+
+def _summarize_waits(world: World, cycles: RelayCycles) -> dict[str, Any]:
+    round_s, waits_s = to_seconds(world.timing.round_us), cycles.longest_wait_s
+    max_staleness = world.scenario.round.max_staleness_versions
+    slowest = int(waits_s.argmax())
+    is_served = math.isfinite(waits_s[slowest])
+    return {
+        "slowest_relay": f"relay-{slowest}",
+        "longest_wait_s": _round_duration(waits_s[slowest]),
+        "longest_wait_versions": math.ceil(waits_s[slowest] / round_s) if is_served else None,
+        "max_staleness_versions": max_staleness,
+        "relays_over_staleness_limit": [
+            f"relay-{relay}" for relay in np.flatnonzero(waits_s > max_staleness * round_s)
+        ],
+        "unserved_relays": [f"relay-{relay}" for relay in np.flatnonzero(np.isinf(waits_s))],
+    }
+
+
+def _assess_promise(
+    world: World, cycles: RelayCycles, crosslinks: dict[str, Any]
+) -> dict[str, Any]:
+    """Judge P4. It is infeasible if it can be missed, or if its conditions never hold."""
+    timing = world.timing
+    window_s, shortest_s = to_seconds(timing.pass_window_us), cycles.shortest_cycle_s.min()
+    takeover_us = timing.failure_timeout_us + 2 * timing.rank_delay_us + timing.round_trip_us
+    reasons = []
+    if reason := _explain_crosslinks(world, crosslinks):
+        reasons.append(reason)
+    elif timing.round_us + 2 * takeover_us > 3 * timing.pass_window_us:
+        reasons.append(
+            f"a round of {to_seconds(timing.round_us):,.0f} s and two takeovers of "
+            f"{to_seconds(takeover_us):,.0f} s exceed 3W = {3 * window_s:,.0f} s; raise "
+            "links.crosslink_kbit_s, lower links.slot_ms or use a smaller model"
+        )
+    if cycles.covered_interval_fraction == 0:
+        reasons.append(
+            f"half of the relays never have contact within one window of {window_s:,.0f} s, so "
+            "the promise never applies; add satellites or lower constellation.min_elevation_deg"
+        )
+    elif cycles.eligible_interval_fraction == 0:
+        fastest = f"{shortest_s:,.0f} s" if np.isfinite(shortest_s) else "more than the horizon"
+        reasons.append(
+            f"no relay can fetch, train ({to_seconds(timing.training_us):,.0f} s), upload and "
+            f"fetch again within 3W = {3 * window_s:,.0f} s while half of the relays have contact "
+            f"(the fastest needs {fastest}); raise the rates in [links], lower "
+            "training.steps_per_round or use a smaller model"
+        )
+    return {
+        "feasible": not reasons,
+        "reasons": reasons,
+        "limit_s": 3 * window_s,
+        "eligible_fraction": cycles.eligible_interval_fraction,
+        "shortest_cycle_s": _round_duration(shortest_s),
+    }
+
+
+def _explain_crosslinks(world: World, crosslinks: dict[str, Any]) -> str | None:
+    settings, count = world.scenario, world.names.satellite_count
+    remedy = (
+        f"add contacts between satellites to {settings.constellation.path}"
+        if settings.constellation.kind == "contact_plan"
+        else f"raise links.crosslink_range_km = {settings.links.crosslink_range_km:g}, "
+        "constellation.altitude_km or the number of satellites"
+    )
+    if crosslinks["eventual_component_size"] < QUORUM_SIZE:
+        return (
+            f"there are no usable crosslinks: a commit needs {QUORUM_SIZE} of {REPLICA_COUNT} "
+            f"replicas, but no {QUORUM_SIZE} satellites are ever linked, so no version can "
+            f"commit; {remedy}"
+        )
+    if crosslinks["connected_fraction"] < 1:
+        return (
+            f"crosslinks connect all {count} satellites only {crosslinks['connected_fraction']:.0%} "
+            f"of the time, and at worst the largest group has "
+            f"{crosslinks['min_largest_component_size']}; commits wait while the replicas and "
+            f"gateways are apart; {remedy}"
+        )
+    return None
+
+
+def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
+    warnings = []
+    if world.scenario.training.scheme == "central":
+        warnings.append('training.scheme = "central" uses no link, so contacts do not affect it')
+    if unserved := preview["waits"]["unserved_relays"]:
+        warnings.append(
+            f"{len(unserved)} relays, first {unserved[0]}, cannot fetch a version and upload a "
+            f"contribution in the first {preview['horizon_s']:,.0f} s"
+        )
+    if unheld := preview["skew"]["unheld_classes"]:
+        warnings.append(f"no sensor holds {len(unheld)} of the species, first {unheld[0]!r}")
+    end_us = get_plan_end_us(world.plan)
+    if end_us is not None and end_us < preview["costs"]["version_count"] * world.timing.round_us:
+        warnings.append(
+            f"the contact plan ends at {to_seconds(end_us):,.0f} s, after at most "
+            f"{end_us // world.timing.round_us} of {preview['costs']['version_count']} versions"
+        )
+    return warnings
+
+
+def _round_duration(duration_s: float) -> float | None:
+    return round(float(duration_s), 1) if math.isfinite(duration_s) else None

@@ -1,0 +1,208 @@
+"""The plain text of `orbitsplit plan`."""
+
+import itertools
+import textwrap
+from typing import Any
+
+LINE_WIDTH = 100
+LABEL_WIDTH = 20
+MAX_LISTED_REGION_COUNT = 20
+MAX_LISTED_RANGE_COUNT = 8
+
+_Lines = list[tuple[str, str]]
+
+
+def format_preview(preview: dict[str, Any]) -> str:
+    """Return the result of `preview_scenario` as text without markup."""
+    sections = {
+        f"Contacts in the first {format_duration(preview['horizon_s'])}": _list_contacts(preview),
+        "Coverage by region": _list_regions(preview["regions"]),
+        "Data": _list_skew(preview["skew"]),
+        "Model": _list_model(preview["model"], preview["bytes"]),
+        "Rounds": _list_rounds(preview),
+        "Estimated costs": _list_costs(preview["costs"]),
+    }
+    lines = [
+        f"{preview['sensor_count']:,} sensors, {preview['relay_count']:,} relays, "
+        f"{preview['satellite_count']:,} satellites"
+    ]
+    for title, entries in sections.items():
+        lines += ["", title]
+        lines += [_wrap_text(text, f"  {label:{LABEL_WIDTH}} ") for label, text in entries]
+    promise = preview["three_window_promise"]
+    verdict = "feasible" if promise["feasible"] else "NOT feasible"
+    lines += [
+        "",
+        f"The three-window promise (P4) is {verdict}: 3W = {format_duration(promise['limit_s'])}, "
+        f"and {promise['eligible_fraction']:.0%} of the intervals are eligible.",
+    ]
+    lines += [_wrap_text(reason, "  - ") for reason in promise["reasons"]]
+    lines += [_wrap_text(warning, "Warning: ") for warning in preview["warnings"]]
+    return "\n".join(lines)
+
+
+def format_duration(duration_s: float | None) -> str:
+    if duration_s is None:
+        return "beyond the horizon"
+    if duration_s < 120:
+        return f"{duration_s:.3g} s"
+    return f"{duration_s / 60:.1f} min" if duration_s < 7200 else f"{duration_s / 3600:,.1f} h"
+
+
+def format_bytes(byte_count: float) -> str:
+    for unit, size in (("TB", 1e12), ("GB", 1e9), ("MB", 1e6), ("kB", 1e3)):
+        if byte_count >= size:
+            return f"{byte_count / size:,.1f} {unit}"
+    return f"{byte_count:.0f} B"
+
+
+def _list_contacts(preview: dict[str, Any]) -> _Lines:
+    passes, crosslinks = preview["passes"], preview["crosslinks"]
+    pass_text = crosslink_text = "none"
+    if passes["count"]:
+        pass_text = (
+            f"{passes['count']:,}, lasting {format_duration(passes['min_s'])} to "
+            f"{format_duration(passes['max_s'])}"
+        )
+    if crosslinks["contact_count"]:
+        crosslink_text = (
+            f"connect all satellites {crosslinks['connected_fraction']:.0%} of the time; "
+            f"at most {crosslinks['hop_diameter']} hops at time 0"
+        )
+    return [
+        ("Passes", pass_text),
+        ("Pass window W", format_duration(preview["pass_window_s"])),
+        ("Crosslinks", crosslink_text),
+    ]
+
+
+def _list_regions(regions: list[dict[str, Any]]) -> _Lines:
+    lines = [
+        (
+            # A control character in a name must not reach the terminal.
+            region["name"] if region["name"].isprintable() else repr(region["name"]),
+            f"{_format_count(region['relay_count'], 'relay')}, "
+            f"covered {region['covered_fraction']:.0%}, "
+            f"longest gap {format_duration(region['longest_gap_s'])}, "
+            f"longest wait {format_duration(region['longest_wait_s'])}",
+        )
+        for region in regions[:MAX_LISTED_REGION_COUNT]
+    ]
+    if len(regions) > len(lines):
+        lines.append(("...", f"{len(regions) - len(lines):,} more in --json"))
+    return lines
+
+
+def _list_skew(skew: dict[str, Any]) -> _Lines:
+    def format_counts(key: str) -> str:
+        return "{min:,} to {max:,}, median {median:,g}".format_map(skew[key])
+
+    return [
+        (
+            "Clips",
+            f"{skew['held_clip_count']:,} held, {skew['distinct_clip_count']:,} distinct, "
+            f"of {skew['train_clip_count']:,} in the training set",
+        ),
+        ("Clips per sensor", format_counts("clips_per_sensor")),
+        ("Species per sensor", format_counts("species_per_sensor")),
+        ("Species per relay", format_counts("species_per_relay")),
+        (
+            "Skew",
+            f"sensors {skew['sensor_distance']:.2f}, relays {skew['relay_distance']:.2f} "
+            "(total variation distance; 0 is IID)",
+        ),
+    ]
+
+
+def _list_model(model: dict[str, Any], byte_counts: dict[str, int]) -> _Lines:
+    sizes = {key: format_bytes(count) for key, count in byte_counts.items()}
+    input_shape, cut_shape = (
+        " x ".join(map(str, model[key])) for key in ("input_shape", "activation_shape")
+    )
+    return [
+        (
+            "Shapes",
+            f"input {input_shape}; {cut_shape} at cut {model['cut']} of {model['child_count']}; "
+            f"{model['class_count']} classes",
+        ),
+        ("Parameters", f"{model['parameter_count']:,}; {model['front_value_count']:,} on a sensor"),
+        (
+            "MFLOP per clip",
+            f"{model['front_flops_per_clip'] / 1e6:,.2f} on the sensor, "
+            f"{model['back_flops_per_clip'] / 1e6:,.2f} on the relay; kernel: {model['kernel']}",
+        ),
+        ("BatchNorm", model["batch_norm_policy"]),
+        ("Bytes per step", "{step_uplink} up, {step_downlink} down".format_map(sizes)),
+        ("Bytes per relay", "{contribution} up, {version} down".format_map(sizes)),
+        (
+            "Bytes per version",
+            "{sensor_tier_per_version} on sensor links, {relay_uplink_per_version} up to "
+            "satellites, {relay_downlink_per_version} down".format_map(sizes),
+        ),
+    ]
+
+
+def _list_rounds(preview: dict[str, Any]) -> _Lines:
+    waits = preview["waits"]
+    wait_text = f"{waits['slowest_relay']}: {format_duration(waits['longest_wait_s'])}"
+    if waits["longest_wait_versions"] is not None:
+        wait_text += f", or {_format_count(waits['longest_wait_versions'], 'version')}"
+    late_relays = waits["relays_over_staleness_limit"]
+    late_text = (
+        f"{_format_count(len(late_relays), 'relay')} can wait longer: {_format_relays(late_relays)}"
+    )
+    return [
+        (
+            "Round",
+            f"{format_duration(preview['round_s'])}; a relay trains for "
+            f"{format_duration(preview['training_s'])}",
+        ),
+        ("Longest wait", wait_text),
+        (
+            "Staleness limit",
+            f"{_format_count(waits['max_staleness_versions'], 'version')}; "
+            + (late_text if late_relays else "no relay waits longer"),
+        ),
+    ]
+
+
+def _list_costs(costs: dict[str, Any]) -> _Lines:
+    return [
+        (
+            "Memory",
+            f"{format_bytes(costs['memory_byte_count'])} with {costs['process_count']} processes",
+        ),
+        ("Disk", f"{format_bytes(costs['disk_byte_count'])} for {costs['version_count']} versions"),
+        (
+            "Wall time",
+            f"{format_duration(costs['wall_time_s'])} for {costs['version_count']} versions on "
+            f"{costs['core_count']} cores ({format_duration(costs['wall_time_per_version_s'])} each)",
+        ),
+    ]
+
+
+def _format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}" + ("" if count == 1 else "s")
+
+
+def _format_relays(names: list[str]) -> str:
+    """Return ascending relay names as ranges, such as `relay-0 to relay-59, relay-72`."""
+    ranges = []
+    for _, group in itertools.groupby(
+        enumerate(names), lambda pair: int(pair[1].removeprefix("relay-")) - pair[0]
+    ):
+        first, *others = (name for _, name in group)
+        ranges.append(f"{first} to {others[-1]}" if others else first)
+    suffix = ", ..." if len(ranges) > MAX_LISTED_RANGE_COUNT else ""
+    return ", ".join(ranges[:MAX_LISTED_RANGE_COUNT]) + suffix
+
+
+def _wrap_text(text: str, prefix: str) -> str:
+    return textwrap.fill(
+        text,
+        LINE_WIDTH,
+        initial_indent=prefix,
+        subsequent_indent=" " * len(prefix),
+        break_long_words=False,
+        break_on_hyphens=False,
+    )

@@ -1,0 +1,124 @@
+"""The style of all figures, and their output as PDF, PNG and CSV."""
+
+import base64
+import io
+import warnings
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import matplotlib
+import matplotlib.style
+from matplotlib.artist import Artist
+from matplotlib.backends.backend_agg import FigureCanvasAgg
+from matplotlib.figure import Figure
+from matplotlib.typing import LineStyleType
+
+from orbitsplit.records.files import write_atomically
+from orbitsplit.tables import write_table
+
+FIGURE_DIRECTORY = "figures"
+WIDTH_INCHES = 7.0  # the text width of a two-column paper
+HOUR_S = 3600.0
+
+# Okabe and Ito's palette, which readers with a colour vision deficiency can tell apart.
+COLORS = ("#0072B2", "#E69F00", "#009E73", "#CC79A7", "#56B4E9", "#D55E00", "#8C7A00", "#222222")
+BLUE, ORANGE, GREEN, PURPLE, LIGHT_BLUE, RED = COLORS[:6]
+GRAY = "#6B7280"
+LINE_STYLES: tuple[LineStyleType, ...] = ("-", "--", ":", "-.")
+
+_STYLE: dict[str, Any] = {
+    "text.parse_math": False,  # `$` in a user's label is text
+    "font.size": 8,
+    "axes.titlesize": 8.5,
+    "axes.titlelocation": "left",
+    "axes.spines.top": False,
+    "axes.spines.right": False,
+    "axes.linewidth": 0.6,
+    "axes.axisbelow": True,
+    "axes.formatter.useoffset": False,
+    "grid.color": "#E5E7EB",
+    "grid.linewidth": 0.5,
+    "xtick.major.width": 0.6,
+    "ytick.major.width": 0.6,
+    "xtick.labelsize": 7.5,
+    "ytick.labelsize": 7.5,
+    "lines.linewidth": 1.4,
+    "legend.frameon": False,
+    "legend.fontsize": 7.5,
+    "pdf.fonttype": 42,  # publishers reject Type 3 fonts
+    "figure.dpi": 200,
+}
+
+
+@dataclass(frozen=True)
+class Chart:
+    """A figure and the data that it shows. `name` is the stem of its files."""
+
+    name: str
+    title: str
+    caption: str
+    figure: Figure
+    rows: list[dict[str, Any]]
+
+
+@dataclass(frozen=True)
+class SavedChart:
+    name: str
+    title: str
+    caption: str
+    png_base64: str
+
+
+@contextmanager
+def use_report_style() -> Iterator[None]:
+    """Replace the user's Matplotlib settings while figures are built and saved."""
+    with matplotlib.style.context(["default", _STYLE]), warnings.catch_warnings():
+        # The bundled font lacks some scripts; the page and the CSV files still have the text.
+        warnings.filterwarnings("ignore", message="Glyph .* missing from")
+        yield
+
+
+def create_figure(height_inches: float) -> Figure:
+    figure = Figure(figsize=(WIDTH_INCHES, height_inches), layout="constrained")
+    FigureCanvasAgg(figure)
+    return figure
+
+
+def get_color(index: int) -> str:
+    return COLORS[index % len(COLORS)]
+
+
+def shorten_label(text: str, max_length: int = 32) -> str:
+    """Return `text` on one line of at most `max_length` characters."""
+    line = " ".join(text.split())
+    return line if len(line) <= max_length else line[: max_length - 1] + "…"
+
+
+def add_legend(figure: Figure, entries: list[tuple[Artist, str]], column_count: int) -> None:
+    """Put a legend above the axes. Explicit labels are shown even if they start with `_`."""
+    if entries:
+        handles, labels = zip(*entries, strict=True)
+        figure.legend(handles, labels, loc="outside upper center", ncols=column_count)
+
+
+def save_charts(charts: list[Chart], output_directory: Path) -> list[SavedChart]:
+    """Write each chart's three files to `figures/` under `output_directory`."""
+    directory = output_directory / FIGURE_DIRECTORY
+    directory.mkdir(exist_ok=True)
+    return [_save_chart(chart, directory) for chart in charts]
+
+
+def _save_chart(chart: Chart, directory: Path) -> SavedChart:
+    png, pdf = io.BytesIO(), io.BytesIO()
+    # Unlike `savefig`, this draws once. The PDF then reuses the layout.
+    FigureCanvasAgg(chart.figure).print_png(png)  # type: ignore[no-untyped-call]
+    chart.figure.set_layout_engine(None)
+    chart.figure.savefig(pdf, format="pdf", metadata={"CreationDate": None})
+    write_atomically(directory / f"{chart.name}.png", png.getvalue())
+    write_atomically(directory / f"{chart.name}.pdf", pdf.getvalue())
+    write_table(directory / f"{chart.name}.csv", chart.rows)
+    encoded_png = base64.b64encode(png.getvalue()).decode("ascii")
+    return SavedChart(chart.name, chart.title, chart.caption, encoded_png)

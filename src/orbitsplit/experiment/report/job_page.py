@@ -1,0 +1,186 @@
+"""The content of a job's report."""
+
+import json
+from typing import Any
+
+from orbitsplit.experiment.measures import (
+    TIER_LABELS,
+    compute_measures,
+    get_end_time_s,
+    list_class_recalls,
+)
+from orbitsplit.experiment.output_directory import SCENARIO_FILE_NAME, write_json
+from orbitsplit.experiment.report.charts import HOUR_S, Chart, save_charts
+from orbitsplit.experiment.report.learning_charts import (
+    plot_recall_by_bytes,
+    plot_recall_by_species,
+    plot_recall_by_time,
+)
+from orbitsplit.experiment.report.page import Cell, Page, Table, format_number
+from orbitsplit.experiment.report.relay_charts import plot_inclusion, plot_outcomes
+from orbitsplit.experiment.report.states import format_state, read_state
+from orbitsplit.experiment.report.timeline import plot_timeline
+from orbitsplit.experiment.report.timeline_entries import list_timeline_entries
+from orbitsplit.experiment.report.verdicts import Verdict, build_job_verdict_table, format_verdict
+from orbitsplit.experiment.report.world_map import plot_map
+from orbitsplit.records.run import Run
+
+MEASURES_FILE_NAME = "measures.json"
+
+
+def build_job_page(run: Run, verdict: Verdict) -> Page:
+    """Save the job's figures and `measures.json`, and return its page."""
+    state, summary = read_state(run)
+    metrics, names = run.metrics, run.names
+    measures = compute_measures(run, verdict)
+    write_json(run.path / MEASURES_FILE_NAME, measures)
+    last_metrics = metrics[-1] if metrics else {}
+    facts = {
+        "State": format_state(state),
+        "Promises": format_verdict(verdict),
+        "Time to target": format_number(measures["target_time_s"], "{:,.2f} h", HOUR_S),
+        "Final macro recall": format_number(last_metrics.get("macro_recall"), "{:.3f}"),
+        "Versions": format_number(last_metrics.get("version")),
+        "Simulated time": format_number(get_end_time_s(run), "{:,.2f} h", HOUR_S),
+        "Wall time": format_number(summary.get("wall_time_s"), "{:,.1f} s"),
+    }
+    description = "Central training, without a fleet."
+    tables = []
+    if "relays" in measures:
+        description = (
+            f"{names.sensor_count:,} sensors, {names.relay_count:,} relays and "
+            f"{names.satellite_count:,} satellites."
+        )
+        facts |= {
+            "Pass window": format_number(run.info["pass_window_s"], "{:,.0f} s"),
+            "Longest commit gap": format_number(summary.get("max_commit_gap_s"), "{:,.0f} s"),
+            "Handoffs": format_number(summary.get("handoff_count")),
+            "Takeovers": format_number(len(measures["takeovers"])),
+            "Mean staleness": format_number(measures["staleness"]["mean"], "{:.2f} versions"),
+        }
+        tables = [
+            _build_region_table(measures["regions"]),
+            _build_traffic_table(measures),
+            _build_work_table(measures),
+            _build_energy_table(measures["sensor_energy"]),
+        ]
+    description += f" Seed {run.settings['seed']}."
+    if state == "failed":
+        description += f" The job failed: {summary.get('reason')}"
+    return Page(
+        title=f"Job {run.path.name}",
+        description=description,
+        facts=facts,
+        blocks=[
+            *save_charts(_plot_charts(run, metrics, measures), run.path),
+            build_job_verdict_table(verdict),
+            *tables,
+        ],
+        listings={
+            "Resolved scenario": (run.path / SCENARIO_FILE_NAME).read_text(encoding="utf-8"),
+            "Provenance": json.dumps(run.info.get("provenance"), indent=2, ensure_ascii=False),
+        },
+    )
+
+
+def _plot_charts(run: Run, metrics: list[dict[str, Any]], measures: dict[str, Any]) -> list[Chart]:
+    target, region_names = run.settings["stop"]["target_macro_recall"], run.info["region_names"]
+    charts = []
+    if metrics:
+        charts.append(plot_recall_by_time(metrics, target, measures["target_version"]))
+    if metrics and list_class_recalls(metrics[-1]):
+        charts.append(plot_recall_by_species(metrics, run.info["class_names"]))
+    if "relays" not in measures:
+        return charts
+    if end_s := get_end_time_s(run):
+        charts.append(plot_timeline(list_timeline_entries(run, end_s), region_names, end_s))
+    relays = measures["relays"]
+    if measures["staleness"]["counts"]:
+        charts += [plot_inclusion(relays, region_names), plot_outcomes(measures)]
+    if any(row["relay_uplink_byte_count"] for row in measures["bytes_by_version"]):
+        charts.append(plot_recall_by_bytes(measures["bytes_by_version"], target))
+    charts.append(plot_map(run, [relay["inclusion_count"] for relay in relays]))
+    return charts
+
+
+def _build_region_table(regions: list[dict[str, Any]]) -> Table:
+    rows = [
+        {
+            "Region": Cell(region["region"]),
+            "Relays": format_number(region["relay_count"]),
+            "Inclusions per relay": format_number(region["mean_inclusion_count"], "{:,.1f}"),
+            "Share of inclusions": format_number(region["inclusion_share"], "{:.1%}"),
+            "Share of weight": format_number(region["weight_share"], "{:.1%}"),
+            "Longest wait (versions)": format_number(region["longest_wait_versions"]),
+            "Longest wait (s)": format_number(region["longest_wait_s"], "{:,.0f}"),
+            "Idle time": format_number(region["idle_fraction"], "{:.1%}"),
+        }
+        for region in regions
+    ]
+    caption = "A relay is idle whenever it is not training. measures.json lists every relay."
+    return Table("regions", "Regions", caption, rows)
+
+
+def _build_traffic_table(measures: dict[str, Any]) -> Table:
+    by_kind = measures["bytes_by_kind"]
+    kinds = dict.fromkeys(kind for counts in by_kind.values() for kind in counts)
+    rows = [
+        {"Tier": Cell(label), "Total": format_number(measures["bytes"][tier], "{:,.1f}", 1e6)}
+        | {
+            kind.capitalize(): format_number(by_kind[tier].get(kind), "{:,.1f}", 1e6)
+            for kind in kinds
+        }
+        for tier, label in TIER_LABELS.items()
+    ]
+    caption = "Megabytes by kind of message. Crosslinks count every hop."
+    return Table("traffic", "Bytes per tier", caption, rows)
+
+
+def _build_work_table(measures: dict[str, Any]) -> Table:
+    contributions, steps = measures["contributions"], measures["steps"]
+    values = {
+        "Complete uploads": format_number(contributions["complete_upload_count"]),
+        "Complete uploads accepted": format_number(
+            contributions["accepted_upload_fraction"], "{:.1%}"
+        ),
+        "Sensor steps sent": format_number(steps["sent_count"]),
+        "Sensor steps applied": format_number(steps["applied_count"]),
+    }
+    for label, counts in (
+        ("Contributions refused", contributions["refusals_by_reason"]),
+        ("Sensor steps refused", steps["refused_by_reason"]),
+        ("Sensor steps abandoned", steps["abandoned_by_reason"]),
+        ("Gradients refused", steps["gradients_refused_by_reason"]),
+    ):
+        values |= {f"{label}: {reason}": format_number(count) for reason, count in counts.items()}
+    latencies_s = [row["latency_s"] for row in measures["takeovers"] if row["latency_s"]]
+    if latencies_s:
+        values["Longest takeover latency"] = format_number(max(latencies_s), "{:,.1f} s")
+    return _build_value_table("work", "Uploads, steps and refusals", "", values)
+
+
+def _build_energy_table(energy: dict[str, Any]) -> Table:
+    values = {
+        label: format_number(energy[key], "{:,.1f} J")
+        for label, key in (
+            ("All sensors: transmitting", "transmit_j"),
+            ("All sensors: receiving", "receive_j"),
+            ("All sensors: computing", "compute_j"),
+            ("Mean per sensor", "mean_sensor_j"),
+            ("Busiest sensor", "max_sensor_j"),
+        )
+    }
+    values["Busiest sensor's battery use per day"] = format_number(
+        energy["max_battery_fraction_per_day"], "{:.2%}"
+    )
+    caption = (
+        "Estimated for training only, with {transmit_nj_per_bit:g} nJ per bit sent, "
+        "{receive_nj_per_bit:g} nJ per bit received, {compute_nj_per_flop:g} nJ per FLOP and a "
+        "battery of {battery_wh:g} Wh."
+    ).format_map(energy["model"])
+    return _build_value_table("energy", "Sensor energy", caption, values)
+
+
+def _build_value_table(name: str, title: str, caption: str, values: dict[str, Cell]) -> Table:
+    rows = [{"Measure": Cell(label), "Value": cell} for label, cell in values.items()]
+    return Table(name, title, caption, rows)

@@ -1,0 +1,145 @@
+"""A job's recall against time, against bytes, and by species."""
+
+from typing import Any
+
+import numpy as np
+from matplotlib.artist import Artist
+from matplotlib.axes import Axes
+from matplotlib.ticker import MaxNLocator
+
+from orbitsplit.experiment.measures import TIER_LABELS, list_class_recalls
+from orbitsplit.experiment.report.charts import (
+    BLUE,
+    GRAY,
+    HOUR_S,
+    ORANGE,
+    RED,
+    Chart,
+    add_legend,
+    create_figure,
+    get_color,
+    shorten_label,
+)
+
+MAX_LABELED_SPECIES_COUNT = 60
+
+Metrics = list[dict[str, Any]]
+
+
+def draw_target(axes: Axes, target: float) -> tuple[Artist, str]:
+    line = axes.axhline(target, color=GRAY, linewidth=0.8, linestyle=(0, (5, 3)), zorder=1)
+    return line, f"Target {target:g}"
+
+
+def select_time_axis(metrics: Metrics) -> tuple[list[float], str]:
+    """Return simulated hours, or version numbers if no simulated time passed."""
+    if any(row["time_s"] for row in metrics):
+        return [row["time_s"] / HOUR_S for row in metrics], "Simulated time (h)"
+    return [row["version"] for row in metrics], "Version"
+
+
+def plot_recall_by_time(metrics: Metrics, target: float, target_version: int | None) -> Chart:
+    rows: Metrics = [
+        {key: row[key] for key in ("version", "time_s", "macro_recall", "accuracy")}
+        | {"worst_species_recall": min(list_class_recalls(row).values(), default=None)}
+        for row in metrics
+    ]
+    figure = create_figure(2.9)
+    axes = figure.subplots()
+    times, time_label = select_time_axis(metrics)
+    entries: list[tuple[Artist, str]] = []
+    curves: tuple[tuple[str, str, dict[str, Any]], ...] = (
+        ("macro_recall", "Macro recall", {"color": BLUE, "marker": "o", "zorder": 3}),
+        ("accuracy", "Accuracy", {"color": ORANGE, "linewidth": 1.0, "linestyle": "--"}),
+        ("worst_species_recall", "Worst species' recall", {"color": RED, "linewidth": 1.0}),
+    )
+    for column, label, style in curves:
+        values = np.array([row[column] for row in rows], dtype=float)
+        size = 3 if len(rows) <= 100 else 0
+        (line,) = axes.plot(times, values, markersize=size, clip_on=False, **style)
+        entries.append((line, label))
+    if target:
+        entries.append(draw_target(axes, target))
+    for time, row in zip(times, rows, strict=True):
+        if row["version"] == target_version:
+            (marker,) = axes.plot(
+                time, row["macro_recall"], "o", color="black", markerfacecolor="none", markersize=8
+            )
+            entries.append((marker, f"Reached at version {target_version}"))
+    axes.set(xlabel=time_label, ylabel="Score on the test set", xlim=(0, None), ylim=(0, None))
+    axes.grid(axis="y")
+    add_legend(figure, entries, len(entries))
+    caption = "Each version is evaluated on the whole test set."
+    return Chart("recall_by_time", "Recall against simulated time", caption, figure, rows)
+
+
+def plot_recall_by_bytes(bytes_by_version: Metrics, target: float) -> Chart:
+    figure = create_figure(2.7)
+    axes = figure.subplots()
+    entries: list[tuple[Artist, str]] = []
+    for index, (tier, label) in enumerate(TIER_LABELS.items()):
+        rows = [row for row in bytes_by_version if row[f"{tier}_byte_count"] > 0]
+        megabytes = [row[f"{tier}_byte_count"] / 1e6 for row in rows]
+        recalls = [row["macro_recall"] for row in rows]
+        style = "--" if tier.endswith("downlink") else "-"
+        (line,) = axes.plot(megabytes, recalls, style, color=get_color(index))
+        entries.append((line, label))
+    if target:
+        draw_target(axes, target)
+    axes.set_xscale("log")
+    # The default formatters of a logarithmic axis need math text, which is disabled.
+    axes.xaxis.set_major_formatter("{x:,.10g}")
+    axes.xaxis.set_minor_formatter("")
+    axes.set(xlabel="Cumulative traffic (MB)", ylabel="Macro recall", ylim=(0, None))
+    axes.grid()
+    add_legend(figure, entries, len(entries))
+    caption = "Traffic of the whole fleet on each tier, up to each version's commit."
+    return Chart("recall_by_bytes", "Recall against bytes", caption, figure, bytes_by_version)
+
+
+def plot_recall_by_species(metrics: Metrics, class_names: list[str]) -> Chart:
+    recalls = [list_class_recalls(row) for row in metrics]
+    order = sorted(recalls[-1], key=lambda index: -recalls[-1][index])
+    matrix = np.array([[row.get(index, np.nan) for row in recalls] for index in order])
+    is_labeled = len(order) <= MAX_LABELED_SPECIES_COUNT
+    figure = create_figure(max(1.0 + 0.115 * len(order), 2.2) if is_labeled else 5.0)
+    history_axes, final_axes = figure.subplots(1, 2, width_ratios=(3, 1))
+    first_version, last_version = metrics[0]["version"], metrics[-1]["version"]
+    limits = (len(order) - 0.5, -0.5)
+    image = history_axes.imshow(
+        matrix,
+        aspect="auto",
+        interpolation="none",
+        vmin=0,
+        vmax=1,
+        extent=(first_version - 0.5, last_version + 0.5, *limits),
+    )
+    history_axes.set(xlabel="Version", yticks=[], ylabel="" if is_labeled else "Species")
+    history_axes.xaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
+    history_axes.spines[:].set_visible(False)
+    if is_labeled:
+        labels = [shorten_label(class_names[index]) for index in order]
+        history_axes.set_yticks(range(len(order)), labels, fontsize=6.5)
+        history_axes.tick_params(axis="y", length=0)
+    final_recalls = matrix[:, -1]
+    if is_labeled:
+        final_axes.barh(range(len(order)), final_recalls, 0.8, color=image.cmap(final_recalls))
+    else:
+        edges = np.arange(len(order) + 1) - 0.5
+        final_axes.stairs(final_recalls, edges, orientation="horizontal", fill=True, color=BLUE)
+    final_axes.set(xlabel=f"Recall of version {last_version}", xlim=(0, 1), ylim=limits, yticks=[])
+    final_axes.grid(axis="x")
+    figure.colorbar(image, ax=final_axes, label="Recall", aspect=30).outline.set_visible(False)
+    rows = [
+        {
+            "version": row["version"],
+            "time_s": row["time_s"],
+            "class_index": index,
+            "species": class_names[index],
+            "recall": recall,
+        }
+        for row, version_recalls in zip(metrics, recalls, strict=True)
+        for index, recall in version_recalls.items()
+    ]
+    caption = "Species with test clips, ordered by their recall in the last version."
+    return Chart("recall_by_species", "Recall by species", caption, figure, rows)

@@ -1,0 +1,179 @@
+"""A sweep's curves with bands over seeds, and its time to target by setting."""
+
+import math
+from collections import Counter
+from typing import Any
+
+import numpy as np
+from matplotlib.artist import Artist
+from matplotlib.axes import Axes
+from matplotlib.lines import Line2D
+
+from orbitsplit.experiment.report.charts import (
+    BLUE,
+    COLORS,
+    GRAY,
+    HOUR_S,
+    LINE_STYLES,
+    ORANGE,
+    RED,
+    Chart,
+    add_legend,
+    create_figure,
+    get_color,
+    shorten_label,
+)
+from orbitsplit.experiment.report.learning_charts import draw_target
+from orbitsplit.experiment.report.sweep_jobs import JobGroup, JobResult
+
+MAX_CURVE_COUNT = len(COLORS) * len(LINE_STYLES)
+MAX_PLOTTED_GROUP_COUNT = 100
+MAX_LABEL_LENGTH = 64
+STATE_MARKERS: dict[str, dict[str, Any]] = {
+    "reached": {"marker": "o", "color": BLUE, "markeredgecolor": "white", "markeredgewidth": 0.4},
+    "target not reached": {"marker": ">", "color": ORANGE},
+    "failed": {"marker": "x", "color": RED},
+    "running": {"marker": "o", "color": GRAY, "markerfacecolor": "none"},
+    "interrupted": {"marker": "s", "color": GRAY, "markerfacecolor": "none"},
+}
+
+
+def plot_bands_by_time(groups: list[JobGroup]) -> Chart:
+    title = "Recall against simulated time"
+    return _plot_bands(groups, "recall_by_time", title, "time_s", "Simulated time (h)", HOUR_S)
+
+
+def plot_bands_by_bytes(groups: list[JobGroup]) -> Chart:
+    title, label = "Recall against uploaded bytes", "Merged contributions (MB)"
+    return _plot_bands(groups, "recall_by_bytes", title, "merged_byte_count", label, 1e6)
+
+
+def compute_band(jobs: list[JobResult], column: str) -> dict[str, np.ndarray]:
+    """Return statistics of macro recall over `jobs`, at each value of `column` of any job.
+
+    Curves are interpolated linearly, and keep their last value after the job's end.
+    """
+    curves = [job.get_curve(column) for job in jobs]
+    positions = np.unique(np.concatenate([curve[0] for curve in curves]))
+    recalls = np.array([np.interp(positions, *curve) for curve in curves])
+    return {
+        column: positions,
+        "mean": recalls.mean(axis=0),
+        "min": recalls.min(axis=0),
+        "max": recalls.max(axis=0),
+        "job_count": np.full(len(positions), len(jobs)),
+        "ended_job_count": np.sum([positions > curve[0][-1] for curve in curves], axis=0),
+    }
+
+
+def _plot_bands(
+    groups: list[JobGroup], name: str, title: str, column: str, label: str, scale: float
+) -> Chart:
+    label_length = max(len(shorten_label(group.label, MAX_LABEL_LENGTH)) for group in groups)
+    column_count = min(max(130 // (label_length + 8), 2), 5)
+    shown_count = min(len(groups), MAX_CURVE_COUNT)
+    figure = create_figure(3.0 + 0.15 * math.ceil((shown_count + 2) / column_count))
+    axes = figure.subplots()
+    entries: list[tuple[Artist, str]] = []
+    partial_states: set[str] = set()
+    rows = []
+    for index, group in enumerate(groups):
+        color, style = get_color(index), LINE_STYLES[index // len(COLORS) % len(LINE_STYLES)]
+        jobs = [job for job in group.jobs if job.metrics]
+        complete_jobs = [job for job in jobs if job.is_complete]
+        band = compute_band(complete_jobs, column) if complete_jobs else {}
+        for values in zip(*(array.tolist() for array in band.values()), strict=True):
+            rows.append({"setting": group.label} | dict(zip(band, values, strict=True)))
+        if index >= MAX_CURVE_COUNT:
+            continue
+        text = f"{shorten_label(group.label, MAX_LABEL_LENGTH)} (n = {len(complete_jobs)})"
+        entries.append((Line2D([], [], color=color, linestyle=style), text))
+        if band and band[column][-1] > 0:
+            positions = band[column] / scale
+            axes.fill_between(positions, band["min"], band["max"], color=color, alpha=0.13, lw=0)
+            axes.plot(positions, band["mean"], color=color, linestyle=style, linewidth=1.2)
+        elif band:  # Central training uses no links, so its result is a horizontal reference.
+            axes.axhline(band["mean"][-1], color=color, linestyle=style, linewidth=1.2)
+        for job in jobs:
+            if not job.is_complete:
+                positions, recalls = job.get_curve(column)
+                axes.plot(positions / scale, recalls, color=color, linewidth=0.5)
+                _draw_marker(axes, job.state, [positions[-1] / scale], [recalls[-1]])
+                partial_states.add(job.state)
+    targets = {job.target for group in groups for job in group.jobs if job.target}
+    entries += [draw_target(axes, target) for target in sorted(targets)]
+    entries += [_create_marker_entry(state) for state in STATE_MARKERS if state in partial_states]
+    axes.set(xlabel=label, ylabel="Macro recall", xlim=(0, None), ylim=(0, None))
+    axes.grid(axis="y")
+    add_legend(figure, entries, column_count)
+    caption = (
+        "Mean and range over the n complete jobs of each setting; a job that has ended keeps its "
+        "last value. Thin lines are failed or unfinished jobs, which are in no band."
+    )
+    if len(groups) > MAX_CURVE_COUNT:
+        caption += f" The first {MAX_CURVE_COUNT} of {len(groups)} settings are drawn."
+    return Chart(name, title, caption, figure, rows)
+
+
+def plot_time_to_target(groups: list[JobGroup]) -> Chart:
+    shown_groups = groups[:MAX_PLOTTED_GROUP_COUNT]
+    figure = create_figure(1.0 + 0.24 * len(shown_groups))
+    axes = figure.subplots()
+    points: dict[str, list[tuple[float, float]]] = {state: [] for state in STATE_MARKERS}
+    medians = []
+    for row, group in enumerate(shown_groups):
+        for index, job in enumerate(group.jobs):
+            time_s = job.simulated_time_s if job.target_time_s is None else job.target_time_s
+            offset = 0.5 * ((index + 0.5) / len(group.jobs) - 0.5)  # separates equal times
+            if job.state in points:
+                points[job.state].append(((time_s or 0) / HOUR_S, row + offset))
+        if (median_s := group.compute_median_target_time_s()) is not None:
+            medians.append((median_s / HOUR_S, row))
+    entries = []
+    for state, state_points in points.items():
+        if state_points:
+            _draw_marker(axes, state, *map(list, zip(*state_points, strict=True)))
+            entries.append(_create_marker_entry(state))
+    if medians:
+        (line,) = axes.plot(*zip(*medians, strict=True), "k|", markersize=12, markeredgewidth=1.2)
+        entries.append((line, "Median"))
+    row_indices = range(len(shown_groups))
+    axes.set(xlabel="Simulated time (h)", xlim=(0, None), ylim=(len(shown_groups) - 0.5, -0.5))
+    labels = [shorten_label(group.label, MAX_LABEL_LENGTH) for group in shown_groups]
+    axes.set_yticks(row_indices, labels, fontsize=7)
+    axes.tick_params(axis="y", length=0)
+    axes.grid()
+    for row, group in enumerate(shown_groups):
+        counts = Counter(job.state for job in group.jobs)
+        text = f"{counts['reached']}/{len(group.jobs)} reached"
+        transform = axes.get_yaxis_transform()
+        axes.text(1.02, row, text, transform=transform, va="center", fontsize=7, color=GRAY)
+    add_legend(figure, entries, len(entries))
+    rows = [
+        {
+            "setting": group.label,
+            "job": job.name,
+            "state": job.state,
+            "target_time_s": job.target_time_s,
+            "simulated_time_s": job.simulated_time_s,
+        }
+        for group in groups
+        for job in group.jobs
+    ]
+    caption = (
+        "One marker for each started job. A job that did not reach the target is drawn at its last "
+        "simulated time, and the median counts a complete one as infinitely slow."
+    )
+    if len(groups) > len(shown_groups):
+        caption += f" The first {len(shown_groups)} of {len(groups)} settings are drawn."
+    return Chart("time_to_target", "Time to target by setting", caption, figure, rows)
+
+
+def _draw_marker(axes: Axes, state: str, x_values: list[float], y_values: list[float]) -> None:
+    style = STATE_MARKERS[state]
+    axes.plot(x_values, y_values, linestyle="none", markersize=4.5, clip_on=False, **style)
+
+
+def _create_marker_entry(state: str) -> tuple[Artist, str]:
+    line = Line2D([], [], linestyle="none", markersize=4.5, **STATE_MARKERS[state])
+    return line, state.capitalize()

@@ -1,0 +1,135 @@
+"""The jobs of a sweep directory, grouped by their settings apart from the seeds."""
+
+import math
+import statistics
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.output_directory import SWEEP_FILE_NAME, read_json
+from orbitsplit.experiment.report.states import COMPLETE_STATES, read_state
+from orbitsplit.records.run import Run
+from orbitsplit.scenario.keys import format_value
+
+SEED_KEYS = ("seed", "world_seed")
+
+
+@dataclass(frozen=True)
+class JobResult:
+    name: str
+    directory: Path
+    settings: dict[str, Any]
+    state: str
+    reason: str = ""
+    summary: dict[str, Any] = field(default_factory=dict)
+    metrics: list[dict[str, Any]] = field(default_factory=list)
+    target: float = 0.0
+    update_byte_count: int = 0
+
+    @property
+    def is_complete(self) -> bool:
+        return self.state in COMPLETE_STATES
+
+    @property
+    def target_time_s(self) -> float | None:
+        return self.summary["target_time_s"] if self.state == "reached" else None
+
+    @property
+    def simulated_time_s(self) -> float | None:
+        time_s: float | None = self.summary.get("simulated_time_s", self.get_final_metric("time_s"))
+        return time_s
+
+    def get_final_metric(self, column: str) -> Any:
+        return self.metrics[-1][column] if self.metrics else None
+
+    def get_curve(self, column: str) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return each version's `time_s` or `merged_byte_count`, and its macro recall."""
+        recalls = np.array([row["macro_recall"] for row in self.metrics], dtype=float)
+        if column == "time_s":
+            return np.array([row[column] for row in self.metrics], dtype=float), recalls
+        counts = np.array([row["contribution_count"] or 0 for row in self.metrics], dtype=float)
+        return counts.cumsum() * self.update_byte_count, recalls
+
+
+@dataclass(frozen=True)
+class JobGroup:
+    """Jobs that differ only in their seeds."""
+
+    label: str
+    jobs: list[JobResult]
+
+    def compute_median_target_time_s(self) -> float | None:
+        """Return the median over the complete jobs, or None unless most reached the target."""
+        times_s = [
+            math.inf if job.target_time_s is None else job.target_time_s
+            for job in self.jobs
+            if job.is_complete
+        ]
+        median_s = statistics.median(times_s) if times_s else math.inf
+        return median_s if math.isfinite(median_s) else None
+
+
+def load_jobs(sweep_directory: Path) -> list[JobResult]:
+    """Return every job that the sweep defines. An unreadable job counts as failed."""
+    jobs = []
+    for name, entry in read_json(sweep_directory / SWEEP_FILE_NAME, dict[str, Any])["jobs"].items():
+        directory = sweep_directory / "jobs" / name
+        try:
+            jobs.append(_load_job(name, directory, entry["settings"]))
+        except InputError as error:
+            jobs.append(JobResult(name, directory, entry["settings"], "failed", str(error)))
+    return jobs
+
+
+def group_jobs(jobs: list[JobResult]) -> list[JobGroup]:
+    keys = [
+        key
+        for key in list_swept_keys(jobs)
+        if key not in SEED_KEYS and len({repr(job.settings.get(key)) for job in jobs}) > 1
+    ]
+    names = [key.rpartition(".")[2] for key in keys]
+    prefixes = {
+        key: "" if key == "variant" else f"{name if names.count(name) == 1 else key} = "
+        for key, name in zip(keys, names, strict=True)
+    }
+    groups: dict[str, JobGroup] = {}
+    for job in jobs:
+        values = [job.settings.get(key) for key in keys]
+        parts = (prefixes[key] + format_setting(job.settings.get(key)) for key in keys)
+        group = groups.setdefault(repr(values), JobGroup(", ".join(parts) or "all jobs", []))
+        group.jobs.append(job)
+    return list(groups.values())
+
+
+def list_swept_keys(jobs: list[JobResult]) -> list[str]:
+    return list(dict.fromkeys(key for job in jobs for key in job.settings))
+
+
+def format_setting(value: object) -> str:
+    return value if isinstance(value, str) else format_value(value)
+
+
+def _load_job(name: str, directory: Path, settings: dict[str, Any]) -> JobResult:
+    if not directory.is_dir():
+        return JobResult(name, directory, settings, "pending")
+    run = Run(directory)
+    state, summary = read_state(run)
+    reason = summary.get("reason") or "" if state == "failed" else ""
+    if not (directory / "run.json").exists():
+        return JobResult(name, directory, settings, state, reason, summary)
+    is_central = run.settings["training"]["scheme"] == "central"
+    return JobResult(
+        name,
+        directory,
+        settings,
+        state,
+        reason,
+        summary,
+        run.metrics,
+        target=run.settings["stop"]["target_macro_recall"],
+        update_byte_count=0 if is_central else run.info["update_byte_count"],
+    )

@@ -1,0 +1,90 @@
+"""What a job's timeline shows, read from `contacts.csv`, `events.log` and the manifests."""
+
+import itertools
+from collections.abc import Iterator
+from operator import attrgetter
+from typing import NamedTuple
+
+import numpy as np
+
+from orbitsplit.contacts.rows import CONTACT_DTYPE, compute_region_passes, create_rows
+from orbitsplit.records import events
+from orbitsplit.records.run import Run
+from orbitsplit.units import to_seconds
+from orbitsplit.verify.links import load_contacts
+
+MAX_NAMED_VICTIM_COUNT = 8
+
+
+class TimelineEntry(NamedTuple):
+    """`kind` is pass, term, handoff, takeover, cold_start, round, or `fault_` and a fault's kind."""
+
+    kind: str
+    start_s: float
+    end_s: float
+    nodes: str = ""
+    region: str = ""
+    version: int | None = None
+
+
+def list_timeline_entries(run: Run, end_s: float) -> list[TimelineEntry]:
+    """Return the entries in order of start, none extending past `end_s`."""
+    entries = [*_iterate_passes(run), *_iterate_events(run, end_s)]
+    start_s = 0.0
+    for manifest in run.manifests:
+        if manifest["version"] > 0:
+            entries.append(
+                TimelineEntry("round", start_s, manifest["time_s"], version=manifest["version"])
+            )
+            start_s = manifest["time_s"]
+    return [
+        entry._replace(end_s=min(entry.end_s, end_s))
+        for entry in sorted(entries, key=attrgetter("start_s"))
+        if entry.start_s <= end_s
+    ]
+
+
+def _iterate_passes(run: Run) -> Iterator[TimelineEntry]:
+    path = run.path / "contacts.csv"
+    if not path.exists():
+        return
+    contacts = load_contacts(path, run.names)
+    if not (contacts.source >= run.names.satellite_count).any():
+        return
+    columns = (contacts.source, contacts.destination, contacts.start_us, contacts.end_us)
+    rows = create_rows(CONTACT_DTYPE, *columns, contacts.kbit_s, 0)
+    region_index = np.array(run.info["relay_regions"], dtype=np.int64)
+    passes = compute_region_passes(rows, run.names.satellite_count, region_index)
+    for satellite, region, start_us, end_us, _ in passes.tolist():
+        times_s = to_seconds(start_us), to_seconds(end_us)
+        name = run.info["region_names"][region]
+        yield TimelineEntry("pass", *times_s, run.names.format(satellite), name)
+
+
+def _iterate_events(run: Run, end_s: float) -> Iterator[TimelineEntry]:
+    rows = sorted(run.read_events(), key=attrgetter("time_us"))
+    terms = [row for row in rows if isinstance(row, events.TermStarted)]
+    faults = [row for row in rows if isinstance(row, events.FaultFired)]
+    for term, next_term in itertools.zip_longest(terms, terms[1:]):
+        time_s, name = to_seconds(term.time_us), run.names.format(term.satellite)
+        term_end_s = to_seconds(next_term.time_us) if next_term else end_s
+        losses_s = [
+            to_seconds(fault.time_us)
+            for fault in faults
+            if fault.kind in ("crash", "pause")
+            and term.time_us <= fault.time_us
+            and term.satellite in fault.nodes
+        ]
+        region = run.info["region_names"][term.anchor_region] if term.anchor_region >= 0 else ""
+        yield TimelineEntry("term", time_s, min([term_end_s, *losses_s]), name, region)
+        if term.cause in ("handoff", "takeover"):
+            yield TimelineEntry(term.cause, time_s, time_s, name, region)
+    for fault in faults:
+        names = [run.names.format(node) for node in fault.nodes[:MAX_NAMED_VICTIM_COUNT]]
+        if len(fault.nodes) > len(names):
+            names.append(f"and {len(fault.nodes) - len(names)} more")
+        times_s = to_seconds(fault.time_us), to_seconds(max(fault.time_us, fault.end_us))
+        yield TimelineEntry(f"fault_{fault.kind}", *times_s, " ".join(names))
+    for row in rows:
+        if isinstance(row, events.ColdStarted):
+            yield TimelineEntry("cold_start", to_seconds(row.time_us), to_seconds(row.time_us))

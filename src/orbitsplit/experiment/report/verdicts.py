@@ -1,0 +1,85 @@
+"""The verdict on each promise, for one job or for all jobs of a sweep."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.output_directory import VERDICT_FILE_NAME, read_json
+from orbitsplit.experiment.report.page import MISSING_TEXT, Cell, Table, format_number
+
+MAX_SHOWN_COUNT = 3
+
+Verdict = Mapping[str, Any]  # the result of `Verdict.to_dict`
+
+
+def obtain_verdict(run_directory: Path) -> Verdict:
+    """Return the verdict that the launcher saved when the job ended, or else verify the run."""
+    try:
+        if (run_directory / VERDICT_FILE_NAME).exists():
+            return read_json(run_directory / VERDICT_FILE_NAME, dict[str, Any])
+        from orbitsplit.verify import verify_run
+
+        return verify_run(run_directory).to_dict()
+    except InputError as error:
+        return {"passed": False, "checks": [], "error": str(error)}
+
+
+def format_verdict(verdict: Verdict | None) -> Cell:
+    if verdict is None:
+        return Cell(MISSING_TEXT)
+    if verdict["passed"] and any(check["omissions"] for check in verdict["checks"]):
+        return Cell("kept where checked", style="warning")
+    if verdict["passed"]:
+        return Cell("all kept", style="good")
+    violated = dict.fromkeys(check["promise"] for check in verdict["checks"] if not check["passed"])
+    return Cell(f"violated: {', '.join(violated)}" if violated else "not checkable", style="bad")
+
+
+def build_job_verdict_table(verdict: Verdict) -> Table:
+    rows = [
+        {
+            "Promise": Cell(check["promise"]),
+            "Check": Cell(check["title"]),
+            "Verdict": _format_result([check]),
+            "Evidence": Cell("; ".join([check["detail"], *check["violations"][:MAX_SHOWN_COUNT]])),
+        }
+        for check in verdict["checks"]
+    ]
+    caption = "Judged from what the clients sent and received, and from the satellites' disks."
+    if "error" in verdict:
+        caption = f"The run could not be checked: {verdict['error']}"
+    return Table("promises", "Promises", caption, rows)
+
+
+def build_sweep_verdict_table(verdicts: Mapping[str, Verdict], job_count: int) -> Table:
+    results: dict[tuple[str, str], dict[str, Any]] = {}
+    for name, verdict in verdicts.items():
+        for check in verdict["checks"]:
+            results.setdefault((check["promise"], check["title"]), {})[name] = check
+    rows = []
+    for (promise, title), checks in results.items():
+        violating_names = [name for name, check in checks.items() if not check["passed"]]
+        rows.append(
+            {
+                "Promise": Cell(promise),
+                "Check": Cell(title),
+                "Verdict": _format_result(list(checks.values())),
+                "Jobs checked": format_number(len(checks)),
+                "Violating jobs": format_number(len(violating_names)),
+                "First of them": Cell(", ".join(violating_names[:MAX_SHOWN_COUNT])),
+            }
+        )
+    checked_count = sum("error" not in verdict for verdict in verdicts.values())
+    caption = (
+        f"{checked_count} of {job_count} jobs were checked. A job is checked once it has ended."
+    )
+    return Table("promises", "Promises", caption, rows)
+
+
+def _format_result(checks: list[dict[str, Any]]) -> Cell:
+    if not all(check["passed"] for check in checks):
+        return Cell("violated", style="bad")
+    if any(check["omissions"] for check in checks):
+        return Cell("partly checked", style="warning")
+    return Cell("kept", style="good")
