@@ -7,6 +7,7 @@ import soundfile
 from orbitsplit.data import spectrogram
 from orbitsplit.data.audio import import_audio
 from orbitsplit.data.datasets import load_dataset
+from orbitsplit.data.recordings import find_recordings
 from orbitsplit.data.spectrogram import ClipSettings, extract_clips
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import load_scenario
@@ -134,9 +135,16 @@ def test_sensor_column_gives_a_partition(source, tmp_path, labels, expected):
     assert table["sensor"].tolist() == [expected[files.index(file)] for file in clip_files]
 
 
-def test_partly_blank_sensor_column_is_refused(source, tmp_path):
-    with pytest.raises(InputError, match="line 4: sensor = '' is blank"):
-        import_audio(write_index(source, [0, 1, "", 3, 4, 5])[0], tmp_path / "calls.npz")
+@pytest.mark.parametrize("label", ["", "2.0", "1 200", "n/a"])
+def test_invalid_sensor_index_is_refused(source, tmp_path, label):
+    with pytest.raises(InputError, match=f"line 4: sensor = '{label}'"):
+        import_audio(write_index(source, [0, 1, label, 3, 4, 5])[0], tmp_path / "calls.npz")
+
+
+def test_white_space_does_not_distinguish_species(tmp_path):
+    rows = "file,species\na.wav,tawny owl\nb.wav,tawny\N{NO-BREAK SPACE} owl\n"
+    (tmp_path / "index.csv").write_text(rows, encoding="utf-8")
+    assert {row.species for row in find_recordings(tmp_path / "index.csv")} == {"tawny owl"}
 
 
 @pytest.mark.parametrize("existing_name", ["calls.npz", "calls.partition.csv"])

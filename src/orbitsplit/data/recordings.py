@@ -1,15 +1,19 @@
 """Lists the recordings of a directory tree or of a CSV index."""
 
 import os
+import re
 from dataclasses import dataclass
 from pathlib import Path
+from unicodedata import normalize
 
 from orbitsplit.errors import InputError
-from orbitsplit.fleet.columns import check_column, parse_node_index
-from orbitsplit.tables import read_table
+from orbitsplit.fleet.columns import check_column, parse_node_column
+from orbitsplit.tables import Table, read_table
 
 AUDIO_SUFFIXES = (".wav", ".flac", ".mp3", ".ogg", ".aif", ".aiff")
 MAX_RECORDING_COUNT = 5_000_000
+
+_NUMERIC_LABEL = re.compile(r"(sensor-)?[-+\d.,\s]+(e[-+]\d+)?", re.IGNORECASE)
 
 
 @dataclass(frozen=True)
@@ -65,21 +69,23 @@ def _walk_directory(source: Path) -> list[Recording]:
 
 def _read_index(source: Path) -> list[Recording]:
     table = read_table(source, {"file": str, "species": str}, {"sensor": str}, MAX_RECORDING_COUNT)
-    sensors: list[int | None] = [None] * table.row_count
-    if "sensor" in table and (has_sensor := table["sensor"] != "").any():
-        check_column(table, "sensor", has_sensor, "is blank, but other rows name a sensor")
-        sensors = _number_sensors(table["sensor"].tolist())
     names = [name.replace("\\", "/") for name in table["file"].tolist()]
+    # Labels that differ only in white space or Unicode form would become separate classes.
+    species = [" ".join(normalize("NFKC", label).split()) for label in table["species"].tolist()]
     return [
-        Recording(source.parent / name, name, species, sensor)
-        for name, species, sensor in zip(names, table["species"].tolist(), sensors, strict=True)
+        Recording(source.parent / name, name, label, sensor)
+        for name, label, sensor in zip(names, species, _number_sensors(table), strict=True)
     ]
 
 
-def _number_sensors(labels: list[str]) -> list[int | None]:
-    """Use the labels if all are indices or node names, and otherwise their alphabetical ranks."""
-    indices = [parse_node_index(label, "sensor") for label in labels]
-    if None not in indices:
+def _number_sensors(table: Table) -> list[int | None]:
+    """Return the sensor indices, or the alphabetical ranks if no label is a number."""
+    if "sensor" not in table or not (has_sensor := table["sensor"] != "").any():
+        return [None] * table.row_count
+    check_column(table, "sensor", has_sensor, "is blank, but other rows name a sensor")
+    labels = table["sensor"].tolist()
+    if any(_NUMERIC_LABEL.fullmatch(label) for label in labels):
+        indices: list[int | None] = parse_node_column(table, "sensor").tolist()
         return indices
     ranks = {label: rank for rank, label in enumerate(sorted(set(labels)))}
     return [ranks[label] for label in labels]

@@ -2,8 +2,8 @@
 
 A species is a vector of call parameters. Species come in genera that differ in few of them, and
 each clip varies its species' vector, so related species overlap. Each clip also holds another
-species' call, a stationary noise band and white noise. journal/synthetic-calls.md has the
-measurements behind the constants.
+species' call, a stationary noise band and white noise. As in recordings that are labelled per file,
+some clips hold only that background. journal/synthetic-calls.md explains the constants.
 """
 
 from typing import Any
@@ -26,10 +26,11 @@ _PARAMETER_RANGES = {
 }
 _SPECIES_PER_GENUS = 3
 _SPECIES_SPREAD = 0.16  # standard deviations, as fractions of each parameter's range
-_CLIP_SPREAD = 0.13
-_MAX_INTERFERENCE_GAIN = 0.6
-_MAX_BAND_GAIN = 0.4
-_NOISE_GAIN = 0.4
+_CLIP_SPREAD = 0.08
+_MAX_INTERFERENCE_GAIN = 0.4
+_MAX_BAND_GAIN = 0.2
+_NOISE_GAIN = 0.15
+_ABSENT_CALL_FRACTION = 0.15
 _CHUNK_VALUE_COUNT = 2**18
 
 Floats = NDArray[np.float32]
@@ -96,7 +97,10 @@ def _render_calls(
 def _add_background(
     generator: np.random.Generator, images: Floats, noise_level: float, chunk_size: int
 ) -> None:
-    """Add another clip's time-reversed call, a noise band and white noise to each clip."""
+    """Add another clip's time-reversed call, a noise band and white noise to each clip.
+
+    A fraction of the clips lose their own call.
+    """
     frequencies = _get_frequencies(images.shape[1])
     for start in range(0, len(images), chunk_size):
         chunk = images[start : start + chunk_size]
@@ -105,6 +109,7 @@ def _add_background(
         background *= _MAX_INTERFERENCE_GAIN * gain
         background += _MAX_BAND_GAIN * band_gain * _compute_peak((frequencies - band_centre) * 8)
         background += _NOISE_GAIN * np.square(generator.random(chunk.shape, dtype=np.float32))
+        chunk[generator.random(len(chunk)) < _ABSENT_CALL_FRACTION * min(noise_level, 1)] = 0
         chunk += noise_level * background
 
 

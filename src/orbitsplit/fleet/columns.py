@@ -38,21 +38,17 @@ def read_node_table(
     table = read_table(path, {**required, **dict.fromkeys(named, str)}, optional)
     if table.row_count == 0:
         raise InputError(f"{path}: the file has a header but no rows")
-    indices = {column: _parse_node_column(table, column) for column in named}
+    indices = {column: parse_node_column(table, column) for column in named}
     return dataclasses.replace(table, columns={**table.columns, **indices})
 
 
-def parse_node_index(label: str, tier: str) -> int | None:
-    """Return 3 for "3" or "relay-3" with `tier` "relay", and None for any other form."""
-    match = re.fullmatch(rf"(?:{tier}-)?([0-9]{{1,15}})", label, re.IGNORECASE)
-    return int(match[1]) if match else None
-
-
-def _parse_node_column(table: Table, column: str) -> NDArray[np.int64]:
+def parse_node_column(table: Table, column: str) -> NDArray[np.int64]:
+    """Convert a text column: in the column `relay`, both "3" and "relay-3" become 3."""
+    pattern = re.compile(rf"(?:{column}-)?([0-9]{{1,15}})", re.IGNORECASE)
     labels, label_indices = np.unique(table[column], return_inverse=True)
-    parsed = [parse_node_index(label, column) for label in labels.tolist()]
-    indices = np.array([-1 if index is None else index for index in parsed])[label_indices]
-    check_column(table, column, indices >= 0, f"must be an index or a name such as {column}-3")
+    matches = map(pattern.fullmatch, labels.tolist())
+    indices = np.array([int(match[1]) if match else -1 for match in matches])[label_indices]
+    check_column(table, column, indices >= 0, f"must be an index such as 3 or {column}-3")
     return indices
 
 

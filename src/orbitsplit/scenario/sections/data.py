@@ -40,7 +40,11 @@ class SyntheticCalls(Section):
     test_clips_per_class: Annotated[int, Meta(ge=1, description="Test clips of each species.")] = 60
     noise_level: Annotated[
         float,
-        Meta(ge=0, le=100, description="Scales noise and other species' calls; lower is easier."),
+        Meta(
+            ge=0,
+            le=100,
+            description="Scales the background, and up to 1 the share of clips without their call.",
+        ),
     ] = 1.0
     seed: Annotated[
         int,
