@@ -215,7 +215,7 @@ def test_invalid_user_model_is_refused(create_learner, write_model, expression, 
 
 
 def test_central_training_learns_and_repeats(create_learner):
-    learner = create_learner({"training.scheme": "central", "data.partition": "iid"})
+    learner = create_learner({"data.clips_per_sensor": 100, "data.partition": "iid", "model.hidden_units": [32]})
     first, second = (
         list(itertools.islice(iterate_central_versions(learner, 10, 1), 5)) for _ in range(2)
     )
@@ -236,6 +236,8 @@ def test_examples_learn(create_learner, train_version, repository_directory):
             "model.factory": f"{examples / 'model.py'}:create_model",
             "strategy.factory": f"{examples / 'strategy.py'}:FedAdagrad",
             "data.partition": "iid",
+            "data.clips_per_sensor": 100,
+            "training.steps_per_round": 12,
         }
     )
     version = learner.initial_version

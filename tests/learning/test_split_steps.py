@@ -215,9 +215,9 @@ def test_evaluation_equals_pytorch(create_learner, backend):
     learner = create_learner()
     labels = torch.tensor(learner.dataset.test_labels)
     logits = load_reference(learner)(torch.tensor(learner.dataset.test_images)).detach()
-    recalls = [(logits[labels == label].argmax(1) == label).double().mean() for label in range(5)]
+    recalls = [(logits[labels == label].argmax(1) == label).numpy().mean() for label in range(5)]
     evaluation = learner.evaluate(learner.initial_version)
     assert evaluation.recalls == pytest.approx(recalls)
     assert evaluation.macro_recall == pytest.approx(np.mean(recalls))
-    assert evaluation.accuracy == pytest.approx((logits.argmax(1) == labels).double().mean())
-    assert evaluation.loss == pytest.approx(functional.cross_entropy(logits, labels), rel=1e-5)
+    assert evaluation.accuracy == pytest.approx((logits.argmax(1) == labels).numpy().mean())
+    assert evaluation.loss == pytest.approx(functional.cross_entropy(logits, labels).item(), rel=1e-5)
