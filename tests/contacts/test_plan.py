@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from orbitsplit.contacts.blocks import BLOCK_US, RETAINED_BLOCK_COUNT
-from orbitsplit.contacts.plan import Contact
+from orbitsplit.contacts.plan import RISE_SEARCH_US, Contact
 from orbitsplit.contacts.sources import OrbitSource
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import compute_position_km, compute_zenith
@@ -130,7 +130,7 @@ def test_queries_agree_with_the_list_of_contacts(build_world):
                 assert by_pair[source, peer].kbit_s == relays.uplink_kbit_s[relay]
                 assert by_pair[peer, source].kbit_s == relays.downlink_kbit_s[relay]
             rises_us = [c.start_us for c in contacts if c.source == source and c.start_us > time_us]
-            retry_us = (time_us // BLOCK_US + 2) * BLOCK_US
+            retry_us = ((time_us + RISE_SEARCH_US) // BLOCK_US + 1) * BLOCK_US
             assert plan.find_next_rise_us(relay, time_us) == min([*rises_us, retry_us])
 
 
@@ -206,6 +206,16 @@ def test_always_connected_relays_have_a_gateway_at_all_times(build_world, inclin
             assert plan.get_contact(uplinks[0].destination, 30 + relay, time_us) is not None
     if inclination_deg == 53:
         assert plan.pass_window_us == build_world()[2].pass_window_us
+
+
+def test_geostationary_contacts_never_close(build_world):
+    overrides = {"constellation.altitude_km": 35786, "constellation.inclination_deg": 0}
+    plan = build_world(overrides | {"constellation.plane_count": 1})[2]
+    for time_us in range(0, 12 * BLOCK_US, BLOCK_US // 3):
+        assert plan.get_contact(30, 0, time_us).end_us > time_us + BLOCK_US
+    assert (
+        len([c for c in list_contacts(plan, 40_000) if (c.source, c.destination) == (30, 0)]) == 1
+    )
 
 
 def test_fleet_that_never_sees_a_satellite_is_refused(build_world):

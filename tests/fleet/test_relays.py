@@ -18,7 +18,7 @@ def build_fleet(regions, **overrides):
 
 def build_from_file(tmp_path, key, text, regions=({"name": "a", "relay_count": 3},)):
     path = tmp_path / "input.csv"
-    path.write_text(text)
+    path.write_text(text, encoding="utf-8")
     return build_fleet(list(regions), **{key: str(path)})
 
 
@@ -58,6 +58,13 @@ def test_row_overrides_region_which_overrides_scenario(tmp_path):
     assert relays.longitude_deg.tolist() == [10, 20, -10]
     assert relays.uplink_kbit_s.tolist() == [12.5, 24, 256]
     assert relays.sensor_count.tolist() == [7, 5, 100]
+
+
+def test_spreadsheet_numbers_and_spaces_change_nothing(tmp_path):
+    text = f"{RELAY_HEADER}\n1.0,north\xa0ridge,5,0\n0.0,north ridge,6,0\n"
+    relays = build_from_file(tmp_path, "fleet.relays_path", text)
+    assert relays.region_names == ("north ridge",)
+    assert relays.latitude_deg.tolist() == [6, 5]
 
 
 def test_named_relays_are_numbered_in_file_order(tmp_path):

@@ -90,9 +90,9 @@ def _parse_decimal(name: str, word: str) -> float:
 
 
 def _parse_node(name: str, word: str) -> int:
-    if not (word.isascii() and word.isdigit() and len(word) <= 20):
+    if not re.fullmatch(r"[0-9]{1,20}(\.0)?", word):
         raise ValueError(f"{name} = {word[:80]!r} is not a node number")
-    return int(word)
+    return int(word.removesuffix(".0"))
 
 
 def parse_decimal_plan(path: Path, text: str, format_name: str) -> Iterator[Entry]:

@@ -34,7 +34,8 @@ from orbitsplit.units import SECOND_US
 
 __all__ = ["Contact", "ContactPlan", "RegionPass", "build_contact_plan"]
 
-RISE_SEARCH_BLOCK_COUNT = 2
+# A longer search would reach blocks that `prepare` has not computed yet.
+RISE_SEARCH_US = 1200 * SECOND_US
 MAX_WINDOW_BLOCK_COUNT = 24
 MIN_WINDOW_BLOCK_COUNT = 4
 SUFFICIENT_REGION_PASS_COUNT = 500
@@ -87,13 +88,13 @@ class ContactPlan:
 
     def find_next_rise_us(self, relay: int, time_us: int) -> int:
         """Return the start of the next uplink or, if none is near, a time at which to ask again."""
-        first_index = time_us // BLOCK_US
-        for index in range(first_index, first_index + RISE_SEARCH_BLOCK_COUNT):
+        end_index = (time_us + RISE_SEARCH_US) // BLOCK_US + 1
+        for index in range(time_us // BLOCK_US, end_index):
             contacts = self.blocks.get_block(index).list_contacts(self.satellite_count + relay)
             starts_us = [contact.start_us for contact in contacts if contact.start_us > time_us]
             if starts_us:
                 return min(starts_us)
-        return (first_index + RISE_SEARCH_BLOCK_COUNT) * BLOCK_US
+        return end_index * BLOCK_US
 
     def list_neighbors(self, satellite: int, time_us: int) -> list[int]:
         """Return the satellites to which `satellite` has an open crosslink, in ascending order."""

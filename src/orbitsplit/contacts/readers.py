@@ -35,7 +35,7 @@ MAX_TIME_S = 4e9
 MAX_DELAY_S = 1e6
 MIN_KBIT_S = 0.001
 
-_NODE = re.compile(r"(?:(satellite|relay)-)?([0-9]{1,20})", re.IGNORECASE)
+_NODE = re.compile(r"(?:(satellite|relay)-)?([0-9]{1,20})(?:\.0)?", re.IGNORECASE)
 
 
 class PlanNode(NamedTuple):

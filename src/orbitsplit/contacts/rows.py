@@ -86,7 +86,8 @@ def _order_intervals(first: IntArray, second: IntArray, start_us: IntArray) -> I
     pairs = first.astype(np.uint64) << NODE_BIT_COUNT | second.astype(np.uint64)
     keys = pairs[by_start] << RANK_BIT_COUNT | np.arange(len(pairs), dtype=np.uint64)
     keys.sort()
-    return by_start.take((keys & (2**RANK_BIT_COUNT - 1)).astype(np.int64))
+    order: IntArray = by_start[(keys & (2**RANK_BIT_COUNT - 1)).astype(np.int64)]
+    return order
 
 
 def find_union_starts(keys: IntArray, start_us: IntArray, end_us: IntArray) -> Mask:

@@ -29,7 +29,7 @@ _LIMITS = {
     "landed": (0, 1),
     **dict.fromkeys(RATE_COLUMNS, (0.001, 1e12)),
 }
-_RELAY_NUMBER = re.compile(r"(?:relay-)?([0-9]{1,9})", re.IGNORECASE)
+_RELAY_NUMBER = re.compile(r"(?:relay-)?([0-9]{1,9})(?:\.0)?", re.IGNORECASE)
 
 
 def read_relays(path: Path) -> tuple[list[str], list[str], dict[str, FloatArray]]:
@@ -43,14 +43,13 @@ def read_relays(path: Path) -> tuple[list[str], list[str], dict[str, FloatArray]
     if table.row_count == 0:
         raise InputError(f"{path}: the file has no relay rows")
     order = _order_relays(path, table)
-    for row, name in enumerate(table["region"].tolist()):
-        if not name:
-            raise InputError(f"{path}, line {table.get_line(row)}: region is blank")
+    # A pasted non-breaking or doubled space must not start a new region.
+    region_names = [" ".join(name.split()) for name in table["region"][order].tolist()]
     columns = {
         column: _read_column(path, table, column)[order]
         for column in ("latitude_deg", "longitude_deg", *OVERRIDE_COLUMNS)
     }
-    return table["relay"][order].tolist(), table["region"][order].tolist(), columns
+    return table["relay"][order].tolist(), region_names, columns
 
 
 def read_trajectories(
@@ -117,8 +116,6 @@ def _order_relays(path: Path, table: Table) -> IntArray:
     for row, label in enumerate(table["relay"].tolist()):
         number = _parse_relay_number(label)
         prefix = f"{path}, line {table.get_line(row)}: relay = {label!r}"
-        if not label:
-            raise InputError(f"{prefix} is blank")
         if number is not None and number >= table.row_count:
             raise InputError(f"{prefix} must be numbered from 0 to {table.row_count - 1}")
         first_row = row_by_key.setdefault(label if number is None else number, row)
