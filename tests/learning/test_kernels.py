@@ -1,7 +1,8 @@
 """The native kernels against PyTorch, on every instruction set that the CPU supports.
 
 Most tests use small integers. Every sum is then exact in float32, whatever its order, and ties
-are frequent, so results must equal PyTorch's exactly.
+are frequent, so gradients must equal PyTorch's exactly. Outputs are rounded once, by the scale
+factor of the Winograd transform.
 """
 
 import numpy as np
@@ -104,6 +105,15 @@ def assert_results_equal(actual_results, expected_results):
         assert_array_equal(actual, expected)
 
 
+def assert_matches_pytorch(shape, arrays):
+    expected_output, *expected_gradients = run_pytorch(shape, **arrays)
+    output, *gradients = run_kernel(shape, **arrays)
+    assert_allclose(output, expected_output, rtol=2e-7)
+    assert_results_equal(gradients, expected_gradients)
+    _, *gradients = run_kernel(shape, **arrays, needs_input_gradient=False)
+    assert_results_equal(gradients, [*expected_gradients[:2], None])
+
+
 @property_settings
 @given(conv_shapes, sample_counts, seeds)
 @example((32, 32, 1, 16, False), 8, 0)
@@ -114,24 +124,14 @@ def assert_results_equal(actual_results, expected_results):
 @example((64, 48, 8, 12, False), 2, 0)
 @example((2, 2, 4, 1, False), 70, 0)
 def test_conv_block_equals_pytorch_including_ties(shape, sample_count, seed):
-    arrays = draw_arrays(shape, sample_count, seed)
-    expected = run_pytorch(shape, **arrays)
-    assert_results_equal(run_kernel(shape, **arrays), expected)
-    assert_results_equal(
-        run_kernel(shape, **arrays, needs_input_gradient=False), [*expected[:3], None]
-    )
+    assert_matches_pytorch(shape, draw_arrays(shape, sample_count, seed))
 
 
 @property_settings
 @given(linear_shapes, sample_counts, seeds)
 @example((1024, 30, False), 80, 0)
 def test_linear_equals_pytorch(shape, sample_count, seed):
-    arrays = draw_arrays(shape, sample_count, seed)
-    expected = run_pytorch(shape, **arrays)
-    assert_results_equal(run_kernel(shape, **arrays), expected)
-    assert_results_equal(
-        run_kernel(shape, **arrays, needs_input_gradient=False), [*expected[:3], None]
-    )
+    assert_matches_pytorch(shape, draw_arrays(shape, sample_count, seed))
 
 
 @pytest.mark.parametrize(
@@ -142,18 +142,32 @@ def test_rounding_error_is_at_float32_level(shape):
     arrays = draw_arrays(shape, 4, seed=1, use_integers=False)
     results = zip(run_kernel(shape, **arrays), run_pytorch(shape, **arrays), strict=True)
     for actual, expected in results:
-        assert_allclose(actual, expected, rtol=0, atol=3e-6 * np.abs(expected).max())
+        assert_allclose(actual, expected, rtol=0, atol=1e-5 * np.abs(expected).max())
 
 
 @pytest.mark.parametrize("input_channels", [1, 16])
 def test_constant_region_selects_first_position(input_channels):
-    shape = (8, 8, input_channels, 16, False)
+    shape = (12, 12, input_channels, 16, False)
     arrays = draw_arrays(shape, 1, seed=2, use_integers=False)
     inputs = np.full_like(arrays["inputs"], 0.7)
     output, mask = kernels.ConvBlock(*shape).forward(inputs, arrays["weight"], arrays["bias"])
-    is_active = output[:, 1:-1, 1:-1] > 0
+    is_active = output[:, 2:4, 2:4] > 0
     assert is_active.any()
-    assert not mask[:, 1:-1, 1:-1][is_active].any()
+    assert not mask[:, 2:4, 2:4][is_active].any()
+
+
+def test_ties_broken_by_rounding_do_not_change_parameter_gradients():
+    """Positions in a silent region are the same function of the parameters of both blocks."""
+    shapes = (32, 32, 1, 16, False), (16, 16, 16, 32, False)
+    first, second = (draw_arrays(shape, 2, seed=3, use_integers=False) for shape in shapes)
+    first["inputs"][:, :, 11:] = -0.7
+    gradients = []
+    for run_layer in (run_kernel, run_pytorch):
+        second["inputs"] = run_layer(shapes[0], **first)[0]
+        _, *second_gradients, first["output_gradient"] = run_layer(shapes[1], **second)
+        gradients.append([*run_layer(shapes[0], **first)[1:3], *second_gradients])
+    for actual, expected in zip(*gradients, strict=True):
+        assert_allclose(actual, expected, rtol=0, atol=1e-5 * np.abs(expected).max())
 
 
 @property_settings
@@ -167,11 +181,11 @@ def test_non_finite_value_reaches_output(shape, seed, name, value):
     arrays = draw_arrays(shape, 2, seed)
     arrays[name].flat[seed % arrays[name].size] = value
     actual, expected = run_kernel(shape, **arrays)[0], run_pytorch(shape, **arrays)[0]
-    if np.isnan(value):
-        assert_array_equal(actual, expected)
-    else:
-        # Winograd's transforms subtract infinities, so NaN may replace any affected output.
-        assert_array_equal(actual, np.where(np.isnan(actual), np.nan, expected))
+    assert not np.isfinite(actual[~np.isfinite(expected)]).any()
+    # Winograd's transforms spread a non-finite value over its tile, but not to another sample.
+    is_finite_sample = np.isfinite(arrays["inputs"]).reshape(2, -1).all(axis=1)
+    if name == "inputs":
+        assert_allclose(actual[is_finite_sample], expected[is_finite_sample], rtol=2e-7)
 
 
 @property_settings
@@ -180,7 +194,7 @@ def test_non_finite_gradient_reaches_parameters(shape, seed, value, needs_input_
     arrays = draw_arrays(shape, 2, seed)
     arrays["output_gradient"].flat[seed % arrays["output_gradient"].size] = value
     actual = run_kernel(shape, **arrays, needs_input_gradient=needs_input_gradient)
-    assert_results_equal(actual[:3], run_pytorch(shape, **arrays)[:3])
+    assert_results_equal(actual[1:3], run_pytorch(shape, **arrays)[1:3])
 
 
 def copy_unaligned(array, byte_offset):

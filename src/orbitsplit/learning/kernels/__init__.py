@@ -60,6 +60,10 @@ class ConvBlock:
     The weight is `output_channels x input_channels x 3 x 3`. With `channels_first_output`, the
     output and its gradient are N x C x H x W, which is the order that `nn.Flatten` expects.
     `input_shape` and `output_shape` are the shapes of one sample in memory.
+
+    Of equal maxima the first is selected, but with four or more input channels the rounding of
+    the Winograd transform can separate outputs that PyTorch computes as equal. A non-finite input
+    then also makes the other outputs of its 4x4 tile NaN.
     """
 
     def __init__(

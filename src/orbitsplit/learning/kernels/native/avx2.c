@@ -35,6 +35,9 @@ INLINE Predicate has_nan(Vector a, Vector b) {
 INLINE Predicate has_bit(IntVector a, int bit) {
     return (Predicate)_mm256_slli_epi32((__m256i)a, __builtin_clz(bit));
 }
+INLINE uint64_t convert_to_bits(Predicate condition) {
+    return _mm256_movemask_ps((Vector)condition);
+}
 INLINE Vector blend(Predicate condition, Vector if_true, Vector if_false) {
     return _mm256_blendv_ps(if_false, if_true, (Vector)condition);
 }

@@ -26,6 +26,7 @@ INLINE Predicate has_nan(Vector a, Vector b) { return _mm512_cmp_ps_mask(a, b, _
 INLINE Predicate has_bit(IntVector a, int bit) {
     return _mm512_test_epi32_mask((__m512i)a, _mm512_set1_epi32(bit));
 }
+INLINE uint64_t convert_to_bits(Predicate condition) { return condition; }
 INLINE Vector blend(Predicate condition, Vector if_true, Vector if_false) {
     return _mm512_mask_blend_ps(condition, if_false, if_true);
 }

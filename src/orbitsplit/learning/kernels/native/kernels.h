@@ -19,6 +19,8 @@ typedef float Value __attribute__((aligned(1), may_alias));
  * blocks the gradient. */
 enum { MASK_INACTIVE = 4 };
 
+enum { CACHE_LINE_BYTES = 64 };
+
 typedef struct {
     Index height, width, input_channels, output_channels;
     bool channels_first_output;

@@ -6,6 +6,9 @@
  * kernels vectorise over output channels only. */
 enum { NARROW_CHANNEL_LIMIT = 3 };
 
+/* In windows, for the narrow kernels. */
+enum { PREFETCH_DISTANCE = 32 };
+
 INLINE Index get_minimum(Index a, Index b) { return a < b ? a : b; }
 INLINE Index divide_up(Index a, Index b) { return (a + b - 1) / b; }
 INLINE Index count_slices(Index channel_count) { return divide_up(channel_count, LANE_COUNT); }
@@ -26,6 +29,20 @@ INLINE void store_lanes(Value *target, Vector values, Index lane_count) {
         *(UnalignedVector *)target = values;
     else
         store_partial(target, values, lane_count);
+}
+
+/* A batch exceeds the L2 cache, so the kernels request the next sample a few cache lines at a time
+ * while they compute. Prefetching beyond the end of a buffer does not fault. */
+INLINE void prefetch_bytes(const char *start, Index byte_count) {
+    for (Index offset = 0; offset < byte_count; offset += CACHE_LINE_BYTES)
+        __builtin_prefetch(start + offset, 0, 2);
+}
+
+INLINE void prefetch_for_store(const void *address) { __builtin_prefetch(address, 1, 3); }
+
+/* Return a sample's input, or the last sample's if the index exceeds the batch. */
+INLINE const char *get_later_input(const ConvCall *call, Index sample) {
+    return (const char *)call->inputs[get_minimum(sample, call->sample_count - 1)];
 }
 
 INLINE IntVector broadcast_integer(int32_t value) { return (IntVector){0} + value; }
@@ -72,15 +89,20 @@ FUNCTION void transpose_matrix(const Value *source, Index source_stride, Index r
         }
 }
 
-/* The number of values in an image with a border of one pixel. */
+/* A padded image has one pixel of zeros at the top and left, and three at the bottom and right,
+ * which completes the last Winograd tile. */
+INLINE Index get_padded_row_length(const ConvCall *call) {
+    return (call->width + 4) * call->input_channels;
+}
+
 INLINE Index count_padded_values(const ConvCall *call) {
-    return (call->height + 2) * (call->width + 2) * call->input_channels;
+    return (call->height + 4) * get_padded_row_length(call);
 }
 
 /* Copy one sample into the interior of an image whose border is already zero. */
 INLINE void copy_padded_image(const ConvCall *call, Index sample, float *padded) {
     Index row_length = call->width * call->input_channels;
-    Index padded_row_length = row_length + 2 * call->input_channels;
+    Index padded_row_length = get_padded_row_length(call);
     const Value *source = call->inputs[sample];
     float *target = padded + padded_row_length + call->input_channels;
     for (Index row = call->height; row > 0; row--) {

@@ -21,7 +21,8 @@ INLINE void accumulate_dot_products(const Value *const *weights, const Value *co
 
 /* Compute a block of output features (rows) and samples (columns). A block that exceeds the
  * result repeats its last row or column. */
-FUNCTION void forward_linear_block(const LinearCall *call, Index first_feature, Index first_sample) {
+FUNCTION void forward_linear_block(const LinearCall *call, Index first_feature,
+                                   Index first_sample) {
     const Index length = call->input_features, output_features = call->output_features;
     const Index row_count = get_minimum(BLOCK_ROW_COUNT, output_features - first_feature);
     const Index column_count = get_minimum(BLOCK_COLUMN_COUNT, call->sample_count - first_sample);
@@ -69,8 +70,8 @@ FUNCTION bool forward_linear(const LinearCall *call) {
     return true;
 }
 
-/* result[row] = sum over terms of coefficients[row * row_stride + term * term_stride] * terms[term],
- * where each term and each row of the result has `length` values. */
+/* result[row] = sum over terms of coefficients[row * row_stride + term * term_stride] *
+ * terms[term], where each term and each row of the result has `length` values. */
 typedef struct {
     const float *coefficients;
     Index row_stride, term_stride;
@@ -87,15 +88,17 @@ INLINE void combine_slices(const Combination *combination, Index offset, int sli
         const float *coefficients[BLOCK_ROW_COUNT];
         Vector sums[BLOCK_ROW_COUNT][BLOCK_COLUMN_COUNT];
         FOR_UNROLLED(row, BLOCK_ROW_COUNT) {
-            coefficients[row] = local.coefficients +
-                                get_minimum(first_row + row, local.row_count - 1) * local.row_stride;
+            coefficients[row] =
+                local.coefficients +
+                get_minimum(first_row + row, local.row_count - 1) * local.row_stride;
             FOR_UNROLLED(slice, slice_count)
                 sums[row][slice] = ZERO;
         }
         for (Index term = 0; term < local.term_count; term++) {
             Vector values[BLOCK_COLUMN_COUNT];
             FOR_UNROLLED(slice, slice_count)
-                values[slice] = load_lanes(local.terms[term] + offset + slice * LANE_COUNT, lane_count);
+                values[slice] =
+                    load_lanes(local.terms[term] + offset + slice * LANE_COUNT, lane_count);
             FOR_UNROLLED(row, BLOCK_ROW_COUNT) {
                 Vector coefficient = broadcast(coefficients[row][term * local.term_stride]);
                 FOR_UNROLLED(slice, slice_count)

@@ -42,7 +42,8 @@ static bool is_float_or_byte_format(const char *format) {
     return strcmp(format, "f") == 0 || strcmp(format, "B") == 0;
 }
 
-static Py_buffer *acquire_buffer(Acquisition **list, PyObject *object, const char *name, int flags) {
+static Py_buffer *acquire_buffer(Acquisition **list, PyObject *object, const char *name,
+                                 int flags) {
     Acquisition *acquisition = PyMem_Calloc(1, sizeof(Acquisition));
     if (!acquisition) {
         PyErr_NoMemory();
@@ -68,7 +69,8 @@ static void *acquire_array(Acquisition **list, PyObject *object, const char *nam
                            int flags) {
     Py_buffer *view = PyErr_Occurred() ? NULL : acquire_buffer(list, object, name, flags);
     if (view && view->len != byte_count)
-        PyErr_Format(PyExc_ValueError, "%s has %zd bytes, expected %zd", name, view->len, byte_count);
+        PyErr_Format(PyExc_ValueError, "%s has %zd bytes, expected %zd", name, view->len,
+                     byte_count);
     return view ? view->buf : NULL;
 }
 
@@ -87,7 +89,8 @@ static const Value *const *acquire_batch(Acquisition **list, PyObject *batch, co
     const bool is_list = PyList_Check(batch);
     Index count = 0;
     for (Index index = 0; index < (is_list ? PyList_Size(batch) : 1); index++) {
-        Py_buffer *view = acquire_buffer(list, is_list ? PyList_GetItem(batch, index) : batch, name, 0);
+        Py_buffer *view =
+            acquire_buffer(list, is_list ? PyList_GetItem(batch, index) : batch, name, 0);
         if (!view)
             return NULL;
         if (view->len % sample_bytes) {
@@ -98,7 +101,8 @@ static const Value *const *acquire_batch(Acquisition **list, PyObject *batch, co
         count += view->len / sample_bytes;
     }
     if (*sample_count >= 0 && count != *sample_count) {
-        PyErr_Format(PyExc_ValueError, "%s has %zd samples, expected %zd", name, count, *sample_count);
+        PyErr_Format(PyExc_ValueError, "%s has %zd samples, expected %zd", name, count,
+                     *sample_count);
         return NULL;
     }
     *sample_count = count;
@@ -164,7 +168,8 @@ static PyObject *forward_conv(PyObject *module, PyObject *arguments) {
                           &output, &mask))
         return NULL;
     Acquisition *list = NULL;
-    call.inputs = acquire_batch(&list, inputs, "inputs", count_input_bytes(&call), &call.sample_count);
+    call.inputs =
+        acquire_batch(&list, inputs, "inputs", count_input_bytes(&call), &call.sample_count);
     Index output_count = call.sample_count * count_output_values(&call);
     call.weight = acquire_array(&list, weight, "weight", count_filter_bytes(&call), 0);
     call.bias = acquire_array(&list, bias, "bias", 4 * call.output_channels, 0);
@@ -258,7 +263,8 @@ static PyObject *count_samples(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "On", &inputs, &sample_bytes))
         return NULL;
     if (sample_bytes < 1)
-        return PyErr_Format(PyExc_ValueError, "unsupported shape: %zd bytes per sample", sample_bytes);
+        return PyErr_Format(PyExc_ValueError, "unsupported shape: %zd bytes per sample",
+                            sample_bytes);
     Acquisition *list = NULL;
     acquire_batch(&list, inputs, "inputs", sample_bytes, &sample_count);
     release_buffers(list);
@@ -288,7 +294,8 @@ static PyObject *set_instruction_set(PyObject *module, PyObject *arguments) {
             selected_table = supported_tables[index];
             return Py_NewRef(Py_None);
         }
-    return PyErr_Format(PyExc_ValueError, "instruction set '%s' is not supported on this CPU", name);
+    return PyErr_Format(PyExc_ValueError, "instruction set '%s' is not supported on this CPU",
+                        name);
 }
 
 static void detect_instruction_sets(void) {

@@ -15,6 +15,9 @@ INLINE Predicate is_greater(Vector a, Vector b) { return a > b; }
 INLINE Predicate is_at_most(Vector a, Vector b) { return a <= b; }
 INLINE Predicate has_nan(Vector a, Vector b) { return (a != a) | (b != b); }
 INLINE Predicate has_bit(IntVector a, int bit) { return (a & bit) == bit; }
+INLINE uint64_t convert_to_bits(Predicate condition) {
+    return (condition[0] & 1) | (condition[1] & 2) | (condition[2] & 4) | (condition[3] & 8);
+}
 INLINE Vector blend(Predicate condition, Vector if_true, Vector if_false) {
     return (Vector)((condition & (IntVector)if_true) | (~condition & (IntVector)if_false));
 }

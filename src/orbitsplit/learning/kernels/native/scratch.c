@@ -4,8 +4,6 @@
 
 #include "kernels.h"
 
-enum { CACHE_LINE_BYTES = 64 };
-
 static char *allocation;
 static size_t capacity;
 
