@@ -111,6 +111,13 @@ class Round(Section):
     max_staleness_versions: Annotated[
         int, Meta(ge=0, description="A contribution whose base is more versions behind is refused.")
     ] = 4
+    step_timeout_s: Annotated[
+        float | None,
+        Meta(
+            gt=0,
+            description="A relay waits this long for a sensor's reply. Absent: 1.25 times what its slowest sensor needs.",
+        ),
+    ] = None
     handoff: Annotated[
         bool,
         Meta(

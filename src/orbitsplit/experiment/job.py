@@ -1,0 +1,202 @@
+"""Runs one job in the calling process, which becomes its coordinator."""
+
+import gc
+import os
+import resource
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from orbitsplit.errors import InputError, JobError
+from orbitsplit.experiment.job_central import train_centrally
+from orbitsplit.experiment.job_results import Results
+from orbitsplit.experiment.job_summary import describe_run, summarize_job
+from orbitsplit.protocol.context import SafetyError
+from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
+from orbitsplit.protocol.stored import Reader
+from orbitsplit.records.events import Row
+from orbitsplit.records.files import write_atomically
+from orbitsplit.records.log import LogWriter, read_rows
+from orbitsplit.runtime.fleet import Fleet, LocalFleet
+from orbitsplit.runtime.host_files import RunFiles
+from orbitsplit.runtime.host_process import count_free_descriptors
+from orbitsplit.runtime.placement import count_default_processes, place_nodes
+from orbitsplit.runtime.process_fleet import ProcessFleet
+from orbitsplit.runtime.recovery import list_satellite_disks
+from orbitsplit.runtime.simulation import Simulation
+from orbitsplit.runtime.spawner import ForkSpawner
+from orbitsplit.runtime.world import World, build_world
+from orbitsplit.scenario import Scenario
+from orbitsplit.units import to_seconds
+
+__all__ = ["count_default_processes", "execute_job"]
+
+STATUS_INTERVAL_S = 0.25
+CLOCK_NAME = "clock.json"
+
+
+def execute_job(
+    scenario: Scenario,
+    run_directory: Path,
+    *,
+    process_limit: int,
+    resume: bool,
+    cache_directory: Path | None,
+) -> dict[str, Any]:
+    """Run the job to its end and return its summary. The caller must have no other threads."""
+    started_s = time.monotonic()
+    return Job(build_world(scenario, cache_directory), run_directory.absolute(), started_s).run(
+        process_limit, resume
+    )
+
+
+class Job:
+    def __init__(self, world: World, run_directory: Path, started_s: float) -> None:
+        self._world = world
+        self._directory = run_directory
+        self._started_s = started_s
+        self._status_s = 0.0
+        self._state = "starting"
+        self._fleet: Fleet | None = None
+        self._simulation: Simulation | None = None
+        self._process_count = 0
+        self._create_directories()
+        self._event_log = LogWriter(run_directory / "events.log")
+        self._events = list(read_rows(self._event_log.path))
+        world.prepare(0)
+        gc.freeze()  # a collection in a child would otherwise copy every inherited page
+        self._results = Results(world, run_directory, self.show_progress)
+
+    def run(self, process_limit: int, resume: bool) -> dict[str, Any]:
+        world, failure, end_us = self._world, None, 0
+        try:
+            if world.scenario.training.scheme == "central":
+                end_us = train_centrally(world, self._results, self.record_event)
+            else:
+                self._simulate(process_limit, resume)
+        except (JobError, InputError, SafetyError, OSError) as error:
+            failure = str(error)
+        finally:
+            if self._fleet:
+                self._fleet.close()
+        self._state, self._fleet = "finishing", None
+        self._write_status()
+        if self._simulation:
+            end_us = self._simulation.now_us
+            world.plan.write_contacts_csv(
+                self._directory / "contacts.csv", end_us + world.timing.slot_us
+            )
+        try:
+            self._results.finish_evaluations()
+        except JobError as error:
+            failure = failure or str(error)
+        self._results.close()
+        shutil.rmtree(self._directory / "snapshots", ignore_errors=True)
+        usages = [
+            resource.getrusage(who) for who in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN)
+        ]
+        summary = summarize_job(world, self._results, self._events, failure, end_us) | {
+            "wall_time_s": round(time.monotonic() - self._started_s, 3),
+            "cpu_time_s": round(sum(usage.ru_utime + usage.ru_stime for usage in usages), 3),
+            "process_count": self._process_count,
+        }
+        self._state = str(summary["status"])
+        self._write_status()
+        self._write_json("summary.json", summary)
+        return summary
+
+    def record_event(self, row: Row) -> None:
+        self._events.append(row)
+        self._event_log.write([row])
+
+    def save_payload(self, created: PayloadCreated) -> None:
+        self._results.save_payload(created)
+
+    def publish_version(self, published: VersionPublished) -> str | None:
+        return self._results.publish_version(published)
+
+    def reserve_time(self, until_us: int) -> None:
+        self._write_json(CLOCK_NAME, {"resume_us": until_us})
+
+    def show_progress(self) -> None:
+        if time.monotonic() - self._status_s >= STATUS_INTERVAL_S:
+            self._results.evaluator.collect_results()
+            self._write_status()
+
+    def list_disks(self) -> list[Reader]:
+        return list_satellite_disks(self._directory)
+
+    def read_history(self) -> Iterator[Row]:
+        for path in sorted(self._directory.glob("history/re*.log")):
+            yield from read_rows(path)
+
+    def _create_directories(self) -> None:
+        names = self._world.names
+        nodes = [
+            f"nodes/{names.format(node)}"
+            for node in range(names.satellite_count + names.relay_count)
+        ]
+        payloads = ["payloads/by-digest"] if self._world.scenario.record.payloads else []
+        for name in ("versions", "audit", "history", "links", *nodes, *payloads):
+            (self._directory / name).mkdir(parents=True, exist_ok=True)
+        (self._directory / "summary.json").unlink(missing_ok=True)
+        if not (self._directory / "run.json").exists():
+            self._write_json("run.json", describe_run(self._world))
+
+    def _simulate(self, process_limit: int, resume: bool) -> None:
+        world, clock_path = self._world, self._directory / CLOCK_NAME
+        start_us = (
+            msgspec.json.decode(clock_path.read_bytes())["resume_us"]
+            if resume and clock_path.exists()
+            else 0
+        )
+        placement = place_nodes(world, process_limit)
+        self._process_count = placement.host_count
+        if placement.host_count == 1:
+            self._fleet = LocalFleet(
+                world, RunFiles(world, self._directory, count_free_descriptors(1))
+            )
+        else:
+            self._fleet = ProcessFleet(
+                world, placement, ForkSpawner(world, placement, self._directory), self.show_progress
+            )
+        self._simulation = Simulation(world, self._fleet, self)
+        self._simulation.start(start_us, list(self._events))
+        self._state = "running"
+        self._simulation.run()
+
+    def _write_status(self) -> None:
+        self._status_s = time.monotonic()
+        simulation, names, evaluations = (
+            self._simulation,
+            self._world.names,
+            self._results.evaluations,
+        )
+        aggregator = simulation.progress.get_aggregator() if simulation else None
+        status = {
+            "state": self._state,
+            "time_s": to_seconds(simulation.now_us) if simulation else 0.0,
+            "wall_time_s": round(self._status_s - self._started_s, 3),
+            "version": max(len(self._results.versions) - 1, 0),
+            "macro_recall": evaluations[-1].macro_recall if evaluations else None,
+            "aggregator": None if aggregator is None else names.format(aggregator),
+            "replicas": [names.format(node) for node in simulation.progress.list_replicas()]
+            if simulation
+            else [],
+            "waiting_for": simulation.describe_wait() if simulation and self._fleet else None,
+            "coordinator_pid": os.getpid(),
+            "evaluator_pid": self._results.evaluator.pid,
+            "processes": self._fleet.describe_processes() if self._fleet else [],
+        }
+        write_atomically(self._directory / "status.json", msgspec.json.encode(status))
+
+    def _write_json(self, name: str, content: object) -> None:
+        write_atomically(
+            self._directory / name,
+            msgspec.json.format(msgspec.json.encode(content)) + b"\n",
+            sync=True,
+        )

@@ -1,0 +1,96 @@
+"""Evaluates versions in a process of its own, beside training."""
+
+import socket
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from orbitsplit.errors import JobError
+from orbitsplit.learning.learner import Evaluation
+from orbitsplit.records.files import format_version_stem
+from orbitsplit.runtime.forking import fork_children, is_stopped, kill_child
+from orbitsplit.runtime.transport import Connection, Poller
+from orbitsplit.runtime.world import World
+
+POLL_INTERVAL_S = 0.25
+MAX_ATTEMPT_COUNT = 10
+_decode = msgspec.msgpack.Decoder(Evaluation | str).decode
+
+
+class Evaluator:
+    """Evaluations arrive in the order of submission. A killed evaluator is replaced."""
+
+    def __init__(
+        self,
+        world: World,
+        versions_directory: Path,
+        handle_result: Callable[[int, Evaluation], None],
+    ) -> None:
+        self._world = world
+        self._versions_directory = versions_directory
+        self._handle_result = handle_result
+        self._poller = Poller()
+        self._pending: list[int] = []
+        self._attempt_count = 0
+        self._start_process()
+
+    def submit_version(self, number: int) -> None:
+        self._pending.append(number)
+        self._connection.send_frame(number)
+
+    def collect_results(self) -> None:
+        self._poller.dispatch_events(0)
+
+    def wait_for_version(self, number: int, handle_idle: Callable[[], None]) -> None:
+        """Block until every submitted version up to `number` has been evaluated."""
+        started_s = time.monotonic()
+        while self._pending and self._pending[0] <= number:
+            self._poller.dispatch_events(POLL_INTERVAL_S)
+            handle_idle()
+            is_late = time.monotonic() - started_s > self._world.scenario.runtime.hang_timeout_s
+            if is_late and is_stopped(self.pid):
+                self._replace_process()
+
+    def close(self) -> None:
+        self._connection.close()
+        kill_child(self.pid)
+
+    def _start_process(self) -> None:
+        [(self.pid, stream)] = fork_children([0], self._serve_requests)
+        self._connection = Connection(
+            stream, self._poller, self._receive_result, self._replace_process
+        )
+        for number in self._pending:
+            self._connection.send_frame(number)
+
+    def _replace_process(self) -> None:
+        self._attempt_count += 1
+        if self._attempt_count > MAX_ATTEMPT_COUNT:
+            raise JobError(f"the evaluator died {MAX_ATTEMPT_COUNT} times in a row")
+        self.close()
+        self._start_process()
+
+    def _receive_result(self, header: memoryview, payload: memoryview) -> None:
+        result, number = _decode(header), self._pending.pop(0)
+        if isinstance(result, str):
+            raise JobError(f"the evaluation of version {number} raised {result}")
+        self._attempt_count = 0
+        self._handle_result(number, result)
+
+    def _serve_requests(self, index: int, stream: socket.socket) -> None:
+        def evaluate_version(header: memoryview, payload: memoryview) -> None:
+            path = (
+                self._versions_directory
+                / f"{format_version_stem(msgspec.msgpack.decode(header))}.safetensors"
+            )
+            try:
+                connection.send_frame(self._world.learner.evaluate(path.read_bytes()))
+            except Exception as error:
+                connection.send_frame(repr(error))
+
+        poller = Poller()
+        connection = Connection(stream, poller, evaluate_version)
+        while not connection.is_closed:
+            poller.dispatch_events(None)

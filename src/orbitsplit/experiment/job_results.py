@@ -1,0 +1,164 @@
+"""The researcher's copy of a job: its versions, their metrics, and whether the target is met."""
+
+import csv
+import json
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import safetensors.numpy
+
+from orbitsplit.errors import JobError
+from orbitsplit.experiment.job_evaluator import Evaluator
+from orbitsplit.experiment.tensorboard import open_metric_writer
+from orbitsplit.learning.learner import Evaluation
+from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
+from orbitsplit.protocol.record import compute_digest, decode_manifest
+from orbitsplit.records.events import ReaderAdopted
+from orbitsplit.records.files import format_version_stem, write_atomically
+from orbitsplit.records.log import LogWriter
+from orbitsplit.records.names import format_contribution_id
+from orbitsplit.runtime.recovery import write_version
+from orbitsplit.runtime.world import World
+from orbitsplit.scenario.sections.control import Stop
+
+
+def find_target_version(stop: Stop, evaluations: list[Evaluation], last_version: int) -> int | None:
+    """Return the first version up to `last_version` that meets the target, as did the one before."""
+    if not stop.target_macro_recall:
+        return None
+    for version in range(2, min(last_version + 1, len(evaluations))):
+        if (
+            min(entry.macro_recall for entry in evaluations[version - 1 : version + 1])
+            < stop.target_macro_recall
+        ):
+            continue
+        recent = evaluations[max(version + 1 - stop.class_recall_versions, 0) : version + 1]
+        if np.nanmin(np.mean([entry.recalls for entry in recent], axis=0)) >= stop.min_class_recall:
+            return version
+    return None
+
+
+class Results:
+    def __init__(self, world: World, run_directory: Path, handle_idle: Callable[[], None]) -> None:
+        self._world = world
+        self._directory = run_directory
+        self._handle_idle = handle_idle
+        self._reader_log = LogWriter(run_directory / "history" / "reader.log")
+        self._metric_writer = (
+            open_metric_writer(run_directory) if world.scenario.record.tensorboard else None
+        )
+        self.versions: list[dict[str, Any]] = []  # the digest and the first columns of metrics.csv
+        self.evaluations: list[Evaluation] = []
+        self.evaluator = Evaluator(world, run_directory / "versions", self._write_metrics)
+        (run_directory / "metrics.csv").write_bytes(b"")
+        while self._get_path("versions", len(self.versions), ".json").exists():  # when resuming
+            self._add_version(len(self.versions))
+
+    def publish_version(self, published: VersionPublished) -> str | None:
+        """Save a committed version. Return the reason to stop training, if there is one."""
+        info = published.version.info
+        if info.number < len(self.versions):
+            if self.versions[info.number]["digest"] != info.digest.hex():
+                raise JobError(f"version {info.number} was committed with two different digests")
+        elif info.number > len(self.versions):
+            raise JobError(
+                f"version {info.number} was published before version {len(self.versions)}"
+            )
+        else:
+            self._write_files(published)
+            self._add_version(info.number)
+        # The decision uses the versions before this one, so it does not depend on timing.
+        stop = self._world.scenario.stop
+        if stop.target_macro_recall:
+            self.evaluator.wait_for_version(info.number - 1, self._handle_idle)
+            if find_target_version(stop, self.evaluations, info.number - 1) is not None:
+                return "target"
+        return "max_versions" if info.number >= stop.max_versions else None
+
+    def save_payload(self, created: PayloadCreated) -> None:
+        path = self._get_payload_path(compute_digest(created.payload))
+        write_atomically(path, self._world.learner.merger.format_payload(created.payload))
+        id_path = self._get_id_path(created.relay, created.base_version)
+        if not id_path.exists():
+            shutil.copyfile(path, id_path)
+
+    def finish_evaluations(self) -> None:
+        self.evaluator.wait_for_version(len(self.versions), self._handle_idle)
+
+    def close(self) -> None:
+        self.evaluator.close()
+        self._reader_log.close()
+        if self._metric_writer:
+            self._metric_writer.close()
+
+    def _get_path(self, directory: str, version: int, suffix: str = ".safetensors") -> Path:
+        return self._directory / directory / f"{format_version_stem(version)}{suffix}"
+
+    def _get_payload_path(self, digest: bytes) -> Path:
+        return self._directory / "payloads" / "by-digest" / f"{digest.hex()}.safetensors"
+
+    def _get_id_path(self, relay: int, base_version: int) -> Path:
+        return (
+            self._directory
+            / "payloads"
+            / f"{format_contribution_id(relay, base_version)}.safetensors"
+        )
+
+    def _write_files(self, published: VersionPublished) -> None:
+        version, number = published.version, published.version.info.number
+        if published.merged_sum:
+            merged_sum = np.frombuffer(published.merged_sum, dtype=np.int64)
+            write_atomically(
+                self._get_path("audit", number),
+                safetensors.numpy.save({"sum": merged_sum}),
+                sync=True,
+            )
+        if self._world.scenario.record.payloads:
+            write_atomically(
+                self._directory / "payloads" / f"state-{format_version_stem(number)}.safetensors",
+                published.state,
+            )
+            for entry in decode_manifest(version.manifest):  # a restarted relay may have made two
+                shutil.copyfile(
+                    self._get_payload_path(entry.payload_digest),
+                    self._get_id_path(entry.relay, entry.base_version),
+                )
+        write_version(self._directory / "versions", version)  # last: its manifest marks it as saved
+        self._reader_log.write(
+            [ReaderAdopted(published.time_us, number, compute_digest(version.file))]
+        )
+
+    def _add_version(self, number: int) -> None:
+        manifest = json.loads(self._get_path("versions", number, ".json").read_bytes())
+        contributions = manifest["contributions"]
+        stalenesses = [number - 1 - entry["base_version"] for entry in contributions]
+        self.versions.append(
+            {
+                "version": number,
+                "time_s": manifest["time_s"],
+                "contribution_count": len(contributions),
+                "clip_count": sum(entry["clip_count"] for entry in contributions),
+                "mean_staleness": sum(stalenesses) / max(len(stalenesses), 1),
+                "digest": manifest["digest"],
+            }
+        )
+        self.evaluator.submit_version(number)
+
+    def _write_metrics(self, number: int, evaluation: Evaluation) -> None:
+        self.evaluations.append(evaluation)
+        row = {key: value for key, value in self.versions[number].items() if key != "digest"}
+        row |= {
+            "loss": evaluation.loss,
+            "accuracy": evaluation.accuracy,
+            "macro_recall": evaluation.macro_recall,
+        }
+        row |= {f"recall_{label}": recall for label, recall in enumerate(evaluation.recalls)}
+        with (self._directory / "metrics.csv").open("a", newline="") as stream:
+            csv.writer(stream).writerows(
+                [row.keys(), row.values()] if number == 0 else [row.values()]
+            )
+        if self._metric_writer:
+            self._metric_writer.write(row)

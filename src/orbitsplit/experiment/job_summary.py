@@ -1,0 +1,134 @@
+"""A job's `run.json` and `summary.json`."""
+
+import contextlib
+import hashlib
+import importlib.metadata
+import itertools
+import platform
+from pathlib import Path
+from typing import Any
+
+from orbitsplit.experiment.job_results import Results, find_target_version
+from orbitsplit.records import events
+from orbitsplit.records.events import Row
+from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.runtime.control import pack_nodes
+from orbitsplit.runtime.fleet import format_ranges
+from orbitsplit.runtime.world import World
+from orbitsplit.scenario import list_input_files
+from orbitsplit.units import NEVER_US, to_seconds
+
+RECORDED_PACKAGES = ("orbitsplit", "torch", "numpy", "sgp4", "msgspec", "safetensors")
+
+
+def read_cpu_name() -> str:
+    with Path("/proc/cpuinfo").open() as stream:
+        fields = dict(
+            (part.strip() for part in line.split(":", 1))
+            for line in itertools.takewhile(str.strip, stream)
+        )
+    parts = [fields.get("model name", platform.machine())]
+    return ", ".join(
+        parts
+        + [f"{key} {fields[key]}" for key in ("cpu family", "model", "CPU part") if key in fields]
+    )
+
+
+def describe_provenance(world: World) -> dict[str, Any]:
+    packages = {}
+    for package in RECORDED_PACKAGES:
+        with contextlib.suppress(importlib.metadata.PackageNotFoundError):
+            packages[package] = importlib.metadata.version(package)
+    hashes = {}
+    for key, path in list_input_files(world.scenario).items():
+        with path.open("rb") as stream:
+            hashes[key] = hashlib.file_digest(stream, "sha256").hexdigest()
+    return {
+        "python": platform.python_version(),
+        "packages": packages,
+        "cpu": read_cpu_name(),
+        "input_sha256": hashes,
+    }
+
+
+def describe_run(world: World) -> dict[str, Any]:
+    relays, learner = world.relays, world.learner
+    return {
+        "format_version": FORMAT_VERSION,
+        "satellite_count": world.names.satellite_count,
+        "relay_count": world.names.relay_count,
+        "sensor_count": world.names.sensor_count,
+        "region_names": list(relays.region_names),
+        "relay_regions": relays.region_index.tolist(),
+        "relay_latitudes_deg": relays.latitude_deg.tolist(),
+        "relay_longitudes_deg": relays.longitude_deg.tolist(),
+        "class_names": list(world.dataset.class_names),
+        "pass_window_s": to_seconds(world.timing.pass_window_us),
+        "buffer_names": list(learner.buffer_names),
+        "model": learner.describe(),
+        "training_duration_s": to_seconds(world.timing.training_us),
+        "update_byte_count": learner.update_byte_count,
+        "version_byte_count": len(learner.initial_version),
+        "provenance": describe_provenance(world),
+    }
+
+
+def describe_fault(world: World, row: events.FaultFired) -> dict[str, Any]:
+    return {
+        **({"index": row.fault_index} if row.fault_index >= 0 else {}),
+        "kind": row.kind,
+        "time_s": to_seconds(row.time_us),
+        "end_s": None if row.end_us == NEVER_US else to_seconds(row.end_us),
+        "victims": format_ranges(world, pack_nodes(row.nodes)),
+        **({"disk": row.disk} if row.kind == "crash" else {}),
+    }
+
+
+def summarize_job(
+    world: World, results: Results, rows: list[Row], failure: str | None, end_us: int
+) -> dict[str, Any]:
+    stop, versions, evaluations = world.scenario.stop, results.versions, results.evaluations
+    stopped = next((row for row in rows if isinstance(row, events.TrainingStopped)), None)
+    stopped_s = to_seconds(stopped.time_us if stopped else end_us)
+    # Versions that commit during the drain never count toward the target.
+    trained = [
+        version for version in versions[: stop.max_versions + 1] if version["time_s"] < stopped_s
+    ]
+    target_version = find_target_version(stop, evaluations, len(trained) - 1)
+    is_finished = target_version is not None or not stop.target_macro_recall
+    times_s = [version["time_s"] for version in trained]
+    causes = [row.cause for row in rows if isinstance(row, events.TermStarted)]
+    faults = [row for row in rows if isinstance(row, events.FaultFired)]
+    unplanned = [describe_fault(world, row) for row in faults if row.fault_index < 0]
+    cold_starts = [row for row in rows if isinstance(row, events.ColdStarted)]
+    unplanned += [
+        {"kind": "resume", "time_s": to_seconds(row.time_us), "victims": []}
+        for row in cold_starts
+        if row.reason == "resume"
+    ]
+    return {
+        "format_version": FORMAT_VERSION,
+        "status": "failed" if failure else "finished" if is_finished else "target_not_reached",
+        "reason": failure or (stopped.reason if stopped else None),
+        "reached_target": target_version is not None,
+        "target_version": target_version,
+        "target_time_s": None if target_version is None else versions[target_version]["time_s"],
+        "version_count": max(len(versions) - 1, 0),
+        "final_digest": versions[-1]["digest"] if versions else None,
+        "final_accuracy": evaluations[-1].accuracy if evaluations else None,
+        "final_macro_recall": evaluations[-1].macro_recall if evaluations else None,
+        "simulated_time_s": to_seconds(end_us),
+        "trained_clip_count": sum(version["clip_count"] for version in versions),
+        "pass_window_s": to_seconds(world.timing.pass_window_us),
+        "max_commit_gap_s": max(
+            (later - earlier for earlier, later in itertools.pairwise(times_s)), default=None
+        ),
+        "handoff_count": causes.count("handoff"),
+        "takeover_count": causes.count("takeover"),
+        "cold_start_count": len(cold_starts),
+        "faults": [describe_fault(world, row) for row in faults if row.fault_index >= 0],
+        "unfired_faults": sorted(
+            set(range(len(world.scenario.faults))).difference(row.fault_index for row in faults)
+        ),
+        "unplanned_faults": unplanned,
+    }

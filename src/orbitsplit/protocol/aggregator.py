@@ -1,0 +1,346 @@
+"""The aggregator role: it merges contributions and writes the record, one write at a time.
+
+Nothing leaves it before a quorum has stored the record that implies it. Replies are computed
+when a write begins and released when that write is confirmed; versions are served from the
+confirmed record only. So a deposed aggregator can say nothing that a later one contradicts.
+"""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from orbitsplit.protocol.archive import ArchiveIndex
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.election import Campaign
+from orbitsplit.protocol.ledger import DEFECTS, Ledger
+from orbitsplit.protocol.membership import propose_members
+from orbitsplit.protocol.messages import (
+    Announcement,
+    ArchiveStatus,
+    BootQuery,
+    BootReply,
+    ContributionHeader,
+    Handoff,
+    OutcomeReply,
+    ReplicaStatus,
+    Replies,
+    Retire,
+    Submission,
+    VersionQuery,
+    VersionReply,
+    Write,
+)
+from orbitsplit.protocol.network import Network
+from orbitsplit.protocol.observations import (
+    CommitStarted,
+    OutcomesReleased,
+    VersionPublished,
+    WriteObserved,
+)
+from orbitsplit.protocol.peers import PeerMonitor
+from orbitsplit.protocol.record import Member, Record
+from orbitsplit.protocol.replication import Replicator
+from orbitsplit.protocol.stored import StoredVersion
+from orbitsplit.protocol.succession import Succession
+from orbitsplit.records.events import HandoffStarted, ReplicasChanged, TermStarted
+from orbitsplit.units import NEVER_US
+
+RepliesByGateway = dict[int, list[OutcomeReply | BootReply]]
+
+
+class Aggregator:
+    def __init__(
+        self,
+        context: NodeContext,
+        network: Network,
+        campaign: Campaign,
+        step_down: Callable[[], None],
+    ) -> None:
+        environment, adopted = context.environment, campaign.record
+        self.term = campaign.prepare.term
+        self._context = context
+        self._network = network
+        self._step_down = step_down
+        self._cause = campaign.cause
+        self._started_us = context.now_us
+        self._monitor = PeerMonitor(context, network)
+        self._ledger = Ledger(
+            adopted.round,
+            campaign.blobs,
+            environment.learner.merger,
+            environment.scenario.round.max_staleness_versions,
+        )
+        others = [member for member in adopted.list_voters() if member.satellite != context.node]
+        self._replicator = Replicator(context, network, self._monitor, adopted, others)
+        self._archive = ArchiveIndex(context, network, self._monitor, adopted)
+        self._succession = Succession(context, self._monitor, campaign.handoff)
+        self._confirmed: Record | None = None
+        self._confirmed_blobs: dict[bytes, bytes] = {}
+        self._is_writing = False
+        self._is_dirty = False  # the ledger, or a nonce, needs a write
+        self._has_flushed_for_handoff = False
+        self._first_merge_us = 0  # in the open round, if this aggregator merged it
+        self._requests: list[tuple[int, ContributionHeader | BootQuery]] = []
+        self._unconfirmed_replies: RepliesByGateway = {}
+        self._subscribers: set[int] = set()
+        # The adopted record is written back under this term before anything else.
+        self._write_record(
+            replace(
+                adopted, term=self.term, sequence=0, anchor_region=self._succession.anchor_region
+            )
+        )
+
+    def cancel_timers(self) -> None:
+        self._context.cancel_timers(self._handle_tick, self._advance)
+
+    def handle_submission(self, gateway: int, submission: Submission) -> None:
+        was_empty = not self._ledger.manifest
+        self._is_dirty |= self._ledger.apply_submission(submission)
+        self._requests.append((gateway, submission.header))
+        if was_empty and self._ledger.manifest:
+            self._first_merge_us = self._context.now_us
+            self._advance()
+        if not self._is_dirty and not self._is_writing:
+            self._release_replies(self._answer_requests())
+
+    def handle_boot_query(self, gateway: int, query: BootQuery) -> None:
+        # Only a write that begins now proves that this aggregator's latest version is the latest.
+        self._is_dirty = True
+        self._requests.append((gateway, query))
+
+    def handle_version_query(self, gateway: int, query: VersionQuery) -> None:
+        if self._confirmed is None:
+            return
+        has_latest = query.known_version >= self._confirmed.round.versions[-1].number
+        if has_latest:
+            self._subscribers.add(gateway)
+        self._send_version(self._confirmed, [gateway], includes_file=not has_latest)
+
+    def handle_replica_status(self, source: int, status: ReplicaStatus) -> None:
+        if status.promised_term > self.term:
+            self._context.count_branch("stale_aggregator_rejected")
+            self._step_down()
+            return
+        self._monitor.note_reply(source, status.incarnation)
+        self._replicator.handle_status(source, status)
+        if self._is_writing and self._replicator.has_quorum():
+            self._confirm_write()
+        self._advance()
+
+    def handle_archive_status(self, source: int, status: ArchiveStatus) -> None:
+        self._archive.handle_status(source, status, self._ledger.get_latest().number + 1)
+
+    def get_version(self, number: int) -> StoredVersion | None:
+        """Return version `number` if the confirmed record still holds it."""
+        blobs = self._confirmed_blobs
+        for info in self._confirmed.round.versions if self._confirmed else ():
+            if info.number == number:
+                return StoredVersion(info, blobs[info.digest], blobs[info.manifest_digest])
+        return None
+
+    def _handle_tick(self) -> None:
+        context, record = self._context, self._replicator.record
+        timeout_us = 2 * context.timing.failure_timeout_us
+        responsive = [
+            member
+            for member in record.list_voters()
+            if self._monitor.get_silence_us(member, self._started_us) < timeout_us
+        ]
+        if not record.has_quorum(responsive):
+            context.count_branch("aggregator_lost_quorum")
+            self._step_down()
+            return
+        if self._confirmed:
+            self._archive.poll_holders(self._confirmed)
+        has_new_holders = record.holders != tuple(self._archive.holders.values())
+        if not self._is_writing and (self._is_dirty or has_new_holders):
+            self._write_changes(record.members)
+        else:
+            self._replicator.send_heartbeat()
+            context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
+            self._advance()
+
+    def _advance(self) -> None:
+        """Begin the write or handoff that cannot wait for the next tick, if there is one."""
+        if self._is_writing:
+            return
+        context, record, succession = self._context, self._replicator.record, self._succession
+        if record.old_members:
+            self._write_changes(record.members)
+            return
+        if context.now_us >= self._get_close_us():
+            context.report(CommitStarted(context.now_us, context.node))
+            self._ledger.close_round(context.now_us)
+            self._write_changes(record.members)
+            return
+        succession.update_successor()
+        successor = succession.successor.satellite if succession.successor else None
+        members = propose_members(context.node, successor, record.members, self._monitor)
+        if members is not None and members != record.members:
+            self._write_changes(members, old_members=record.members)
+            return
+        handoff_us = succession.get_handoff_us()
+        if context.now_us >= handoff_us and members is not None:
+            if self._is_dirty and not self._has_flushed_for_handoff:
+                self._has_flushed_for_handoff = True
+                self._write_changes(record.members)
+                return
+            self._offer_handoff(record)
+        context.set_timer(
+            self._advance,
+            min(self._get_close_us(), handoff_us if handoff_us > context.now_us else NEVER_US),
+        )
+
+    def _get_close_us(self) -> int:
+        if not self._ledger.manifest:
+            return NEVER_US
+        context = self._context
+        close_us = self._ledger.get_latest().closed_us + context.timing.round_us
+        if self._first_merge_us > close_us:
+            # After an outage, uploads arrive in a burst. One of them alone makes a poor version.
+            close_us = self._first_merge_us + 2 * context.timing.tick_us
+        if not context.environment.scenario.round.handoff and not self._has_flushed_for_handoff:
+            close_us = min(close_us, self._succession.get_handoff_us())
+        return close_us
+
+    def _offer_handoff(self, record: Record) -> None:
+        context, succession = self._context, self._succession
+        if successor := succession.successor:
+            succession.note_offer()
+            count = len(self._ledger.manifest)
+            context.report(
+                HandoffStarted(
+                    context.now_us, context.node, successor.satellite, succession.sets_at_us, count
+                )
+            )
+            open_sum = record.round.open_sum_digest
+            write = Write(record, {open_sum: self._confirmed_blobs[open_sum]} if open_sum else {})
+            self._network.send(
+                successor.satellite, Handoff(write, successor.region, successor.end_us), "handoff"
+            )
+
+    def _write_changes(
+        self, members: tuple[Member, ...], old_members: tuple[Member, ...] = ()
+    ) -> None:
+        previous, archive = self._replicator.record, self._archive
+        self._ledger.drop_versions(archive.count_archived())
+        self._is_dirty = False
+        self._unconfirmed_replies = self._answer_requests()
+        self._write_record(
+            replace(
+                previous,
+                sequence=previous.sequence + 1,
+                members=members,
+                old_members=old_members,
+                round=self._ledger.export_state(),
+                holders=tuple(archive.holders.values()),
+                former_holders=archive.former_holders,
+            )
+        )
+
+    def _write_record(self, record: Record) -> None:
+        context = self._context
+        self._is_writing = True
+        self._replicator.start_write(record, self._ledger.retain_blobs(record.list_blob_digests()))
+        self._report_write(record)
+        context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
+
+    def _confirm_write(self) -> None:
+        context, record = self._context, self._replicator.record
+        previous, self._confirmed = self._confirmed, record
+        self._confirmed_blobs = self._replicator.blobs
+        self._is_writing = False
+        self._report_write(record)
+        replicas = tuple(member.satellite for member in record.members)
+        if previous is None:
+            succession = self._succession
+            context.report(
+                TermStarted(
+                    context.now_us,
+                    context.node,
+                    self._cause,
+                    succession.anchor_region,
+                    succession.sets_at_us,
+                )
+            )
+            self._network.multicast(
+                range(context.environment.plan.satellite_count), Announcement(self.term, replicas)
+            )
+        elif previous.old_members:
+            context.report(ReplicasChanged(context.now_us, list(replicas)))
+            retired = {member.satellite for member in previous.old_members}.difference(replicas)
+            self._network.multicast(retired, Retire(record.get_position()))
+        if previous is None or previous.round.versions[-1] != record.round.versions[-1]:
+            self._publish_version(record, is_new=previous is not None)
+        replies, self._unconfirmed_replies = self._unconfirmed_replies, {}
+        self._release_replies(replies)
+        if not self._is_dirty:
+            self._release_replies(self._answer_requests())
+
+    def _publish_version(self, record: Record, is_new: bool) -> None:
+        context, state, blobs = self._context, record.round, self._confirmed_blobs
+        info = state.versions[-1]
+        version = StoredVersion(info, blobs[info.digest], blobs[info.manifest_digest])
+        merged_sum = blobs.get(state.merged_sum_digest, b"")
+        context.report(
+            VersionPublished(
+                context.now_us, context.node, version, merged_sum, blobs[state.state_digest]
+            )
+        )
+        subscribers, self._subscribers = self._subscribers, set()
+        self._send_version(record, sorted(subscribers), includes_file=True)
+        self._archive.poll_holders(record, version if is_new else None)
+
+    def _send_version(self, record: Record, gateways: list[int], includes_file: bool) -> None:
+        context, info = self._context, record.round.versions[-1]
+        current_until_us = context.now_us + context.timing.round_trip_us + context.timing.tick_us
+        if (
+            context.environment.scenario.round.handoff
+            and context.now_us < info.closed_us + context.timing.round_us
+        ):
+            current_until_us = info.closed_us + context.timing.round_us
+        file = self._confirmed_blobs[info.digest] if includes_file else None
+        self._network.multicast(
+            gateways, VersionReply(info, file, current_until_us), "version" if file else "control"
+        )
+
+    def _answer_requests(self) -> RepliesByGateway:
+        replies: RepliesByGateway = {}
+        for gateway, request in dict.fromkeys(self._requests):
+            replies.setdefault(gateway, []).append(
+                self._ledger.answer_boot_query(request)
+                if isinstance(request, BootQuery)
+                else OutcomeReply(self._ledger.get_outcome(request))
+            )
+        self._requests = []
+        return replies
+
+    def _release_replies(self, replies: RepliesByGateway) -> None:
+        outcomes = []
+        for gateway, batch in replies.items():
+            self._network.send(gateway, Replies(tuple(batch)))
+            outcomes += [reply.outcome for reply in batch if isinstance(reply, OutcomeReply)]
+        if outcomes:
+            acknowledged_count = sum(outcome.version is not None for outcome in outcomes)
+            defect_count = sum(outcome.reason in DEFECTS for outcome in outcomes)
+            self._context.report(
+                OutcomesReleased(
+                    self._context.now_us, self._context.node, acknowledged_count, defect_count
+                )
+            )
+
+    def _report_write(self, record: Record) -> None:
+        latest = record.round.versions[-1]
+        self._context.report(
+            WriteObserved(
+                self._context.now_us,
+                record.get_position(),
+                not self._is_writing,
+                record.members,
+                record.old_members,
+                record.holders,
+                latest.number,
+                len(self._ledger.manifest),
+                latest.closed_us + self._context.timing.round_us,
+            )
+        )

@@ -1,0 +1,139 @@
+"""What a node can see and do.
+
+A node is a state machine. Its driver sets `now_us`, delivers one message or timer, and then takes
+the accumulated effects. The driver makes `stores` durable before it transmits `sends`, so a
+handler may store and reply in either order.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from orbitsplit.contacts.plan import ContactPlan
+from orbitsplit.contacts.routing import Router
+from orbitsplit.data.partition import Partition
+from orbitsplit.fleet.mobility import Mobility
+from orbitsplit.fleet.relays import Relays
+from orbitsplit.fleet.sensors import Sensors
+from orbitsplit.learning.learner import Learner
+from orbitsplit.protocol.messages import LinkMessage, TrafficKind
+from orbitsplit.protocol.observations import Observation
+from orbitsplit.protocol.policies import Policies
+from orbitsplit.protocol.timing import Timing
+from orbitsplit.records.events import Row
+from orbitsplit.scenario import Scenario
+from orbitsplit.units import NEVER_US
+
+
+class SafetyError(RuntimeError):
+    """A node found a state that the protocol must never reach."""
+
+
+@dataclass(frozen=True)
+class Environment:
+    """What every node knows before the run. It holds nothing about faults."""
+
+    scenario: Scenario
+    timing: Timing
+    plan: ContactPlan
+    router: Router
+    relays: Relays
+    sensors: Sensors
+    mobility: Mobility  # the radios' association tables
+    partition: Partition
+    learner: Learner
+    policies: Policies
+    # How often each rare branch ran in this process. Fault campaigns require every one.
+    branch_counts: Counter[str] = field(default_factory=Counter)
+
+
+class Device(Protocol):
+    """A node's read access to its own hardware."""
+
+    def read(self, key: str) -> bytes | None:
+        """Return the value that the disk holds under `key`."""
+
+    def get_link_backlog(self) -> Mapping[int, int]:
+        """Return, for each crosslink with a queue, the time at which the queue is empty."""
+
+
+@dataclass(slots=True)
+class Effects:
+    stores: dict[str, bytes | None] = field(default_factory=dict)  # None deletes the key
+    needs_sync: bool = False
+    sends: list[tuple[int, LinkMessage, TrafficKind]] = field(default_factory=list)
+    history: list[Row] = field(default_factory=list)
+    observations: list[Observation] = field(default_factory=list)
+
+
+class NodeContext:
+    """One incarnation of a satellite or relay: its identity, timers and pending effects."""
+
+    def __init__(self, environment: Environment, node: int, boot_us: int, device: Device) -> None:
+        self.environment = environment
+        self.timing = environment.timing
+        self.node = node
+        # The clock never goes back and a restart takes at least one slot, so this is unique.
+        self.incarnation = boot_us // 1000
+        self.now_us = boot_us
+        self.device = device
+        self.effects = Effects()
+        self._timers: dict[Callable[[], None], int] = {}
+
+    def send(self, destination: int, message: LinkMessage, kind: TrafficKind = "control") -> None:
+        """Transmit `message` on the direct link to node `destination`."""
+        self.effects.sends.append((destination, message, kind))
+
+    def store(self, key: str, value: bytes) -> None:
+        self.effects.stores[key] = value
+        self.effects.needs_sync = True
+
+    def delete(self, key: str) -> None:
+        """Remove `key`. A deletion alone is not synced, so a crash may undo it."""
+        self.effects.stores[key] = None
+
+    def read(self, key: str) -> bytes | None:
+        stores = self.effects.stores
+        return stores[key] if key in stores else self.device.read(key)
+
+    def record(self, row: Row) -> None:
+        """Append `row` to this client's history."""
+        self.effects.history.append(row)
+
+    def report(self, observation: Observation) -> None:
+        """Show `observation` to the experimenter. No node can read it."""
+        self.effects.observations.append(observation)
+
+    def count_branch(self, name: str) -> None:
+        self.environment.branch_counts[name] += 1
+
+    def set_timer(self, callback: Callable[[], None], time_us: int) -> None:
+        """Call `callback` at `time_us`, instead of at the time that it was last set for."""
+        self._timers[callback] = time_us
+
+    def advance_timer(self, callback: Callable[[], None], time_us: int) -> None:
+        """Call `callback` no later than `time_us`."""
+        if time_us < self._timers.get(callback, NEVER_US):
+            self._timers[callback] = time_us
+
+    def cancel_timers(self, *callbacks: Callable[[], None]) -> None:
+        for callback in callbacks:
+            self._timers.pop(callback, None)
+
+    def get_next_timer_us(self) -> int:
+        return min(self._timers.values(), default=NEVER_US)
+
+    def run_timers(self) -> None:
+        """Run every timer that is due, earliest first, including those that they set."""
+        timers = self._timers
+        while timers:
+            callback = min(timers, key=timers.__getitem__)
+            if timers[callback] > self.now_us:
+                return
+            del timers[callback]
+            callback()
+
+    def take_effects(self) -> Effects:
+        effects, self.effects = self.effects, Effects()
+        return effects

@@ -1,0 +1,186 @@
+"""Store-and-forward delivery between satellites.
+
+The sender computes a tree of earliest-arrival routes, so a message with several destinations
+crosses each link once. A hop follows the tree unless its link is closed or silent; then it
+routes the rest of that branch afresh. Delivery is best effort: the protocol above retries.
+"""
+
+from collections import deque
+from collections.abc import Iterable, Iterator
+
+from msgspec.structs import replace
+
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.messages import (
+    Branch,
+    Packet,
+    SatelliteMessage,
+    TrafficKind,
+    measure_message,
+)
+from orbitsplit.units import NEVER_US
+
+MAX_DETOUR_COUNT = 8
+MAX_ATTEMPTS_PER_DESTINATION = 2
+SIZE_CLASS_BITS = 15  # routes are cached for sizes that round up to the same multiple of 32 KiB
+ADDRESS_BYTES = 2
+
+Departures = list[tuple[Branch, int]]  # each first hop, with the time at which its link opens
+RouteKey = tuple[tuple[int, ...], int, tuple[int, ...]]
+
+
+class Network:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._plan = context.environment.plan
+        self._here = Branch(context.node, is_destination=False, children=())
+        self.loopback: deque[SatelliteMessage] = deque()
+        self._silent_until_us: dict[int, int] = {}
+        self._routes: dict[RouteKey, tuple[Departures, int]] = {}
+        self._held: list[tuple[int, Packet]] = []
+
+    def send(self, destination: int, body: SatelliteMessage, kind: TrafficKind = "control") -> None:
+        self.multicast((destination,), body, kind)
+
+    def multicast(
+        self, destinations: Iterable[int], body: SatelliteMessage, kind: TrafficKind = "control"
+    ) -> None:
+        remote = set(destinations)
+        if self._context.node in remote:
+            remote.remove(self._context.node)
+            self.loopback.append(body)
+        if remote:
+            byte_count = measure_message(body) + ADDRESS_BYTES * len(remote)
+            packet = Packet(self._context.node, body, kind, byte_count, self._here, (), False)
+            self._route_packet(packet, remote)
+
+    def forward_packet(self, packet: Packet) -> None:
+        """Pass `packet`, which has just arrived, to the next hops of its tree."""
+        context = self._context
+        for child in packet.branch.children:
+            if self._silent_until_us.get(child.satellite, 0) > context.now_us:
+                self._start_detour(packet, child)
+            elif self._plan.get_contact(context.node, child.satellite, context.now_us) is None:
+                self._route_packet(packet, _list_destinations(child))
+            else:
+                self._transmit_packet(packet, child)
+
+    def handle_undelivered(self, packet: Packet) -> None:
+        """Handle a hop that the link layer did not acknowledge: retry once, then go around it."""
+        context, neighbor = self._context, packet.branch.satellite
+        if self._plan.get_contact(context.node, neighbor, context.now_us) is None:
+            self._route_packet(packet, _list_destinations(packet.branch))
+        elif not packet.is_retry:
+            context.send(neighbor, replace(packet, is_retry=True), packet.kind)
+        else:
+            self._silent_until_us[neighbor] = context.now_us + context.timing.tick_us
+            self._start_detour(packet, packet.branch)
+
+    def note_sender(self, neighbor: int) -> None:
+        self._silent_until_us.pop(neighbor, None)
+
+    def list_by_distance(self) -> list[int]:
+        """Return the other satellites that the plan can reach, nearest first."""
+        context = self._context
+        others = [other for other in range(self._plan.satellite_count) if other != context.node]
+        routes = context.environment.router.find_routes(context.node, others, context.now_us, 0)
+        return sorted(routes, key=lambda satellite: (routes[satellite].arrival_us, satellite))
+
+    def _transmit_packet(self, packet: Packet, branch: Branch) -> None:
+        hop = replace(packet, branch=branch, is_retry=False)
+        self._context.send(branch.satellite, hop, packet.kind)
+
+    def _start_detour(self, packet: Packet, branch: Branch) -> None:
+        avoided = (*packet.avoided, branch.satellite)
+        if len(avoided) > MAX_DETOUR_COUNT:
+            return
+        destinations = [
+            destination
+            for destination in _list_destinations(branch)
+            if avoided.count(destination) < MAX_ATTEMPTS_PER_DESTINATION
+        ]
+        self._route_packet(replace(packet, avoided=avoided), destinations)
+
+    def _route_packet(self, packet: Packet, destinations: Iterable[int]) -> None:
+        context = self._context
+        for branch, departure_us in self._find_departures(packet, tuple(sorted(destinations))):
+            if departure_us <= context.now_us:
+                self._transmit_packet(packet, branch)
+            else:
+                self._held.append((departure_us, replace(packet, branch=branch)))
+                context.advance_timer(self._release_packets, departure_us)
+
+    def _release_packets(self) -> None:
+        held, self._held = self._held, []
+        for departure_us, packet in held:
+            if departure_us <= self._context.now_us:
+                self._transmit_packet(packet, packet.branch)
+            else:
+                self._held.append((departure_us, packet))
+                self._context.advance_timer(self._release_packets, departure_us)
+
+    def _find_departures(self, packet: Packet, destinations: tuple[int, ...]) -> Departures:
+        if not destinations:
+            return []
+        context = self._context
+        now_us = context.now_us
+        size_class = (packet.byte_count >> SIZE_CLASS_BITS) + 1
+        key = (destinations, size_class, packet.avoided)
+        # A queue matters once it is long enough for another route to be faster.
+        busy_until_us = {
+            neighbor: time_us
+            for neighbor, time_us in context.device.get_link_backlog().items()
+            if packet.kind != "control" and time_us > now_us + 2 * context.timing.link_timeout_us
+        }
+        for neighbor, until_us in self._silent_until_us.items():
+            if until_us > now_us:
+                busy_until_us[neighbor] = NEVER_US // 2
+        departures, valid_until_us = self._routes.get(key, ([], -1))
+        if now_us <= valid_until_us and not any(
+            branch.satellite in busy_until_us for branch, _ in departures
+        ):
+            return departures
+
+        routes = context.environment.router.find_routes(
+            context.node,
+            destinations,
+            now_us,
+            size_class << SIZE_CLASS_BITS,
+            busy_until_us=busy_until_us,
+            avoided=set(packet.avoided).difference(destinations),
+            horizon_us=context.timing.pass_window_us,
+        )
+        departures = []
+        for branch in _build_tree([routes[destination].hops for destination in sorted(routes)]):
+            is_open = self._plan.get_contact(context.node, branch.satellite, now_us) is not None
+            departure_us = routes[next(_list_destinations(branch))].departure_us
+            departures.append((branch, now_us if is_open else departure_us))
+        valid_until_us = min(
+            now_us + 2 * context.timing.tick_us if len(routes) == len(destinations) else now_us,
+            min((route.valid_until_us for route in routes.values()), default=now_us),
+        )
+        self._routes = {key: entry for key, entry in self._routes.items() if entry[1] >= now_us}
+        self._routes[key] = (departures, valid_until_us)
+        return departures
+
+
+def _build_tree(routes: list[tuple[int, ...]], depth: int = 0) -> tuple[Branch, ...]:
+    """Return the branches at `depth` of `routes`, which share their first `depth` hops."""
+    routes_by_hop: dict[int, list[tuple[int, ...]]] = {}
+    for hops in routes:
+        routes_by_hop.setdefault(hops[depth], []).append(hops)
+    branches = []
+    for satellite, group in routes_by_hop.items():
+        longer = [hops for hops in group if len(hops) > depth + 1]
+        children = _build_tree(longer, depth + 1) if longer else ()
+        branches.append(Branch(satellite, len(longer) < len(group), children))
+    return tuple(branches)
+
+
+def _list_destinations(branch: Branch) -> Iterator[int]:
+    pending = [branch]
+    while pending:
+        current = pending.pop()
+        if current.is_destination:
+            yield current.satellite
+        pending += current.children

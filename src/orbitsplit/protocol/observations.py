@@ -1,0 +1,68 @@
+"""What nodes show to the experimenter: progress, fault triggers and the committed versions."""
+
+from orbitsplit.protocol.record import Holder, Member, Position
+from orbitsplit.protocol.stored import StoredVersion
+from orbitsplit.records.events import (
+    HandoffArrived,
+    HandoffStarted,
+    ReplicasChanged,
+    Row,
+    TermStarted,
+)
+
+
+class WriteObserved(Row, tag=100):
+    """An aggregator began a write or, with `is_confirmed`, a quorum stored it."""
+
+    position: Position
+    is_confirmed: bool
+    members: tuple[Member, ...]
+    old_members: tuple[Member, ...]
+    holders: tuple[Holder, ...]
+    version: int
+    contribution_count: int  # in the open round
+    close_us: int
+
+
+class SuccessorChosen(Row, tag=101):
+    satellite: int
+    successor: int
+
+
+class CommitStarted(Row, tag=102):
+    satellite: int
+
+
+class VersionPublished(Row, tag=103):
+    """An aggregator announced a version as committed. Each new term repeats the latest one."""
+
+    satellite: int
+    version: StoredVersion
+    merged_sum: bytes
+    state: bytes
+
+
+class OutcomesReleased(Row, tag=104):
+    satellite: int
+    acknowledged_count: int
+    defect_count: int  # refusals of non-finite or out-of-range values
+
+
+class RelayObserved(Row, tag=105):
+    """`activity` is idle, training or submitting."""
+
+    relay: int
+    activity: str
+
+
+class PayloadCreated(Row, tag=106):
+    relay: int
+    base_version: int
+    payload: bytes
+
+
+Observation = (
+    HandoffStarted | HandoffArrived | TermStarted | ReplicasChanged | WriteObserved
+    | SuccessorChosen | CommitStarted | VersionPublished | OutcomesReleased | RelayObserved
+    | PayloadCreated
+)  # fmt: skip

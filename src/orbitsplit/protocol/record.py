@@ -1,0 +1,144 @@
+"""The replicated record: the whole state of the round, written as one value.
+
+Large arrays are blobs. The record names them by SHA-256, and they are stored with it.
+"""
+
+import hashlib
+from collections.abc import Collection
+from typing import NamedTuple
+
+import msgspec
+
+REPLICA_COUNT = 5
+QUORUM_SIZE = 3
+ARCHIVE_COPY_COUNT = 3
+DOMAIN_COUNT = 5
+RECORD_KEY = "record"
+
+
+class Term(NamedTuple):
+    """Terms are ordered as tuples. Only the launcher raises `epoch`."""
+
+    epoch: int
+    counter: int
+    satellite: int
+    incarnation: int
+
+
+class Member(NamedTuple):
+    """A replica. No node can tell that its disk is old, so a restarted satellite is a new one."""
+
+    satellite: int
+    incarnation: int
+
+
+Position = tuple[Term, int]
+NO_TERM = Term(-1, 0, -1, 0)
+NO_POSITION: Position = (NO_TERM, 0)
+
+
+class Value(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """An immutable value that is encoded as an array."""
+
+
+class VersionInfo(Value):
+    number: int
+    digest: bytes
+    parent_digest: bytes  # empty for version 0
+    manifest_digest: bytes
+    closed_us: int  # no later version had been committed by this time
+
+
+class ManifestEntry(Value):
+    relay: int
+    base_version: int
+    weight: int
+    payload_digest: bytes
+    clip_count: int
+
+
+class Outcome(Value):
+    """The fate of one payload: `version` holds it, or else `reason` says why not."""
+
+    relay: int
+    base_version: int
+    payload_digest: bytes
+    version: int | None
+    reason: str | None
+
+
+class Holder(Value):
+    """A satellite whose disk holds versions 0 to `version_count` - 1."""
+
+    satellite: int
+    incarnation: int
+    version_count: int
+
+
+class RoundState(Value):
+    versions: tuple[VersionInfo, ...]  # the latest is last; the others are not yet archived
+    state_digest: bytes  # the strategy's state after the latest version
+    merged_sum_digest: bytes  # the sum that the latest version was computed from
+    open_sum_digest: bytes  # empty while the open round holds nothing
+    # Encoded lists of ManifestEntry and Outcome, which only an aggregator needs to decode.
+    open_manifest: bytes
+    outcomes: bytes
+
+
+class Record(Value):
+    term: Term
+    sequence: int
+    members: tuple[Member, ...]
+    old_members: tuple[Member, ...]  # not empty in a joint record
+    anchor_region: int
+    round: RoundState
+    holders: tuple[Holder, ...]
+    former_holders: tuple[int, ...]  # further sources while a new holder catches up
+
+    def get_position(self) -> Position:
+        return (self.term, self.sequence)
+
+    def list_voters(self) -> list[Member]:
+        return sorted({*self.members, *self.old_members})
+
+    def has_quorum(self, voters: Collection[Member]) -> bool:
+        """Return whether `voters` hold a quorum of the replica set, and of both if it is joint."""
+        return all(
+            sum(member in voters for member in members) >= QUORUM_SIZE
+            for members in (self.members, self.old_members)
+            if members
+        )
+
+    def list_blob_digests(self) -> list[bytes]:
+        state = self.round
+        digests = [state.state_digest, state.merged_sum_digest, state.open_sum_digest]
+        for version in state.versions:
+            digests += (version.digest, version.manifest_digest)
+        return [digest for digest in dict.fromkeys(digests) if digest]
+
+
+encode = msgspec.msgpack.Encoder().encode
+decode_record = msgspec.msgpack.Decoder(Record).decode
+decode_version_info = msgspec.msgpack.Decoder(VersionInfo).decode
+decode_manifest = msgspec.msgpack.Decoder(list[ManifestEntry]).decode
+decode_outcomes = msgspec.msgpack.Decoder(list[Outcome]).decode
+
+
+def compute_digest(data: bytes) -> bytes:
+    return hashlib.sha256(data).digest()
+
+
+def seal(data: bytes) -> bytes:
+    """Prefix `data` with its digest, so that `unseal` detects a corrupt disk."""
+    return compute_digest(data) + data
+
+
+def unseal(sealed: bytes | None) -> bytes | None:
+    """Return the data that `seal` was given, or None if `sealed` is absent or corrupt."""
+    if sealed is None or compute_digest(sealed[32:]) != sealed[:32]:
+        return None
+    return sealed[32:]
+
+
+def get_domain(satellite: int) -> int:
+    return satellite % DOMAIN_COUNT

@@ -1,0 +1,333 @@
+"""A relay as the satellites' client: download a version, have it trained, submit, repeat.
+
+It has one contribution outstanding, keeps it on disk, and asks for its outcome through any
+gateway until it has it. After a restart it cannot tell whether its disk is old, so it first
+sends a nonce and learns the latest version from a write that began afterwards.
+"""
+
+import zlib
+from collections.abc import Callable
+
+import msgspec
+
+from orbitsplit.contacts.plan import Contact
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.ledger import SUPERSEDED, UNKNOWN
+from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
+from orbitsplit.protocol.record import (
+    Outcome,
+    Value,
+    VersionInfo,
+    compute_digest,
+    encode,
+    seal,
+    unseal,
+)
+from orbitsplit.protocol.trainer import TrainingJob, TrainingResult
+from orbitsplit.records import events
+from orbitsplit.units import NEVER_US, SECOND_US
+
+CONTRIBUTION_KEY = "contribution"
+PAYLOAD_KEY = "payload"
+
+
+class Contribution(Value):
+    header: m.ContributionHeader
+    checksums: tuple[int, ...]
+    base_closed_us: int
+
+
+class Relay:
+    def __init__(
+        self,
+        context: NodeContext,
+        start_training: Callable[[TrainingJob], None],
+        is_provisioned: bool,
+    ) -> None:
+        """`is_provisioned` is true only at the start of a new job, when no version was committed."""
+        self._context = context
+        self._plan = context.environment.plan
+        self._relay = context.node - self._plan.satellite_count
+        self._start_training = start_training
+        self.is_stopped = False  # the experimenter has ended training
+        self._is_confirmed = is_provisioned
+        # The nonce. Once it is answered, no version above the minimum existed before this time.
+        self._confirmed_us = context.now_us
+        self._minimum_version = 0
+        self._last_served_us = -SECOND_US
+        self._gateway: int | None = None  # holds this relay's request
+        self._silent_until_us: dict[int, int] = {}
+        self._failed_gateway: int | None = None
+        self._partial_version, self._partial_file = -1, b""
+        self._job: TrainingJob | None = None
+        self.contribution, self._payload = self._load_contribution()
+        self._is_sent_recorded = False
+        self._assembler: int | None = None
+        # After a restart the upload may have been complete, so ask before sending it again.
+        self._offset = len(self._payload)
+        self._report_activity()
+        context.set_timer(self._send_request, context.now_us)
+
+    def handle_message(self, sender: int, message: m.LinkMessage) -> None:
+        self._failed_gateway = None
+        match message:
+            case m.VersionPart():
+                self._receive_version(message)
+            case m.UploadGrant():
+                self._upload_part(sender, message)
+            case m.OutcomeReply():
+                self._receive_outcome(message.outcome)
+            case m.BootReply() if not self._is_confirmed and message.nonce == self._confirmed_us:
+                self._is_confirmed = True
+                self._minimum_version = max(
+                    message.latest_version, message.recorded_base_version + 1
+                )
+                self._schedule_request(0)
+
+    def handle_undelivered(self, destination: int, message: m.LinkMessage) -> None:
+        context = self._context
+        if isinstance(message, m.CancelRequest):
+            return
+        if self._failed_gateway == destination:
+            self._silent_until_us[destination] = (
+                context.now_us + context.timing.request_timeout_us // 2
+            )
+        self._failed_gateway = destination
+        if isinstance(message, m.UploadPart):
+            if self.contribution is None or message.header != self.contribution.header:
+                return
+            self._offset = min(self._offset, message.offset)
+            self._schedule_request(0)
+        elif destination == self._gateway:
+            self._schedule_request(0)
+
+    def finish_slot(self) -> None:
+        self._context.run_timers()
+
+    def finish_training(self, result: TrainingResult | None) -> None:
+        """Take the trainer's result, which is None if no sensor completed the round."""
+        context, job = self._context, self._job
+        if job is None:
+            return
+        self._job = None
+        if result is None:
+            # Sensors that restarted accept only a version that was confirmed since.
+            self._is_confirmed, self._confirmed_us = False, context.now_us
+            self._schedule_request(context.now_us + context.timing.request_timeout_us)
+        else:
+            update, base_version = result.update, job.info.number
+            self._payload = update.payload
+            header = m.ContributionHeader(
+                self._relay,
+                base_version,
+                compute_digest(update.payload),
+                len(update.payload),
+                result.clip_count,
+                update.defect,
+            )
+            self.contribution = Contribution(header, update.checksums, job.info.closed_us)
+            context.store(PAYLOAD_KEY, update.payload)
+            context.store(CONTRIBUTION_KEY, seal(encode(self.contribution)))
+            if context.environment.scenario.record.payloads:
+                context.report(
+                    PayloadCreated(context.now_us, self._relay, base_version, update.payload)
+                )
+            self._is_sent_recorded, self._assembler, self._offset = False, None, 0
+            self._schedule_request(0)
+        self._report_activity()
+
+    def _load_contribution(self) -> tuple[Contribution | None, bytes]:
+        data = unseal(self._context.read(CONTRIBUTION_KEY))
+        if data is None:
+            return None, b""
+        contribution = msgspec.msgpack.decode(data, type=Contribution)
+        payload = self._context.read(PAYLOAD_KEY) or b""
+        is_intact = compute_digest(payload) == contribution.header.payload_digest
+        return (contribution, payload) if is_intact else (None, b"")
+
+    def _report_activity(self) -> None:
+        activity = "training" if self._job else "submitting" if self.contribution else "idle"
+        self._context.report(RelayObserved(self._context.now_us, self._relay, activity))
+
+    def _schedule_request(self, time_us: int) -> None:
+        """Send the next request at `time_us`. The last one has been answered, or was lost."""
+        self._gateway = None
+        self._context.set_timer(self._send_request, max(time_us, self._context.now_us))
+
+    def _send_request(self) -> None:
+        context = self._context
+        request = self._create_request()
+        if request is None:
+            return
+        contact, retry_us = self._choose_gateway()
+        if contact is None:
+            self._schedule_request(retry_us)
+            return
+        satellite = contact.destination
+        previous, self._gateway = self._gateway, satellite
+        if (
+            previous is not None
+            and previous != satellite
+            and self._plan.get_contact(context.node, previous, context.now_us)
+        ):
+            context.send(previous, m.CancelRequest())
+        if self._is_confirmed and self.contribution and not self._is_sent_recorded:
+            self._is_sent_recorded = True
+            header = self.contribution.header
+            context.record(
+                events.ContributionSent(
+                    context.now_us,
+                    self._relay,
+                    header.base_version,
+                    header.payload_digest,
+                    header.clip_count,
+                    satellite,
+                    self.contribution.checksums,
+                )
+            )
+        context.send(satellite, request)
+        context.set_timer(
+            self._send_request,
+            min(contact.end_us, context.now_us + context.timing.request_timeout_us),
+        )
+
+    def _create_request(self) -> m.RelayMessage | None:
+        if self._job or (self.is_stopped and self.contribution is None):
+            return None
+        if not self._is_confirmed:
+            return m.BootQuery(self._relay, self._confirmed_us)
+        if self.contribution is None:
+            return m.DownloadRequest(
+                self._last_served_us,
+                self._minimum_version,
+                self._partial_version,
+                len(self._partial_file),
+            )
+        header = self.contribution.header
+        if header.defect or self._offset >= header.byte_count:
+            return m.Submission(header, None)
+        max_staleness = self._context.environment.scenario.round.max_staleness_versions
+        fresh_until_us = self._estimate_close_us(
+            self.contribution.base_closed_us, max_staleness + 1
+        )
+        return m.UploadRequest(self._last_served_us, header, self._offset, fresh_until_us)
+
+    def _estimate_close_us(self, closed_us: int, round_count: int) -> int:
+        """Return the earliest close of the round that is `round_count` after `closed_us`."""
+        if not self._context.environment.scenario.round.handoff:
+            return closed_us
+        return closed_us + round_count * self._context.timing.round_us
+
+    def _choose_gateway(self) -> tuple[Contact | None, int]:
+        """Return a satellite in view, or else the time at which to look again."""
+        context = self._context
+        now_us, timing = context.now_us, context.timing
+        usable, retry_us = [], NEVER_US
+        for contact in self._plan.list_relay_contacts(self._relay, now_us):
+            silent_until_us = self._silent_until_us.get(contact.destination, 0)
+            if silent_until_us > now_us:
+                retry_us = min(retry_us, silent_until_us)
+            elif contact.end_us - now_us > 3 * timing.link_timeout_us:
+                usable.append(contact)
+        if not usable:
+            return None, min(retry_us, self._plan.find_next_rise_us(self._relay, now_us))
+
+        def get_rank(contact: Contact) -> tuple[bool, int]:
+            # Rendezvous hashing spreads a region's relays over the satellites in view.
+            key = zlib.crc32(b"%d/%d" % (self._relay, contact.destination))
+            return contact.end_us - now_us > timing.tick_us, key * 2654435761 % 2**32
+
+        return max(usable, key=get_rank), NEVER_US
+
+    def _receive_version(self, part: m.VersionPart) -> None:
+        number = part.info.number
+        if (
+            not isinstance(self._create_request(), m.DownloadRequest)
+            or number < self._minimum_version
+        ):
+            return
+        if part.offset == 0:
+            self._partial_version, self._partial_file = number, part.data
+        elif (number, part.offset) == (self._partial_version, len(self._partial_file)):
+            self._partial_file += part.data
+        if len(self._partial_file) < part.byte_count:
+            self._schedule_request(0)
+        else:
+            self._adopt_version(part.info)
+
+    def _adopt_version(self, info: VersionInfo) -> None:
+        context, file = self._context, self._partial_file
+        self._partial_version, self._partial_file = -1, b""
+        context.record(
+            events.RelayAdopted(context.now_us, self._relay, info.number, compute_digest(file))
+        )
+        self._minimum_version = info.number + 1
+        self._gateway = None
+        context.cancel_timers(self._send_request)
+        self._job = TrainingJob(info, file, max(self._confirmed_us, info.closed_us))
+        self._report_activity()
+        self._start_training(self._job)
+
+    def _upload_part(self, satellite: int, grant: m.UploadGrant) -> None:
+        context, request = self._context, self._create_request()
+        if not isinstance(request, m.UploadRequest):
+            return
+        header = request.header
+        if (grant.payload_digest, grant.offset) != (header.payload_digest, self._offset):
+            return
+        if self._assembler is None or grant.offset == 0:
+            self._assembler = satellite
+        self._offset += grant.byte_count
+        is_last_part = self._offset == header.byte_count
+        context.record(
+            events.UploadSent(
+                context.now_us,
+                self._relay,
+                header.base_version,
+                header.payload_digest,
+                satellite,
+                grant.offset,
+                grant.byte_count,
+                is_last_part,
+            )
+        )
+        part = m.UploadPart(
+            header, self._assembler, grant.offset, self._payload[grant.offset : self._offset]
+        )
+        context.send(satellite, part, "upload")
+        self._schedule_request(
+            grant.finish_us + (context.timing.outcome_timeout_us if is_last_part else 0)
+        )
+
+    def _receive_outcome(self, outcome: Outcome) -> None:
+        context, contribution = self._context, self.contribution
+        if contribution is None or not self._is_sent_recorded:
+            if outcome.version is not None and context.incarnation:
+                context.count_branch("late_acknowledgement_after_restart")
+            return
+        header = contribution.header
+        key = (context.now_us, self._relay, header.base_version, header.payload_digest)
+        if (outcome.base_version, outcome.payload_digest) != key[2:]:
+            return
+        if outcome.reason == UNKNOWN:
+            if self._gateway is not None and self._offset >= header.byte_count:
+                self._offset = 0
+                self._schedule_request(0)
+            return
+        next_request_us = 0
+        if outcome.version is not None:
+            context.record(events.ContributionAcknowledged(*key, outcome.version))
+            self._last_served_us = context.now_us
+            next_request_us = self._estimate_close_us(contribution.base_closed_us, 1)
+        elif outcome.reason == SUPERSEDED:
+            context.count_branch("contribution_superseded")
+            context.record(events.ContributionSuperseded(*key, SUPERSEDED))
+        else:
+            context.count_branch(f"refused_{outcome.reason}")
+            context.record(events.ContributionRefused(*key, str(outcome.reason)))
+        self.contribution, self._payload = None, b""
+        context.delete(CONTRIBUTION_KEY)
+        self._minimum_version = max(self._minimum_version, header.base_version + 1)
+        self._report_activity()
+        self._schedule_request(next_request_us)

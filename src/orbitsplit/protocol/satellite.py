@@ -1,0 +1,156 @@
+"""The program that every satellite runs. It passes each message to the role that handles it."""
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.aggregator import Aggregator
+from orbitsplit.protocol.archive import ArchiveHolder
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.election import Campaign, Election
+from orbitsplit.protocol.gateway import Gateway
+from orbitsplit.protocol.network import Network
+from orbitsplit.protocol.replica import Replica
+from orbitsplit.protocol.stored import read_blob
+from orbitsplit.protocol.submitter import Submitter
+from orbitsplit.records.events import HandoffArrived
+
+
+class Satellite:
+    def __init__(self, context: NodeContext, installed: m.Write | None) -> None:
+        """`installed` is the launcher's record at a cold start. No node creates one itself."""
+        self._context = context
+        self._network = Network(context)
+        self._replica = Replica(context)
+        self._election = Election(context, self._network, self._replica, self._take_office)
+        self._holder = ArchiveHolder(context, self._network)
+        self._submitter = Submitter(context, self._network)
+        self._gateway = Gateway(context, self._network, self._submitter)
+        self._aggregator: Aggregator | None = None
+        if installed:
+            record = installed.record
+            self._submitter.handle_announcement(
+                m.Announcement(record.term, tuple(member.satellite for member in record.members))
+            )
+            self._replica.handle_write(installed)
+            self._election.restart_timeout()
+            if record.term.satellite == context.node:
+                self._election.start_campaign("start")
+
+    def handle_message(self, sender: int, message: m.LinkMessage) -> None:
+        if isinstance(message, m.Packet):
+            self._network.note_sender(sender)
+            self._network.forward_packet(message)
+            if message.branch.is_destination:
+                self._dispatch_message(message.source, message.body)
+        elif isinstance(message, m.RelayMessage):
+            self._gateway.handle_message(sender, message)
+
+    def handle_undelivered(self, destination: int, message: m.LinkMessage) -> None:
+        if isinstance(message, m.Packet):
+            self._network.handle_undelivered(message)
+        elif isinstance(message, m.GatewayMessage):
+            self._gateway.handle_undelivered(destination, message)
+
+    def finish_slot(self) -> None:
+        """Run due timers and this satellite's messages to itself, until neither is left."""
+        loopback = self._network.loopback
+        while True:
+            while loopback:
+                self._dispatch_message(self._context.node, loopback.popleft())
+            self._context.run_timers()
+            if not loopback:
+                return
+
+    def _dispatch_message(self, source: int, message: m.SatelliteMessage) -> None:
+        aggregator = self._aggregator
+        match message:
+            case m.Announcement():
+                if self._submitter.handle_announcement(message):
+                    self._gateway.restart_version_query()
+                if aggregator and message.term > aggregator.term:
+                    self._step_down()
+            case m.Submission() if aggregator:
+                aggregator.handle_submission(source, message)
+            case m.VersionQuery() if aggregator:
+                aggregator.handle_version_query(source, message)
+            case m.BootQuery() if aggregator:
+                aggregator.handle_boot_query(source, message)
+            case m.ReplicaStatus() if aggregator:
+                aggregator.handle_replica_status(source, message)
+            case m.ArchiveStatus() if aggregator:
+                aggregator.handle_archive_status(source, message)
+            case m.Submission() | m.VersionQuery() | m.BootQuery() | m.AggregatorQuery():
+                self._submitter.redirect_sender(source)
+            case m.Replies():
+                self._gateway.handle_replies(message)
+            case m.VersionReply():
+                self._gateway.handle_version(message)
+            case m.UploadPart():
+                self._submitter.assemble_part(message)
+            case m.ArchivePoll():
+                self._holder.handle_poll(source, message)
+            case m.ArchiveReply():
+                self._holder.handle_reply(message)
+            case m.ArchiveQuery():
+                found = [
+                    self._holder.read_version(number)
+                    or (aggregator and aggregator.get_version(number))
+                    for number in message.numbers
+                ]
+                self._network.send(source, m.ArchiveReply(tuple(filter(None, found))), "archive")
+            case _:
+                self._dispatch_replication(source, message)
+
+    def _dispatch_replication(self, source: int, message: m.SatelliteMessage) -> None:
+        replica, network = self._replica, self._network
+        match message:
+            case m.Write():
+                network.send(source, replica.handle_write(message))
+                self._follow_term(message.record.term == replica.promised_term)
+            case m.Heartbeat():
+                is_accepted = replica.accept_term(message.term)
+                network.send(source, replica.get_status())
+                self._follow_term(is_accepted)
+            case m.Probe():
+                network.send(source, replica.get_status())
+            case m.Prepare():
+                promise = replica.handle_prepare(message, self._aggregator is not None)
+                network.send(source, promise, "handoff" if message.is_handoff else "control")
+                self._follow_term(promise.is_granted and not message.is_pre_vote)
+            case m.Promise():
+                self._election.handle_promise(source, message)
+            case m.Retire():
+                self._election.retire(message.position)
+            case m.BlobQuery():
+                blobs = {
+                    digest: read_blob(self._context.read, digest) for digest in message.digests
+                }
+                found = {digest: blob for digest, blob in blobs.items() if blob is not None}
+                network.send(source, m.BlobReply(found), "record")
+            case m.BlobReply():
+                self._election.handle_blobs(message)
+            case m.Handoff() if message.write.record.term >= replica.promised_term:
+                replica.handle_write(message.write)
+                self._follow_term(is_accepted=True)
+                self._context.report(
+                    HandoffArrived(self._context.now_us, self._context.node, source)
+                )
+                self._election.start_campaign("handoff", message)
+
+    def _follow_term(self, is_accepted: bool) -> None:
+        """React to a message from the term that the replica has promised, if it `is_accepted`."""
+        if not is_accepted:
+            return
+        if self._aggregator is None:
+            self._election.restart_timeout()
+        elif self._aggregator.term < self._replica.promised_term:
+            self._step_down()
+
+    def _take_office(self, campaign: Campaign) -> None:
+        if self._aggregator:
+            self._aggregator.cancel_timers()
+        self._aggregator = Aggregator(self._context, self._network, campaign, self._step_down)
+
+    def _step_down(self) -> None:
+        if self._aggregator:
+            self._aggregator.cancel_timers()
+        self._aggregator = None
+        self._election.restart_timeout()

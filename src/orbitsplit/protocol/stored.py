@@ -1,0 +1,52 @@
+"""The keys of a satellite's disk. Every reader checks digests: a corrupt value is a missing one."""
+
+from collections.abc import Callable
+
+from orbitsplit.protocol.record import (
+    RECORD_KEY,
+    Record,
+    Value,
+    VersionInfo,
+    compute_digest,
+    decode_record,
+    decode_version_info,
+    unseal,
+)
+
+Reader = Callable[[str], bytes | None]
+
+
+class StoredVersion(Value):
+    info: VersionInfo
+    file: bytes
+    manifest: bytes
+
+
+def format_blob_key(digest: bytes) -> str:
+    return f"blob/{digest.hex()}"
+
+
+def format_version_key(number: int) -> str:
+    return f"version/{number:06d}"
+
+
+def read_blob(read: Reader, digest: bytes) -> bytes | None:
+    blob = read(format_blob_key(digest))
+    return blob if blob is not None and compute_digest(blob) == digest else None
+
+
+def read_record(read: Reader) -> Record | None:
+    data = unseal(read(RECORD_KEY))
+    return None if data is None else decode_record(data)
+
+
+def read_archived_info(read: Reader, number: int) -> VersionInfo | None:
+    data = unseal(read(format_version_key(number)))
+    return None if data is None else decode_version_info(data)
+
+
+def read_version(read: Reader, info: VersionInfo | None) -> StoredVersion | None:
+    if info is None:
+        return None
+    file, manifest = read_blob(read, info.digest), read_blob(read, info.manifest_digest)
+    return None if file is None or manifest is None else StoredVersion(info, file, manifest)

@@ -1,0 +1,134 @@
+"""A shared transmission budget, as a fluid with strict priorities.
+
+Transfers are served by priority and then in order of arrival. Each gets what its own link allows
+of the budget that is left, so neither a link's rate nor the budget can be exceeded.
+"""
+
+import bisect
+from collections.abc import Callable
+from dataclasses import dataclass
+from operator import attrgetter
+
+from orbitsplit.protocol.messages import LinkMessage, TrafficKind
+from orbitsplit.records.events import Row, Transmission
+from orbitsplit.units import NEVER_US, compute_transmission_us
+
+MIN_KBIT_S = 1e-6
+
+
+@dataclass(slots=True, eq=False)
+class Transfer:
+    source: int
+    destination: int
+    message: LinkMessage
+    kind: TrafficKind
+    priority: int
+    remaining_bytes: float  # at `segment_us`
+    planned_kbit_s: float
+    link_kbit_s: float
+    close_us: int  # when the contact really ends
+    light_us: int
+    kbit_s: float = 0.0
+    segment_us: int = 0  # since when the rate has been `kbit_s`
+    finish_us: int = NEVER_US
+
+
+# A transfer that has ended, when it did, and whether all of it crossed.
+Completion = tuple[Transfer, int, bool]
+_get_priority = attrgetter("priority")
+
+
+class Channel:
+    def __init__(self, budget_kbit_s: float, log: list[Row]) -> None:
+        self._budget_kbit_s = budget_kbit_s
+        self._log = log
+        self._queue: list[Transfer] = []
+        self._active: list[Transfer] = []
+        self.next_event_us = NEVER_US
+
+    def is_empty(self) -> bool:
+        return not self._queue
+
+    def estimate_drain_us(self) -> int:
+        """Return when a channel with a single link will have sent its queue."""
+        head = self._queue[0]
+        byte_count = sum(transfer.remaining_bytes for transfer in self._queue)
+        return head.segment_us + compute_transmission_us(byte_count, head.link_kbit_s)
+
+    def add_transfer(self, time_us: int, transfer: Transfer) -> None:
+        """Queue `transfer`. The channel must have been advanced to `time_us`."""
+        bisect.insort(self._queue, transfer, key=_get_priority)
+        self.next_event_us = time_us
+
+    def update_rates(self, time_us: int, get_rate_factor: Callable[[int, int], float]) -> None:
+        """Apply a change of the links' rates. A transfer whose link is cut fails."""
+        for transfer in self._queue:
+            factor = get_rate_factor(transfer.source, transfer.destination)
+            if factor:
+                transfer.link_kbit_s = transfer.planned_kbit_s * factor
+            else:
+                transfer.close_us = min(transfer.close_us, time_us)
+            self.next_event_us = time_us
+
+    def advance_time(self, until_us: int) -> list[Completion]:
+        completions: list[Completion] = []
+        while self.next_event_us <= until_us:
+            self._allocate_rates(self.next_event_us, completions)
+        return completions
+
+    def _allocate_rates(self, time_us: int, completions: list[Completion]) -> None:
+        for transfer in self._active:
+            if transfer.finish_us <= time_us or transfer.close_us <= time_us:
+                is_complete = transfer.finish_us <= time_us
+                self._set_rate(transfer, time_us, 0.0)
+                self._queue.remove(transfer)
+                completions.append((transfer, time_us, is_complete))
+        free_kbit_s, active, closed = self._budget_kbit_s, [], []
+        used_kbit_s: dict[tuple[int, int], float] = {}
+        for transfer in self._queue:
+            if transfer.close_us <= time_us:
+                closed.append(transfer)
+                continue
+            link = (transfer.source, transfer.destination)
+            used = used_kbit_s.get(link, 0.0)
+            kbit_s = min(transfer.link_kbit_s - used, free_kbit_s)
+            if kbit_s > MIN_KBIT_S:
+                if kbit_s != transfer.kbit_s:
+                    self._set_rate(transfer, time_us, kbit_s)
+                active.append(transfer)
+                used_kbit_s[link] = used + kbit_s
+                free_kbit_s -= kbit_s
+                if free_kbit_s <= MIN_KBIT_S:
+                    break
+        for transfer in self._active:
+            if transfer.kbit_s and transfer not in active:
+                self._set_rate(transfer, time_us, 0.0)
+        for transfer in closed:
+            self._queue.remove(transfer)
+            completions.append((transfer, time_us, False))
+        self._active = active
+        self.next_event_us = min(
+            [min(transfer.finish_us, transfer.close_us) for transfer in active], default=NEVER_US
+        )
+
+    def _set_rate(self, transfer: Transfer, time_us: int, kbit_s: float) -> None:
+        if transfer.kbit_s and time_us > transfer.segment_us:
+            sent_bytes = min(
+                transfer.kbit_s * (time_us - transfer.segment_us) / 8000, transfer.remaining_bytes
+            )
+            transfer.remaining_bytes -= sent_bytes
+            self._log.append(
+                Transmission(
+                    transfer.segment_us,
+                    time_us,
+                    transfer.source,
+                    transfer.destination,
+                    sent_bytes,
+                    transfer.kind,
+                )
+            )
+        transfer.kbit_s, transfer.segment_us = kbit_s, time_us
+        if kbit_s:
+            transfer.finish_us = time_us + max(
+                compute_transmission_us(transfer.remaining_bytes, kbit_s), 1
+            )

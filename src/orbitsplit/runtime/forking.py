@@ -1,0 +1,100 @@
+"""Forks children that share the coordinator's imports and world."""
+
+import contextlib
+import ctypes
+import gc
+import os
+import signal
+import socket
+import struct
+import traceback
+from collections.abc import Callable, Iterator, Sequence
+
+from orbitsplit.errors import JobError
+from orbitsplit.runtime.processes import die_with_parent
+
+PR_SET_CHILD_SUBREAPER = 36
+MAX_FORKER_COUNT = 16
+CHILDREN_PER_FORKER = 8
+ChildMain = Callable[[int, socket.socket], None]
+
+
+def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, socket.socket]]:
+    """Run `main(index, stream)` in a new process for each index. Return each pid and other end.
+
+    A fork copies the page tables, which takes milliseconds. So short-lived forkers do it in
+    parallel, and this process adopts their children.
+    """
+    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    parent_pid = os.getpid()
+    forker_count = min(
+        len(os.sched_getaffinity(0)), MAX_FORKER_COUNT, -(-len(indices) // CHILDREN_PER_FORKER)
+    )
+    forkers = []
+    for first in range(forker_count):
+        channel, forker_channel = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        if (forker_pid := os.fork()) == 0:
+            with _exit_afterwards():
+                die_with_parent(parent_pid)
+                _close_descriptors(forker_channel.fileno())
+                for index in indices[first::forker_count]:
+                    _fork_child(index, main, forker_channel, parent_pid)
+        forker_channel.close()
+        forkers.append((forker_pid, channel))
+    children = {}
+    for forker_pid, channel in forkers:
+        with channel:
+            while (received := socket.recv_fds(channel, 16, 1))[0]:
+                index, pid = struct.unpack("<qq", received[0])
+                children[index] = (pid, socket.socket(fileno=received[1][0]))
+        os.waitpid(forker_pid, 0)
+    for _, stream in children.values():
+        with contextlib.suppress(ConnectionError):
+            stream.send(b"\0")
+    if len(children) < len(indices):
+        for pid, stream in children.values():
+            stream.close()
+            kill_child(pid)
+        raise JobError(f"only {len(children)} of {len(indices)} processes could be started")
+    return [children[index] for index in indices]
+
+
+def kill_child(pid: int) -> None:
+    os.kill(pid, signal.SIGKILL)
+    os.waitpid(pid, 0)
+
+
+def is_stopped(pid: int) -> bool:
+    """Return whether the child `pid` is stopped by a signal."""
+    return os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
+
+
+def _fork_child(index: int, main: ChildMain, channel: socket.socket, parent_pid: int) -> None:
+    parent_end, child_end = socket.socketpair()
+    if (pid := os.fork()) == 0:
+        with _exit_afterwards():
+            channel.close()
+            parent_end.close()
+            if child_end.recv(1):  # sent once the forker has exited
+                die_with_parent(parent_pid)
+                main(index, child_end)
+    socket.send_fds(channel, [struct.pack("<qq", index, pid)], [parent_end.fileno()])
+    parent_end.close()
+    child_end.close()
+
+
+def _close_descriptors(kept_descriptor: int) -> None:
+    """Close what was inherited. The objects that own it are never finalised in a child."""
+    gc.freeze()
+    os.closerange(3, kept_descriptor)
+    os.closerange(kept_descriptor + 1, 2**31 - 1)
+
+
+@contextlib.contextmanager
+def _exit_afterwards() -> Iterator[None]:
+    try:
+        yield
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)
+    os._exit(0)

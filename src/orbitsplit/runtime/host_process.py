@@ -1,0 +1,120 @@
+"""The event loop of a process that hosts nodes."""
+
+import resource
+import socket
+import traceback
+from collections import deque
+from pathlib import Path
+
+import msgspec
+
+from orbitsplit.errors import InputError, JobError
+from orbitsplit.runtime import control
+from orbitsplit.runtime.host import CommandLog, Host
+from orbitsplit.runtime.host_files import RunFiles
+from orbitsplit.runtime.peers import UnixPeers
+from orbitsplit.runtime.placement import Placement
+from orbitsplit.runtime.storage import DiskLostError
+from orbitsplit.runtime.transport import Connection, Poller
+from orbitsplit.runtime.world import World
+from orbitsplit.units import NEVER_US
+
+RESERVED_DESCRIPTOR_COUNT = 40
+_decode = msgspec.msgpack.Decoder(control.HostFrame).decode
+
+
+def count_free_descriptors(host_count: int) -> int:
+    """Return how many descriptors are left when every other host has connected."""
+    limit = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] % 2**32, 8192)
+    return max(limit - host_count - RESERVED_DESCRIPTOR_COUNT, 16)
+
+
+class HostProcess:
+    def __init__(self, stream: socket.socket) -> None:
+        self._poller = Poller()
+        self._coordinator = Connection(stream, self._poller, self._handle_frame)
+        self._requests: deque[control.Grant | control.CommandBatch] = deque()
+        self._received_tokens: set[int] = set()
+        self._command_report: control.Report | None = None
+
+    def run(
+        self,
+        world: World,
+        placement: Placement,
+        index: int,
+        run_directory: Path,
+        socket_directory: Path,
+        command_log: CommandLog,
+    ) -> None:
+        """Serve the coordinator until it closes the connection, or until a disk is lost."""
+        try:
+            descriptor_count = count_free_descriptors(placement.host_count)
+            self._peers = UnixPeers(
+                socket_directory, index, self._poller, self._handle_frame, descriptor_count // 2
+            )
+            files = RunFiles(world, run_directory, descriptor_count // 2)
+            self._host = Host(world, placement, index, files, self._peers.send_frame, command_log)
+            self._coordinator.send_frame(control.Report(NEVER_US, [], []))
+            self._serve_requests()
+        except DiskLostError:
+            return  # To the rest of the fleet, this is a crash like any other.
+        except Exception as error:
+            is_expected = isinstance(error, JobError | InputError | OSError)
+            self._coordinator.send_frame(
+                control.HostFailure(str(error) if is_expected else traceback.format_exc())
+            )
+            self._coordinator.flush_backlog()
+
+    def _serve_requests(self) -> None:
+        host, requests = self._host, self._requests
+        while not self._coordinator.is_closed:
+            self._poller.dispatch_events(0 if host.exchanges.has_work() else None)
+            if requests and self._try_request(requests[0]):
+                requests.popleft()
+            elif host.exchanges.has_work():
+                host.run_work()
+                if requests and self._try_request(requests[0]):
+                    requests.popleft()
+
+    def _try_request(self, request: control.Grant | control.CommandBatch) -> bool:
+        host = self._host
+        if isinstance(request, control.CommandBatch):
+            self._command_report = self._command_report or host.apply_commands(
+                request.time_us, request.commands
+            )
+            if self._peers.has_backlog():
+                return False
+            self._coordinator.send_frame(self._command_report)
+            self._command_report = None
+            return True
+        for token in request.tokens:
+            if (
+                token not in self._received_tokens
+                and control.get_token_sender(token) not in host.exchanges.lost_hosts
+            ):
+                return False
+        host.begin_slot(request.time_us, request.horizon_us)
+        if not host.is_ready():
+            return False
+        self._received_tokens.difference_update(request.tokens)
+        self._coordinator.send_frame(host.run_slot())
+        # A committed version must reach the experimenter before anything that follows from it.
+        self._coordinator.flush_backlog()
+        host.flush_slot()
+        return True
+
+    def _handle_frame(self, header: memoryview, payload: memoryview) -> None:
+        frame = _decode(header)
+        if isinstance(frame, control.Grant | control.CommandBatch):
+            self._requests.append(frame)
+        elif isinstance(frame, control.EnvelopeBatch):
+            self._received_tokens.add(frame.token)
+            self._host.add_envelopes(frame.envelopes)
+        elif isinstance(frame, control.PeerChanged):
+            self._peers.disconnect_host(frame.index)
+            if frame.is_alive:
+                self._host.exchanges.lost_hosts.discard(frame.index)
+            else:
+                self._host.exchanges.handle_lost_host(frame.index)
+        else:
+            self._host.exchanges.handle_frame(frame, payload)

@@ -1,0 +1,48 @@
+"""What the experimenter knows of a job from the nodes' observations."""
+
+from orbitsplit.protocol import observations as o
+from orbitsplit.protocol.record import NO_POSITION
+
+
+class Progress:
+    def __init__(self) -> None:
+        self.started: o.WriteObserved | None = None  # the highest write that began
+        self.confirmed: o.WriteObserved | None = None  # the highest that reached a quorum
+        self.relay_activities: dict[int, str] = {}
+        self._successors: dict[int, int] = {}
+        self.version = -1
+        self.commit_us = 0
+        self.acknowledged_count = self.defect_count = 0  # since the last commit
+
+    def handle_observation(self, observation: o.Observation) -> None:
+        match observation:
+            case o.RelayObserved():
+                self.relay_activities[observation.relay] = observation.activity
+            case o.WriteObserved():
+                if observation.position >= (self.started.position if self.started else NO_POSITION):
+                    self.started = observation
+                if observation.is_confirmed and observation.position > (
+                    self.confirmed.position if self.confirmed else NO_POSITION
+                ):
+                    self.confirmed = observation
+            case o.SuccessorChosen():
+                self._successors[observation.satellite] = observation.successor
+            case o.OutcomesReleased():
+                self.acknowledged_count += observation.acknowledged_count
+                self.defect_count += observation.defect_count
+            case o.VersionPublished() if observation.version.info.number > self.version:
+                self.version, self.commit_us = observation.version.info.number, observation.time_us
+                self.acknowledged_count = self.defect_count = 0
+
+    def get_aggregator(self) -> int | None:
+        return self.started.position[0].satellite if self.started else None
+
+    def get_successor(self) -> int | None:
+        aggregator = self.get_aggregator()
+        return None if aggregator is None else self._successors.get(aggregator)
+
+    def list_replicas(self) -> list[int]:
+        return [member.satellite for member in self.confirmed.members] if self.confirmed else []
+
+    def count_relays(self, activity: str) -> int:
+        return list(self.relay_activities.values()).count(activity)

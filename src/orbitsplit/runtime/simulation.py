@@ -1,0 +1,375 @@
+"""The main loop: it advances the clock, injects faults, and ends the job once it has drained."""
+
+from collections.abc import Iterable
+from operator import itemgetter
+from typing import Protocol
+
+from orbitsplit.errors import JobError
+from orbitsplit.protocol import observations as o
+from orbitsplit.protocol.record import ARCHIVE_COPY_COUNT, QUORUM_SIZE, Member
+from orbitsplit.protocol.stored import Reader
+from orbitsplit.records import events
+from orbitsplit.records.events import FaultFired, Row
+from orbitsplit.runtime import control
+from orbitsplit.runtime.cold_start import assign_epoch, check_against_history, create_first_write
+from orbitsplit.runtime.faults import FaultSchedule, get_trigger
+from orbitsplit.runtime.fleet import Fleet
+from orbitsplit.runtime.progress import Progress
+from orbitsplit.runtime.recovery import find_highest_record
+from orbitsplit.runtime.supervisor import Supervisor
+from orbitsplit.runtime.world import World
+from orbitsplit.units import NEVER_US, round_up, to_microseconds, to_seconds
+
+UNPLANNED = -1
+REPAIR_WINDOW_COUNT = 6  # how long the end of a job waits for lost copies to be rebuilt
+MAX_DEATHS_PER_HOST = 25  # between two commits
+LOGGED_OBSERVATIONS = (
+    events.HandoffStarted,
+    events.HandoffArrived,
+    events.TermStarted,
+    events.ReplicasChanged,
+)
+
+
+class Experimenter(Protocol):
+    """Whoever runs the simulation: it keeps the results and decides when training stops."""
+
+    def record_event(self, row: Row) -> None: ...
+
+    def save_payload(self, created: o.PayloadCreated) -> None: ...
+
+    def publish_version(self, published: o.VersionPublished) -> str | None:
+        """Take a committed version, possibly again. Return a reason to stop training, if any."""
+
+    def reserve_time(self, until_us: int) -> None:
+        """Make sure that a resumed job would continue after `until_us`."""
+
+    def show_progress(self) -> None:
+        """Called after every slot."""
+
+    def list_disks(self) -> list[Reader]:
+        """Return the satellites' disks. No node is running."""
+
+    def read_history(self) -> Iterable[Row]:
+        """Return the rows of the relays and the reader."""
+
+
+class Simulation:
+    def __init__(self, world: World, fleet: Fleet, experimenter: Experimenter) -> None:
+        self._world = world
+        self._timing = world.timing
+        self._fleet = fleet
+        self._experimenter = experimenter
+        self.progress = Progress()
+        self.supervisor = Supervisor(world, fleet)
+        self.faults = FaultSchedule(world, self.progress)
+        self.now_us = 0
+        self.stop_reason: str | None = None
+        self._stop_us = NEVER_US  # when the relays are told
+        self._is_stopped = False
+        max_time_s = world.scenario.stop.max_time_s
+        self._max_time_us = (
+            round_up(to_microseconds(max_time_s), self._timing.slot_us) if max_time_s else NEVER_US
+        )
+        self._reserved_us = self._check_us = 0
+        self._cold_start_us = self._drained_us = NEVER_US
+        self._fault_end_us = 0  # stalls are counted from here
+        self._seen_faults: set[int] = set()
+        self._death_counts: dict[int, int] = {}
+
+    def start(self, start_us: int, past_events: list[Row]) -> None:
+        """Boot the fleet. `start_us` is above 0 for a resumed job, which has `past_events`."""
+        self.now_us = self._fault_end_us = start_us
+        self._reserve_time()
+        fired = [
+            row
+            for row in past_events
+            if isinstance(row, FaultFired) and row.fault_index != UNPLANNED
+        ]
+        self.faults.skip_fired(fired, start_us)
+        active = [row for row in fired if row.end_us > start_us or row.kind == "move"]
+        for row in active:
+            if row.kind in ("crash", "pause"):
+                self.supervisor.hold_nodes(row.nodes, row.end_us)
+            else:
+                self._apply_fault(row)
+        for row in past_events:
+            if isinstance(row, events.TrainingStopped):
+                self.stop_reason, self._is_stopped, self._stop_us = row.reason, True, start_us
+                self.faults.cancel_faults()
+                self._fleet.apply_commands(start_us, [control.StopTraining()])
+        self._install_record("resume" if start_us else None, ground_boot_us=start_us)
+
+    def run(self) -> None:
+        """Run until training has stopped and the fleet has drained."""
+        while not self._is_finished():
+            self.run_slot()
+        end_us = self.now_us + self._timing.slot_us
+        self._fleet.apply_commands(end_us, [control.EndJob()])
+        while self._replace_dead_hosts():  # a replacement closes what its predecessor left open
+            self._fleet.apply_commands(end_us, [control.EndJob()])
+
+    def run_slot(self) -> None:
+        scheduled_us = min(
+            self.faults.get_next_us(),
+            self.supervisor.get_next_us(),
+            self._cold_start_us,
+            self._check_us,
+            NEVER_US if self._is_stopped else min(self._stop_us, self._max_time_us),
+        )
+        self.now_us = max(min(self._fleet.get_wake_us(), scheduled_us), self.now_us)
+        if self.now_us >= scheduled_us:
+            self._run_scheduled_actions()
+        horizon_us = self.now_us + self._timing.slot_us
+        if self._world.scenario.runtime.cell_lookahead:
+            horizon_us = max(
+                horizon_us,
+                min(self.faults.get_next_ground_us(), self.supervisor.get_next_ground_us()),
+            )
+        observations = self._fleet.run_slot(self.now_us, horizon_us)
+        for _, observation in sorted(observations, key=itemgetter(0)):
+            self._handle_observation(observation)
+        self._replace_dead_hosts()
+        self._experimenter.show_progress()
+
+    def request_stop(self, reason: str) -> None:
+        if self.stop_reason is None:
+            self.stop_reason, self._stop_us = reason, self.now_us + self._timing.slot_us
+
+    def describe_wait(self) -> str:
+        """Return what the round is waiting for, in words."""
+        progress, aggregator = self.progress, self.progress.get_aggregator()
+        if (
+            progress.confirmed is None
+            or aggregator is None
+            or self.supervisor.is_unavailable(aggregator)
+        ):
+            return "an aggregator"
+        relays = f"{progress.count_relays('training')} relays training, {progress.count_relays('submitting')} uploading"
+        if self._is_stopped:
+            return f"the drain ({relays})"
+        if not progress.confirmed.contribution_count:
+            return f"a first contribution ({relays})"
+        remaining_s = max(to_seconds(progress.confirmed.close_us - self.now_us), 0)
+        return f"its close in {remaining_s:.0f} s ({progress.confirmed.contribution_count} merged, {relays})"
+
+    def _run_scheduled_actions(self) -> None:
+        now_us = self.now_us
+        if now_us >= self._check_us:
+            self._reserve_time()
+            self._check_liveness()
+        if not self._is_stopped and now_us >= min(self._stop_us, self._max_time_us):
+            self.stop_reason, self._is_stopped, self._stop_us = (
+                self.stop_reason or "max_time",
+                True,
+                now_us,
+            )
+            self._experimenter.record_event(events.TrainingStopped(now_us, self.stop_reason))
+            self.faults.cancel_faults()
+            self._fleet.apply_commands(now_us, [control.StopTraining()])
+        for row in self.faults.pop_due(now_us):
+            self._experimenter.record_event(row)
+            self._apply_fault(row)
+            if row.end_us != NEVER_US and row.fault_index not in self._seen_faults:
+                self._seen_faults.add(row.fault_index)
+                self._fault_end_us = max(self._fault_end_us, row.end_us)
+        if now_us >= self.supervisor.get_next_us():
+            self.supervisor.end_due_faults(now_us)
+        if now_us >= self._cold_start_us:
+            self._cold_start_us = NEVER_US
+            if self._is_quorum_lost():
+                self._restart_fleet()
+
+    def _apply_fault(self, row: FaultFired) -> None:
+        if row.kind == "crash":
+            self._fleet.kill_processes(row.time_us, row.nodes)
+            self.supervisor.crash_nodes(row.time_us, row.nodes, row.disk, row.end_us)
+            self._watch_quorum()
+        elif row.kind == "pause":
+            self.supervisor.pause_nodes(row.time_us, row.nodes, row.end_us)
+        elif row.kind == "move":
+            self._fleet.apply_commands(
+                row.time_us, [control.MoveSensors(control.pack_nodes(row.nodes))]
+            )
+        else:
+            self.supervisor.start_link_fault(
+                row.time_us, row.kind, row.nodes, row.rate_factor, row.end_us
+            )
+
+    def _handle_observation(self, observation: o.Observation) -> None:
+        previous_version = self.progress.version
+        self.progress.handle_observation(observation)
+        if isinstance(observation, LOGGED_OBSERVATIONS):
+            self._experimenter.record_event(observation)
+        elif isinstance(observation, o.PayloadCreated):
+            self._experimenter.save_payload(observation)
+        elif isinstance(observation, o.WriteObserved):
+            self._watch_quorum()
+        elif isinstance(observation, o.VersionPublished):
+            self._death_counts.clear()
+            if reason := self._experimenter.publish_version(observation):
+                self.request_stop(reason)
+        if trigger := get_trigger(observation, self.progress.version > max(previous_version, 0)):
+            self.faults.handle_trigger(self.now_us, trigger)
+
+    def _replace_dead_hosts(self) -> bool:
+        """Treat the nodes of each host that died as crashed. Return whether there was one."""
+        time_us = self.now_us + self._timing.slot_us
+        dead_hosts = self._fleet.replace_dead_hosts(time_us)
+        for ranges in dead_hosts:
+            self.crash_unplanned(list(control.unpack_nodes(ranges)))
+        return bool(dead_hosts)
+
+    def crash_unplanned(self, nodes: list[int], disk: str = "intact") -> None:
+        """Restart `nodes`, which failed outside the scenario's schedule."""
+        time_us, names = self.now_us + self._timing.slot_us, self._world.names
+        self._death_counts[nodes[0]] = self._death_counts.get(nodes[0], 0) + 1
+        if self._death_counts[nodes[0]] > MAX_DEATHS_PER_HOST:
+            raise JobError(
+                f"the process of {names.format(nodes[0])} died {MAX_DEATHS_PER_HOST} times without a commit"
+            )
+        ground = [node for node in nodes if node >= names.satellite_count]
+        boot_us = time_us + self._timing.slot_us
+        ground_boot_us = self._get_ground_boot_us(boot_us)
+        self._experimenter.record_event(
+            FaultFired(
+                time_us, UNPLANNED, "crash", nodes, disk, ground_boot_us if ground else boot_us, 0.0
+            )
+        )
+        self.supervisor.crash_nodes(time_us, nodes, disk, boot_us)
+        self.supervisor.hold_nodes(ground, ground_boot_us)
+        self._watch_quorum()
+
+    def _get_ground_boot_us(self, time_us: int) -> int:
+        """Return a time after `time_us` that no cell has run ahead to."""
+        return round_up(time_us + self._timing.max_training_us, self._timing.slot_us)
+
+    def _watch_quorum(self) -> None:
+        if self._cold_start_us == NEVER_US and self._is_quorum_lost():
+            self._cold_start_us = round_up(
+                self.now_us + self._timing.failure_timeout_us, self._timing.slot_us
+            )
+
+    def _is_quorum_lost(self) -> bool:
+        writes = [write for write in (self.progress.started, self.progress.confirmed) if write]
+        replica_sets = [
+            members for write in writes for members in (write.members, write.old_members) if members
+        ]
+        return any(
+            sum(map(self.supervisor.is_alive, members)) < QUORUM_SIZE for members in replica_sets
+        )
+
+    def _restart_fleet(self) -> None:
+        names = self._world.names
+        node_count = names.satellite_count + names.relay_count + names.sensor_count
+        self.supervisor.crash_nodes(self.now_us, range(node_count), "intact", self.now_us)
+        self._install_record("quorum_lost", self._get_ground_boot_us(self.now_us))
+
+    def _install_record(self, reason: str | None, ground_boot_us: int) -> None:
+        world, names, now_us = self._world, self._world.names, self.now_us
+        write = (
+            find_highest_record(self._experimenter.list_disks()) if reason else None
+        ) or create_first_write(world)
+        if reason:
+            self._experimenter.record_event(events.ColdStarted(now_us, reason))
+            check_against_history(write.record, self._experimenter.read_history())
+        supervisor = self.supervisor
+        supervisor.hold_nodes(range(names.satellite_count), now_us)
+        supervisor.hold_nodes(
+            range(
+                names.satellite_count,
+                names.satellite_count + names.relay_count + names.sensor_count,
+            ),
+            ground_boot_us,
+        )
+        satellites = [
+            satellite
+            for satellite in range(names.satellite_count)
+            if supervisor.down_until_us[satellite] <= now_us
+        ]
+        try:
+            write = assign_epoch(world, write, now_us, satellites)
+        except JobError:
+            # Too few satellites are up. The start waits for the next that returns, if one does.
+            returns_us = [
+                supervisor.down_until_us[satellite] for satellite in range(names.satellite_count)
+            ]
+            next_us = min((time_us for time_us in returns_us if time_us > now_us), default=NEVER_US)
+            if next_us == NEVER_US:
+                raise
+            self._cold_start_us = next_us
+            return
+        record = write.record
+        self.progress.confirmed = None
+        self.progress.started = o.WriteObserved(
+            now_us, record.get_position(), False, record.members, (), (), -1, 0, 0
+        )
+        supervisor.end_due_faults(now_us, [control.InstallRecord(write)])
+
+    def _reserve_time(self) -> None:
+        self._check_us = round_up(self.now_us + self._timing.round_us // 2, self._timing.slot_us)
+        self._experimenter.reserve_time(
+            self._get_ground_boot_us(self._check_us) + 2 * self._timing.slot_us
+        )
+        self._world.prepare(self.now_us)
+
+    def _check_liveness(self) -> None:
+        progress = self.progress
+        gap_us = self.now_us - max(progress.commit_us, self._fault_end_us)
+        is_empty = not progress.acknowledged_count and not (
+            progress.confirmed and progress.confirmed.contribution_count
+        )
+        if (
+            progress.defect_count
+            and is_empty
+            and not self._is_stopped
+            and gap_us > self._timing.round_us + 3 * self._timing.pass_window_us
+        ):
+            raise JobError(
+                f"training diverged: all {progress.defect_count} contributions after version "
+                f"{progress.version} had non-finite or out-of-range values; lower training.learning_rate"
+            )
+        limit_s = self._world.scenario.stop.max_commit_gap_s
+        if gap_us > to_microseconds(limit_s) + self._timing.round_us and not (
+            self._is_stopped and self._is_round_empty()
+        ):
+            raise JobError(
+                f"no version committed for stop.max_commit_gap_s = {limit_s:g} s after version "
+                f"{progress.version}; the round was waiting for {self.describe_wait()}"
+            )
+
+    def _is_round_empty(self) -> bool:
+        write = self.progress.confirmed
+        return write is not None and write is self.progress.started and not write.contribution_count
+
+    def _is_finished(self) -> bool:
+        if not self._is_stopped or not self._is_round_empty() or not self._are_relays_drained():
+            return False
+        self._drained_us = min(self._drained_us, self.now_us)
+        return (
+            self._is_repaired()
+            or self.now_us - self._drained_us > REPAIR_WINDOW_COUNT * self._timing.pass_window_us
+        )
+
+    def _are_relays_drained(self) -> bool:
+        """A relay that stays out of reach is given up, and its contribution is recorded as lost."""
+        since_us = max(self._stop_us, self._fault_end_us)
+        if self.now_us - since_us > to_microseconds(self._world.scenario.stop.max_commit_gap_s):
+            return True
+        first_relay, activities = self._world.names.satellite_count, self.progress.relay_activities
+        for relay in range(self._world.names.relay_count):
+            activity = activities.get(relay, "submitting")  # unknown after a resume
+            down_until_us = self.supervisor.down_until_us.get(first_relay + relay)
+            if activity != "idle" and (
+                down_until_us is None or (activity == "submitting" and down_until_us != NEVER_US)
+            ):
+                return False
+        return True
+
+    def _is_repaired(self) -> bool:
+        write = self.progress.confirmed
+        if write is None or write.old_members or len(write.holders) < ARCHIVE_COPY_COUNT:
+            return False
+        holders = [Member(holder.satellite, holder.incarnation) for holder in write.holders]
+        is_archived = all(holder.version_count > write.version for holder in write.holders)
+        return is_archived and all(map(self.supervisor.is_alive, [*write.members, *holders]))

@@ -1,0 +1,71 @@
+"""Starts and kills the host processes of one machine."""
+
+import os
+import shutil
+import signal
+import socket
+from pathlib import Path
+from typing import Any, Protocol
+
+from orbitsplit.runtime.fleet import describe_process
+from orbitsplit.runtime.forking import fork_children, is_stopped
+from orbitsplit.runtime.host import CommandLog
+from orbitsplit.runtime.host_process import HostProcess
+from orbitsplit.runtime.placement import Placement
+from orbitsplit.runtime.world import World
+
+
+class Spawner(Protocol):
+    def start_hosts(self, hosts: list[int], command_log: CommandLog) -> list[socket.socket]:
+        """Start `hosts`, and return the coordinator's connection to each."""
+
+    def kill_hosts(self, hosts: list[int]) -> None: ...
+
+    def list_stopped_hosts(self) -> list[int]: ...
+
+    def describe_processes(self) -> list[dict[str, Any]]: ...
+
+    def close(self) -> None: ...
+
+
+class ForkSpawner:
+    def __init__(self, world: World, placement: Placement, run_directory: Path) -> None:
+        self._world = world
+        self._placement = placement
+        self._run_directory = run_directory
+        self._socket_directory = run_directory / "sockets"
+        shutil.rmtree(self._socket_directory, ignore_errors=True)
+        self._socket_directory.mkdir(mode=0o700)
+        self._pids: dict[int, int] = {}
+        self._descriptions: dict[int, dict[str, Any]] = {}
+
+    def start_hosts(self, hosts: list[int], command_log: CommandLog) -> list[socket.socket]:
+        def run_host(index: int, stream: socket.socket) -> None:
+            # A socket's path is limited to 107 bytes, which a run directory's may exceed.
+            directory = Path(f"/proc/self/fd/{os.open(self._socket_directory, os.O_PATH)}")
+            HostProcess(stream).run(
+                self._world, self._placement, index, self._run_directory, directory, command_log
+            )
+
+        children = fork_children(hosts, run_host)
+        for host, (pid, _) in zip(hosts, children, strict=True):
+            self._pids[host] = pid
+            self._descriptions[host] = describe_process(self._world, self._placement, host, pid)
+        return [stream for _, stream in children]
+
+    def kill_hosts(self, hosts: list[int]) -> None:
+        pids = [self._pids.pop(host) for host in hosts if host in self._pids]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        for pid in pids:
+            os.waitpid(pid, 0)
+
+    def list_stopped_hosts(self) -> list[int]:
+        return [host for host, pid in self._pids.items() if is_stopped(pid)]
+
+    def describe_processes(self) -> list[dict[str, Any]]:
+        return [self._descriptions[host] for host in sorted(self._pids)]
+
+    def close(self) -> None:
+        self.kill_hosts(list(self._pids))
+        shutil.rmtree(self._socket_directory, ignore_errors=True)

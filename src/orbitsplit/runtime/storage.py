@@ -1,0 +1,171 @@
+"""A node's disk: one SQLite table of keys and values, in the node's own directory."""
+
+import contextlib
+import os
+import shutil
+import sqlite3
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+from orbitsplit.errors import JobError
+from orbitsplit.protocol.stored import Reader
+from orbitsplit.records.files import FORMAT_VERSION
+
+DATABASE_NAME = "node.sqlite"
+CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+PAGE_BYTES = 16384
+CHECKPOINT_PAGE_COUNT = 128
+
+
+class DiskLostError(RuntimeError):
+    """The disk was deleted, replaced or corrupted under a running node, which must now crash."""
+
+
+class Database:
+    """An open disk. It refuses to go on if anything else has touched its files."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._path = str(directory / DATABASE_NAME)
+        self._connection: sqlite3.Connection | None = None
+        self._is_synchronous = True
+        try:
+            with self._translate_errors():
+                if os.path.exists(self._path):
+                    self._connect().execute(
+                        "SELECT count(*), sum(length(value)) FROM entries"
+                    ).fetchone()
+        except DiskLostError:
+            pass  # The node boots with an empty disk, which the protocol repairs.
+        self._fingerprint = self._read_fingerprint()
+
+    def read(self, key: str) -> bytes | None:
+        self._check_fingerprint()
+        if self._fingerprint[0] is None:
+            return None
+        with self._translate_errors():
+            row = (
+                self._connect()
+                .execute("SELECT value FROM entries WHERE key = ?", (key,))
+                .fetchone()
+            )
+        self._fingerprint = self._read_fingerprint()
+        return row[0] if row and isinstance(row[0], bytes) else None
+
+    def commit(self, stores: Mapping[str, bytes | None], needs_sync: bool) -> None:
+        """Apply `stores` atomically. With `needs_sync`, they survive a power loss on return."""
+        self._check_fingerprint()
+        with self._translate_errors():
+            connection = self._connect()
+            if needs_sync != self._is_synchronous:
+                self._is_synchronous = needs_sync
+                connection.execute(f"PRAGMA synchronous = {'FULL' if needs_sync else 'NORMAL'}")
+            connection.execute("BEGIN IMMEDIATE")
+            for key, value in stores.items():
+                if value is None:
+                    connection.execute("DELETE FROM entries WHERE key = ?", (key,))
+                else:
+                    connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
+            connection.execute("COMMIT")
+        previous, self._fingerprint = self._fingerprint, self._read_fingerprint()
+        before, after = previous[0], self._fingerprint[0]
+        if after is None or (before and before[0] != after[0]):
+            raise DiskLostError(f"{self._directory} was replaced during a write")
+
+    def copy_to(self, path: Path) -> None:
+        """Write a snapshot to `path`. An empty file is the snapshot of an empty disk."""
+        self._check_fingerprint()
+        path.write_bytes(b"")
+        if self._fingerprint[0] is not None:
+            with self._translate_errors():
+                path.write_bytes(self._connect().serialize())
+            self._fingerprint = self._read_fingerprint()
+
+    def release_descriptors(self) -> None:
+        """Close the files until the next access."""
+        if self._connection:
+            is_unchanged = self._fingerprint == self._read_fingerprint()
+            with contextlib.suppress(sqlite3.Error):
+                self._connection.close()
+            self._connection = None
+            if is_unchanged:
+                self._fingerprint = self._read_fingerprint()
+
+    def _connect(self) -> sqlite3.Connection:
+        if self._connection is None:
+            self._directory.mkdir(parents=True, exist_ok=True)
+            self._connection = sqlite3.connect(self._path, isolation_level=None)
+            self._is_synchronous = True
+            self._connection.executescript(
+                f"PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+                f"PRAGMA secure_delete = OFF; PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGE_COUNT};"
+            )
+            if self._connection.execute("PRAGMA user_version").fetchone()[0] == 0:
+                self._connection.executescript(
+                    "BEGIN; CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB);"
+                    f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+                )
+        return self._connection
+
+    def _read_fingerprint(self) -> list[tuple[int, int, int] | None]:
+        fingerprint: list[tuple[int, int, int] | None] = []
+        for path in (self._path, self._path + "-wal"):
+            try:
+                status = os.stat(path)
+            except (FileNotFoundError, NotADirectoryError):
+                status = None
+            fingerprint.append(
+                (status.st_ino, status.st_size, status.st_mtime_ns)
+                if status and status.st_size
+                else None
+            )
+        return fingerprint
+
+    def _check_fingerprint(self) -> None:
+        if self._read_fingerprint() != self._fingerprint:
+            raise DiskLostError(f"{self._directory} was changed from outside")
+
+    @contextlib.contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.Error as error:
+            code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            if code in CORRUPTION_CODES or code == sqlite3.SQLITE_ERROR:
+                if self._connection:
+                    self._connection.close()
+                self._connection = None
+                erase_disk(self._directory)
+            elif os.path.exists(self._path) or code == sqlite3.SQLITE_FULL:
+                raise JobError(f"{self._path}: {error}") from error
+            raise DiskLostError(f"{self._path}: {error}") from error
+
+
+def erase_disk(directory: Path) -> None:
+    shutil.rmtree(directory, ignore_errors=True)
+    directory.mkdir(parents=True, exist_ok=True)
+
+
+@contextlib.contextmanager
+def open_for_reading(directory: Path) -> Iterator[Reader]:
+    """Yield a reader of a disk that no node is using. What is corrupt or absent reads as None."""
+    path = directory / DATABASE_NAME
+    with contextlib.ExitStack() as stack:
+        connection = None
+        # Without a write-ahead log, `immutable` reads the file without creating one beside it.
+        mode = "mode=ro" if path.with_name(path.name + "-wal").exists() else "immutable=1"
+        with contextlib.suppress(sqlite3.Error):
+            if path.exists():
+                connection = sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", uri=True)
+                stack.callback(connection.close)
+
+        def read(key: str) -> bytes | None:
+            row = None
+            with contextlib.suppress(sqlite3.DatabaseError):
+                if connection:
+                    row = connection.execute(
+                        "SELECT value FROM entries WHERE key = ?", (key,)
+                    ).fetchone()
+            return row[0] if row and isinstance(row[0], bytes) else None
+
+        yield read
