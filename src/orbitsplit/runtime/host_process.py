@@ -4,18 +4,18 @@ import resource
 import socket
 import traceback
 from collections import deque
-from pathlib import Path
+from collections.abc import Callable
 
 import msgspec
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.runtime import control
 from orbitsplit.runtime.host import CommandLog, Host
-from orbitsplit.runtime.host_files import RunFiles
-from orbitsplit.runtime.peers import UnixPeers
+from orbitsplit.runtime.host_files import HostFiles
+from orbitsplit.runtime.peers import Peers
 from orbitsplit.runtime.placement import Placement
 from orbitsplit.runtime.storage import DiskLostError
-from orbitsplit.runtime.transport import Connection, Poller
+from orbitsplit.runtime.transport import Connection, FrameHandler, Poller
 from orbitsplit.runtime.world import World
 from orbitsplit.units import NEVER_US
 
@@ -42,17 +42,18 @@ class HostProcess:
         world: World,
         placement: Placement,
         index: int,
-        run_directory: Path,
-        socket_directory: Path,
+        create_peers: Callable[[Poller, FrameHandler, int], Peers],
+        create_files: Callable[[int], HostFiles],
         command_log: CommandLog,
     ) -> None:
-        """Serve the coordinator until it closes the connection, or until a disk is lost."""
+        """Serve the coordinator until it closes the connection, or until a disk is lost.
+
+        The last argument of each factory is the number of descriptors that it may keep open.
+        """
         try:
             descriptor_count = count_free_descriptors(placement.host_count)
-            self._peers = UnixPeers(
-                socket_directory, index, self._poller, self._handle_frame, descriptor_count // 2
-            )
-            files = RunFiles(world, run_directory, descriptor_count // 2)
+            self._peers = create_peers(self._poller, self._handle_frame, descriptor_count // 2)
+            files = create_files(descriptor_count // 2)
             self._host = Host(world, placement, index, files, self._peers.send_frame, command_log)
             self._coordinator.send_frame(control.Report(NEVER_US, [], []))
             self._serve_requests()

@@ -4,13 +4,16 @@ import os
 import shutil
 import signal
 import socket
+from functools import partial
 from pathlib import Path
 from typing import Any, Protocol
 
 from orbitsplit.runtime.fleet import describe_process
 from orbitsplit.runtime.forking import fork_children, is_stopped
 from orbitsplit.runtime.host import CommandLog
+from orbitsplit.runtime.host_files import RunFiles
 from orbitsplit.runtime.host_process import HostProcess
+from orbitsplit.runtime.peers import UnixPeers
 from orbitsplit.runtime.placement import Placement
 from orbitsplit.runtime.world import World
 
@@ -44,7 +47,12 @@ class ForkSpawner:
             # A socket's path is limited to 107 bytes, which a run directory's may exceed.
             directory = Path(f"/proc/self/fd/{os.open(self._socket_directory, os.O_PATH)}")
             HostProcess(stream).run(
-                self._world, self._placement, index, self._run_directory, directory, command_log
+                self._world,
+                self._placement,
+                index,
+                partial(UnixPeers, directory, index),
+                partial(RunFiles, self._world, self._run_directory),
+                command_log,
             )
 
         children = fork_children(hosts, run_host)
