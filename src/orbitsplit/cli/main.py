@@ -65,10 +65,10 @@ def print_plan(
     scenario: ScenarioPath, overrides: Overrides = None, as_json: JsonFlag = False
 ) -> None:
     """Dry run: passes, gaps, skew, bytes, memory and feasibility."""
-    from orbitsplit.experiment.preview import format_preview, preview_scenario
-    from orbitsplit.scenario import load_scenario
+    from orbitsplit.experiment.launcher import plan_job
+    from orbitsplit.experiment.preview_text import format_preview
 
-    preview = preview_scenario(load_scenario(scenario, overrides or ()))
+    preview = plan_job(scenario, overrides=overrides or ())
     print(_format_json(preview) if as_json else format_preview(preview))
 
 
@@ -223,7 +223,8 @@ def _exit_with_error(error: Exception, exit_status: ExitStatus) -> NoReturn:
 
 
 def main() -> None:
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Pre-emption cleans up like Ctrl-C.
+    for signal_number in (signal.SIGINT, signal.SIGTERM):  # Pre-emption cleans up like Ctrl-C.
+        signal.signal(signal_number, signal.default_int_handler)
     sys.path.append(os.getcwd())  # For "module:function" factories; last, so it shadows nothing.
     try:
         app(prog_name="orbitsplit")
