@@ -153,6 +153,7 @@ class UplinkOffer(Envelope):
     """Relay `peer` has queued `message`. The satellite's link model owns the shared uplink."""
 
     kind: TrafficKind
+    rate_factor: float
 
 
 class EnvelopeBatch(Frame):

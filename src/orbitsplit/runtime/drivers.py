@@ -34,6 +34,7 @@ class Driver:
         self._history_name = format_history_name(world, node)
         self._link_log_name = f"links/{world.names.format(node)}.log"
         self._inbox: list[tuple[int, int, int, int, AnyEnvelope]] = []
+        self.have_rates_changed = False
         self.context = NodeContext(world, node, boot_us, self)
 
     def read(self, key: str) -> bytes | None:
@@ -67,6 +68,9 @@ class Driver:
         links.receive_offers(
             now_us, [envelope for envelope in due if isinstance(envelope, UplinkOffer)]
         )
+        if self.have_rates_changed:
+            self.have_rates_changed = False
+            links.update_rates(now_us)
         if links.envelopes:
             due += [envelope for envelope in links.envelopes if envelope.arrival_us <= now_us]
             links.envelopes = [
@@ -81,6 +85,12 @@ class Driver:
         effects = self.context.take_effects()
         links.transmit_messages(now_us, effects.sends)
         return effects
+
+    def cut_links(self, now_us: int) -> None:
+        """End the transfers of a node that has just been paused. Nobody is told."""
+        self.links.receive_offers(now_us, [])
+        self.links.update_rates(now_us)
+        self.links.envelopes.clear()
 
     def write_effects(self, effects: Effects) -> None:
         """Write the slot's history and stores. Its envelopes may leave the process afterwards."""

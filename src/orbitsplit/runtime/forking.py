@@ -84,10 +84,16 @@ def _fork_child(index: int, main: ChildMain, channel: socket.socket, parent_pid:
 
 
 def _close_descriptors(kept_descriptor: int) -> None:
-    """Close what was inherited. The objects that own it are never finalised in a child."""
+    """Close the inherited sockets and pollers, whose owners a child never finalises.
+
+    Regular files stay open: a cache may drop a memory map, which then closes its own descriptor.
+    """
     gc.freeze()
-    os.closerange(3, kept_descriptor)
-    os.closerange(kept_descriptor + 1, 2**31 - 1)
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):  # the listing's own descriptor is closed by now
+            is_file = os.readlink(f"/proc/self/fd/{descriptor}").startswith("/")
+            if descriptor > 2 and descriptor != kept_descriptor and not is_file:
+                os.close(descriptor)
 
 
 @contextlib.contextmanager

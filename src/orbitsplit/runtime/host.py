@@ -146,8 +146,8 @@ class Host:
                 self._end_job(time_us)
         if isinstance(command, control.StopNodes | control.SetPaused | control.SetLinkFault):
             for node, driver in self._drivers.items():
+                driver.have_rates_changed = True
                 if driver.links.get_wake_us() != NEVER_US:
-                    driver.links.update_rates(time_us)
                     self._schedule_node(node, time_us)
 
     def _start_nodes(self, time_us: int, nodes: NodeRanges) -> None:
@@ -180,7 +180,8 @@ class Host:
     def _pause_nodes(self, time_us: int, command: control.SetPaused) -> None:
         for node in self._select_nodes(command.nodes):
             driver = self._drivers.get(node)
-            if command.is_paused:
+            if driver and command.is_paused:
+                driver.cut_links(time_us)
                 self._wake_times.pop(node, None)
                 self.exchanges.runnable.pop(node - self._world.names.satellite_count, None)
             elif driver:

@@ -55,7 +55,7 @@ class Links:
 
     def transmit_messages(self, now_us: int, sends: list[Send]) -> None:
         for satellite, message, kind in sends:
-            if self._conditions.get_rate_factor(self._node, satellite):
+            if factor := self._conditions.get_rate_factor(self._node, satellite):
                 self._counter += 1
                 self.envelopes.append(
                     UplinkOffer(
@@ -67,6 +67,7 @@ class Links:
                         self._node,
                         message,
                         kind,
+                        factor,
                     )
                 )
             else:
@@ -116,7 +117,7 @@ class SatelliteLinks(Links):
         for offer in offers:
             if offer.arrival_us == now_us:  # an earlier one waited out a pause
                 transfer = self._create_transfer(
-                    offered_us, offer.peer, self._node, offer.message, offer.kind
+                    offered_us, offer.peer, self._node, offer.message, offer.kind, offer.rate_factor
                 )
                 if transfer is None:
                     self._report_undelivered(now_us, offer.peer, self._node, offer.message)
@@ -126,7 +127,6 @@ class SatelliteLinks(Links):
             self._complete_transfers(now_us, self._uplink.advance_time(now_us))
 
     def update_rates(self, now_us: int) -> None:
-        self.receive_offers(now_us, [])
         for channel in (self._uplink, self._downlink, *self._crosslinks.values()):
             channel.update_rates(now_us, self._conditions.get_rate_factor)
             self._complete_transfers(now_us, channel.advance_time(now_us))
@@ -138,7 +138,8 @@ class SatelliteLinks(Links):
         if len(sends) > 1:
             sends.sort(key=lambda send: TRAFFIC_PRIORITIES[send[2]])
         for destination, message, kind in sends:
-            transfer = self._create_transfer(now_us, self._node, destination, message, kind)
+            factor = self._conditions.get_rate_factor(self._node, destination)
+            transfer = self._create_transfer(now_us, self._node, destination, message, kind, factor)
             if transfer is None:
                 self._report_undelivered(now_us, self._node, destination, message)
                 continue
@@ -187,12 +188,17 @@ class SatelliteLinks(Links):
         return self._region_qualities[int(self._world.relays.region_index[relay])]
 
     def _create_transfer(
-        self, time_us: int, source: int, destination: int, message: LinkMessage, kind: TrafficKind
+        self,
+        time_us: int,
+        source: int,
+        destination: int,
+        message: LinkMessage,
+        kind: TrafficKind,
+        factor: float,
     ) -> Transfer | None:
         """Return None if the link is closed at `time_us`."""
         plan = self._world.plan
         contact = plan.get_contact(source, destination, time_us)
-        factor = self._conditions.get_rate_factor(source, destination)
         if contact is None or not factor:
             return None
         close_us = plan.get_real_end_us(contact) if self._has_contact_faults else contact.end_us
