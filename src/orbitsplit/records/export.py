@@ -1,0 +1,205 @@
+"""The history and the transmission log as JSON Lines."""
+
+import itertools
+from collections.abc import Callable, Iterable, Iterator
+from operator import attrgetter
+from typing import Any, TextIO
+
+import msgspec
+
+from orbitsplit.errors import InputError
+from orbitsplit.records import events
+from orbitsplit.records.events import Row
+from orbitsplit.records.names import format_contribution_id, parse_contribution_id
+from orbitsplit.records.run import Run
+from orbitsplit.units import NEVER_US, SECOND_US, to_microseconds, to_seconds
+
+Entry = dict[str, Any]
+
+EVENT_NAMES: dict[type[Row], str] = {
+    events.RelayAdopted: "version_adopted",
+    events.SensorAdopted: "version_adopted",
+    events.ReaderAdopted: "version_adopted",
+    events.ContributionSent: "contribution_sent",
+    events.UploadSent: "upload_sent",
+    events.ContributionAcknowledged: "contribution_acknowledged",
+    events.ContributionRefused: "contribution_refused",
+    events.ContributionLost: "contribution_lost",
+    events.ContributionSuperseded: "contribution_superseded",
+    events.TrainingStarted: "training_started",
+    events.TrainingFinished: "training_finished",
+    events.GradientsSent: "gradients_sent",
+    events.SensorMoved: "sensor_moved",
+    events.StepSent: "step_sent",
+    events.StepApplied: "step_applied",
+    events.StepRefused: "step_refused",
+    events.StepAbandoned: "step_abandoned",
+    events.GradientRefused: "gradient_refused",
+    events.HandoffStarted: "handoff_started",
+    events.HandoffArrived: "handoff_arrived",
+    events.TermStarted: "term_started",
+    events.ReplicasChanged: "replicas_changed",
+    events.FaultFired: "fault_fired",
+    events.ColdStarted: "cold_started",
+    events.TrainingStopped: "training_stopped",
+}
+_LINES_PER_WRITE = 4096
+
+
+def write_history(
+    run: Run, stream: TextIO, links: bool = False, contribution: str | None = None
+) -> None:
+    """Write the clients' history, the transmissions (`links`) or one contribution's rows.
+
+    Lines are ordered by time and then by client, so the output does not depend on placement.
+    """
+    if links and contribution is not None:
+        raise InputError("--links and --contribution cannot be combined")
+    entries: Iterator[Entry]
+    if links:
+        entries = _export_transmissions(run)
+    elif contribution is not None:
+        entries = iter(_trace_contribution(run, contribution))
+    else:
+        entries = map(_RowFormatter(run).format_row, _sort_history(run.read_history()))
+    encoder = msgspec.json.Encoder()
+    while batch := list(itertools.islice(entries, _LINES_PER_WRITE)):
+        stream.write(encoder.encode_lines(batch).decode())
+
+
+def _sort_history(rows: Iterable[Row]) -> list[Row]:
+    """Sort by time, tier and index. The sorts are stable, which keeps each client's own order."""
+    reader_rows: list[Row] = []
+    relay_rows: list[Row] = []
+    sensor_rows: list[Row] = []
+    for row in rows:
+        if isinstance(row, events.SensorRow):
+            sensor_rows.append(row)
+        else:
+            (relay_rows if isinstance(row, events.RelayRow) else reader_rows).append(row)
+    relay_rows.sort(key=attrgetter("relay"))
+    sensor_rows.sort(key=attrgetter("sensor"))
+    return sorted(reader_rows + relay_rows + sensor_rows, key=attrgetter("time_us"))
+
+
+def _export_transmissions(run: Run) -> Iterator[Entry]:
+    order = attrgetter("time_us", "source_node", "destination_node")
+    for row in sorted(run.read_transmissions(), key=order):
+        yield {
+            "source": run.names.format(row.source_node),
+            "destination": run.names.format(row.destination_node),
+            "start_s": to_seconds(row.time_us),
+            "end_s": to_seconds(row.end_us),
+            "byte_count": int(row.byte_count) if row.byte_count.is_integer() else row.byte_count,
+            "kind": row.kind,
+        }
+
+
+def _trace_contribution(run: Run, contribution_id: str) -> list[Entry]:
+    """Return the rows from the adoption of the base version to the version that merged it."""
+    relay, base_version = parse_contribution_id(contribution_id)
+    rows: list[Row] = []
+    deliveries: list[events.RelayAdopted | events.ReaderAdopted] = []
+    for row in run.read_history():
+        if isinstance(row, events.StepRow):
+            if row.relay == relay and row.base_version == base_version:
+                rows.append(row)
+        elif isinstance(row, events.ReaderAdopted):
+            deliveries.append(row)
+        elif isinstance(row, events.RelayRow) and row.relay == relay:
+            if isinstance(row, events.RelayAdopted):
+                deliveries.append(row)
+            elif getattr(row, "base_version", None) == base_version:
+                rows.append(row)
+    merges = [
+        (manifest, entry)
+        for manifest in run.manifests
+        for entry in manifest.get("contributions", ())
+        if entry["id"] == contribution_id
+    ]
+    if not rows and not merges:
+        raise InputError(f"{run.path} has no contribution {contribution_id!r}")
+    merged_versions = {manifest["version"] for manifest, _ in merges}
+    rows += [
+        row
+        for row in deliveries
+        if row.version in merged_versions
+        or (row.version == base_version and isinstance(row, events.RelayAdopted))
+    ]
+    times_us = [row.time_us for row in rows]
+    times_us += [to_microseconds(manifest["time_s"]) for manifest, _ in merges]
+    first_us, last_us = min(times_us), max(times_us)
+    fleet_rows = [row for row in run.read_events() if first_us <= row.time_us <= last_us]
+    entries = list(map(_RowFormatter(run).format_row, _sort_history(rows) + fleet_rows))
+    entries += [
+        {
+            "time_s": manifest["time_s"],
+            "client": "fleet",
+            "event": "contribution_merged",
+            **entry,
+            "version": manifest["version"],
+            "digest": manifest["digest"],
+        }
+        for manifest, entry in merges
+    ]
+    return sorted(entries, key=lambda entry: entry["time_s"])
+
+
+def _convert_time(time_us: int) -> float | None:
+    return None if time_us >= NEVER_US else to_seconds(time_us)
+
+
+class _RowFormatter:
+    """Converts rows to the public names: nodes by name, times in seconds, digests in hex."""
+
+    def __init__(self, run: Run) -> None:
+        format_satellite = "satellite-{}".format
+        # Stored field -> (exported key, conversion). Other fields are exported unchanged.
+        self._conversions: dict[str, tuple[str, Callable[[Any], object]]] = {
+            "digest": ("digest", bytes.hex),
+            "payload_digest": ("payload_digest", bytes.hex),
+            "relay": ("relay", "relay-{}".format),
+            "satellite": ("satellite", format_satellite),
+            "successor": ("successor", format_satellite),
+            "predecessor": ("predecessor", format_satellite),
+            "satellites": ("satellites", lambda items: list(map(format_satellite, items))),
+            "sensors": ("sensors", lambda items: [f"sensor-{item}" for item in items]),
+            "nodes": ("nodes", lambda items: list(map(run.names.format, items))),
+            "sets_at_us": ("sets_at_s", _convert_time),
+            "end_us": ("end_s", _convert_time),
+            # As numbers, 64-bit values would be rounded by JavaScript and jq.
+            "checksums": ("checksums", lambda items: [f"{item:016x}" for item in items]),
+        }
+
+    def format_row(self, row: Row) -> Entry:
+        entry: Entry = {"time_s": row.time_us / SECOND_US}
+        if isinstance(row, events.StepRow):  # Most rows are steps, so they bypass the loop.
+            entry["client"] = f"sensor-{row.sensor}"
+            entry["event"] = EVENT_NAMES[type(row)]
+            entry["relay"] = f"relay-{row.relay}"
+            entry["attachment"] = row.attachment
+            entry["base_version"] = row.base_version
+            entry["step"] = row.step
+            fields = row.__struct_fields__[len(events.StepRow.__struct_fields__) :]
+        elif isinstance(row, events.SensorRow):
+            entry.update(client=f"sensor-{row.sensor}", event=EVENT_NAMES[type(row)])
+            fields = row.__struct_fields__[2:]
+        elif isinstance(row, events.RelayRow):
+            entry.update(client=f"relay-{row.relay}", event=EVENT_NAMES[type(row)])
+            fields = row.__struct_fields__[2:]
+        else:
+            client = "reader" if isinstance(row, events.ReaderAdopted) else "fleet"
+            entry.update(client=client, event=EVENT_NAMES[type(row)])
+            fields = row.__struct_fields__[1:]
+        if isinstance(row, events.ContributionRow):
+            entry["id"] = format_contribution_id(row.relay, row.base_version)
+        for field in fields:
+            value = getattr(row, field)
+            if field in self._conversions:
+                key, convert = self._conversions[field]
+                entry[key] = convert(value)
+            else:
+                entry[field] = value
+        if isinstance(row, events.ContributionSent | events.UploadSent):
+            entry["peer"] = entry.pop("satellite")
+        return entry

@@ -1,0 +1,194 @@
+"""F2: transmissions stay inside open contacts, link rates and satellites' shared budgets.
+
+Each transmission has a constant rate, so a sweep over starts and ends finds the peak total rate
+of a link or a satellite. The only tolerance is one microsecond at each end of a transmission.
+"""
+
+import statistics
+from collections.abc import Callable
+
+import numpy as np
+
+from orbitsplit.records.events import FaultFired
+from orbitsplit.verify.evidence import Evidence, format_time
+from orbitsplit.verify.links import BoolArray, Contacts, FloatArray, IntArray
+from orbitsplit.verify.measures import compute_inclusion_waits
+from orbitsplit.verify.progress import report_missing_contacts
+from orbitsplit.verify.verdict import Check
+
+ROUNDING_US = 1
+# Loads are summed as integers in these units of the capacity, so no error accumulates.
+_LOAD_UNIT = 10**9
+_MAX_LOAD = 1000
+
+
+def check_budgets(evidence: Evidence, check: Check) -> None:
+    links, names, settings = evidence.transmissions, evidence.names, evidence.scenario.links
+    is_valid = (links.start_us <= links.end_us) & (links.byte_count >= 0)
+    for index in np.flatnonzero(~is_valid).tolist():
+        check.add_violation(f"{_describe_transmission(evidence, index)} is malformed")
+    if len(is_valid) == 0 and evidence.latest_version > 0:
+        check.add_violation("links/ records no transmission, although versions were committed")
+    check.notes.append(f"{len(is_valid):,} transmissions")
+    check.measures["transmission_count"] = len(is_valid)
+    durations_us = np.maximum(links.end_us - links.start_us, 0) + 2 * ROUNDING_US
+    kbit_s = np.where(is_valid, links.byte_count, 0) * 8000 / durations_us
+
+    if evidence.contacts is None:
+        report_missing_contacts(evidence, check, "link rates")
+    else:
+        _check_links(evidence, check, evidence.contacts, kbit_s)
+    for direction, satellites, relays, budget_kbit_s in (
+        ("uplink", links.destination, links.source, settings.satellite_uplink_kbit_s),
+        ("downlink", links.source, links.destination, settings.satellite_downlink_kbit_s),
+    ):
+        budget = f"links.satellite_{direction}_kbit_s = {budget_kbit_s:g}"
+        indices = np.flatnonzero(relays >= names.satellite_count)
+        peak_load = _sweep_loads(
+            check,
+            satellites[indices],
+            links.start_us[indices],
+            links.end_us[indices],
+            kbit_s[indices] / budget_kbit_s,
+            f"satellite-{{}} exceeded {budget}".format,
+        )
+        check.notes.append(f"peak {direction} {peak_load:.0%} of a satellite's budget")
+        check.measures[f"peak_{direction}_fraction"] = peak_load
+    _report_inclusion_waits(evidence, check)
+
+
+def _check_links(evidence: Evidence, check: Check, contacts: Contacts, kbit_s: FloatArray) -> None:
+    links, names = evidence.transmissions, evidence.names
+    contact_indices = _match_contacts(evidence, contacts)
+    is_open = contact_indices >= 0
+    # A job that has not finished writes the contacts only up to its last start of one.
+    is_judged = links.start_us < contacts.start_us.max(initial=0) + 1
+    if evidence.is_finished:
+        is_judged[:] = True
+    for index in np.flatnonzero(~is_open & is_judged).tolist():
+        check.add_violation(f"{_describe_transmission(evidence, index)} is outside every contact")
+    if unjudged_count := int((~is_open & ~is_judged).sum()):
+        check.omissions.append(f"{unjudged_count:,} transmissions after the end of contacts.csv")
+
+    def sweep_links(indices: IntArray, fault: FaultFired | None) -> None:
+        def describe_link(contact: int) -> str:
+            source, destination = int(contacts.source[contact]), int(contacts.destination[contact])
+            return (
+                f"the link from {names.format(source)} to {names.format(destination)} "
+                f"exceeded {contacts.kbit_s[contact] * factor:g} kbit/s"
+            )
+
+        factor = fault.rate_factor if fault else 1.0
+        groups = contact_indices[indices]
+        start_us, end_us = links.start_us[indices], links.end_us[indices]
+        if fault:
+            start_us, end_us = np.maximum(start_us, fault.time_us), np.minimum(end_us, fault.end_us)
+        loads = kbit_s[indices] / (contacts.kbit_s[groups] * factor)
+        _sweep_loads(check, groups, start_us, end_us, loads, describe_link)
+
+    sweep_links(np.flatnonzero(is_open), None)
+    for fault in evidence.faults.faults:
+        if fault.kind not in ("link_outage", "partition"):
+            continue
+        indices = np.flatnonzero(is_open & _select_affected(evidence, fault))
+        if fault.kind == "link_outage" and fault.rate_factor > 0:
+            sweep_links(indices, fault)
+            continue
+        for index in indices.tolist():
+            check.add_violation(
+                f"{_describe_transmission(evidence, index)} crossed a link that the "
+                f"{fault.kind} at {format_time(fault.time_us)} had cut"
+            )
+
+
+def _match_contacts(evidence: Evidence, contacts: Contacts) -> IntArray:
+    """Return the index of the contact that contains each transmission, or -1."""
+    links = evidence.transmissions
+    if len(contacts.source) == 0:
+        return np.full(len(links.source), -1)
+    node_count = evidence.names.satellite_count + evidence.names.relay_count
+    # NumPy orders complex numbers by real part, then imaginary part: here by link, then time.
+    contact_keys = contacts.source * node_count + contacts.destination + 1j * contacts.start_us
+    keys = links.source * node_count + links.destination + 1j * (links.start_us + ROUNDING_US)
+    indices = np.searchsorted(contact_keys, keys, side="right") - 1
+    is_inside = (
+        (contacts.source[indices] == links.source)
+        & (contacts.destination[indices] == links.destination)
+        & (links.end_us <= contacts.end_us[indices] + ROUNDING_US)
+        & (contacts.kbit_s[indices] > 0)
+    )
+    return np.where(is_inside, indices, -1)
+
+
+def _select_affected(evidence: Evidence, fault: FaultFired) -> BoolArray:
+    """Return which transmissions use a link of `fault` while it lasts."""
+    links, satellite_count = evidence.transmissions, evidence.names.satellite_count
+    is_affected = (links.end_us - ROUNDING_US > fault.time_us) & (
+        links.start_us + ROUNDING_US < fault.end_us
+    )
+    sources, destinations = links.source[is_affected], links.destination[is_affected]
+    is_source, is_destination = np.isin(sources, fault.nodes), np.isin(destinations, fault.nodes)
+    if fault.kind == "partition":
+        is_crosslink = (sources < satellite_count) & (destinations < satellite_count)
+        is_affected[is_affected] = is_crosslink & (is_source != is_destination)
+    else:
+        is_affected[is_affected] = is_source | is_destination
+    return is_affected
+
+
+def _sweep_loads(
+    check: Check,
+    groups: IntArray,
+    start_us: IntArray,
+    end_us: IntArray,
+    loads: FloatArray,
+    describe_group: Callable[[int], str],
+) -> float:
+    """Report each group whose concurrent `loads` sum to more than 1. Return the peak sum."""
+    units = np.floor(np.minimum(loads, _MAX_LOAD) * _LOAD_UNIT).astype(np.int64)
+    start_us, end_us = start_us + ROUNDING_US, end_us - ROUNDING_US
+    # Rounding can explain any overlap of a very short transmission, so it is judged alone.
+    is_long = start_us < end_us
+    edge_groups = np.tile(groups[is_long], 2)
+    edges_us = np.concatenate((start_us[is_long], end_us[is_long]))
+    changes = np.concatenate((units[is_long], -units[is_long]))
+    order = np.lexsort((changes, edges_us, edge_groups))  # At equal times, ends come first.
+    totals = np.concatenate((np.cumsum(changes[order]), units[~is_long]))
+    total_groups = np.concatenate((edge_groups[order], groups[~is_long]))
+    times_us = np.concatenate((edges_us[order], start_us[~is_long])) - ROUNDING_US
+    excess_indices = np.flatnonzero(totals > _LOAD_UNIT)
+    _, first_indices = np.unique(total_groups[excess_indices], return_index=True)
+    for index in excess_indices[first_indices].tolist():
+        check.add_violation(
+            f"{describe_group(int(total_groups[index]))}: {totals[index] / _LOAD_UNIT:.4%} "
+            f"of it at {format_time(int(times_us[index]))}"
+        )
+    return float(totals.max(initial=0)) / _LOAD_UNIT
+
+
+def _report_inclusion_waits(evidence: Evidence, check: Check) -> None:
+    sent, relay_count = evidence.sent_contributions, evidence.names.relay_count
+    inclusions = [
+        (sent[key].relay, version)
+        for key, version in evidence.merged_versions.items()
+        if key in sent and sent[key].relay < relay_count
+    ]
+    waits = compute_inclusion_waits(inclusions, relay_count, evidence.latest_version)
+    if evidence.latest_version > 0:
+        check.notes.append(
+            f"relays' longest waits for inclusion: median {statistics.median(waits):g} versions, "
+            f"worst {max(waits)} (relay-{waits.index(max(waits))})"
+        )
+        if excluded_count := relay_count - len({relay for relay, _ in inclusions}):
+            check.notes.append(f"{excluded_count:,} relays were never included")
+    check.measures["max_wait_versions_by_relay"] = waits
+
+
+def _describe_transmission(evidence: Evidence, index: int) -> str:
+    links, names = evidence.transmissions, evidence.names
+    return (
+        f"the transmission of {links.byte_count[index]:g} bytes from "
+        f"{names.format(int(links.source[index]))} to "
+        f"{names.format(int(links.destination[index]))} between "
+        f"{format_time(int(links.start_us[index]))} and {format_time(int(links.end_us[index]))}"
+    )

@@ -1,0 +1,96 @@
+"""Runs every check on a job, or on every job of a sweep."""
+
+import os
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
+from pathlib import Path
+
+from orbitsplit.errors import InputError
+from orbitsplit.records.run import is_sweep_directory, list_job_directories, load_run
+from orbitsplit.verify.budgets import check_budgets
+from orbitsplit.verify.copies import check_copies
+from orbitsplit.verify.evidence import Evidence
+from orbitsplit.verify.handoffs import check_handoffs
+from orbitsplit.verify.merges import check_merges
+from orbitsplit.verify.outcomes import check_outcomes
+from orbitsplit.verify.progress import check_progress
+from orbitsplit.verify.steps import check_gradients
+from orbitsplit.verify.verdict import Check, SweepVerdict, Verdict
+from orbitsplit.verify.versions import check_versions
+
+PROMISES: tuple[tuple[str, str, Callable[[Evidence, Check], None]], ...] = (
+    ("P1", "One ordered chain of versions", check_versions),
+    ("P2", "Acknowledged contributions are merged once", check_merges),
+    ("P3", "Versions survive the loss of two satellites", check_copies),
+    ("P4", "A commit within three pass windows", check_progress),
+    ("P5", "One true outcome for all work", check_outcomes),
+    ("F1", "Rounds are handed off in time", check_handoffs),
+    ("F2", "Link budgets hold", check_budgets),
+    ("F3", "No stale or misrouted gradient is applied", check_gradients),
+)
+# A worker's peak memory is about this many times the size of its job's logs, plus the base.
+_MEMORY_PER_LOG_BYTE = 20
+_WORKER_BASE_BYTE_COUNT = 100 * 2**20
+
+
+def verify_path(path: str | os.PathLike[str]) -> Verdict | SweepVerdict:
+    return verify_sweep(path) if is_sweep_directory(Path(path)) else verify_run(path)
+
+
+def verify_run(path: str | os.PathLike[str]) -> Verdict:
+    """Judge one job. Raise InputError if `path` is not a readable run directory."""
+    evidence = Evidence(load_run(path))
+    checks = []
+    for promise, title, run_check in PROMISES:
+        check = Check(promise, title)
+        if evidence.scenario.training.scheme == "central" and promise != "P1":
+            check.notes.append("does not apply to training.scheme = 'central', which has no fleet")
+        else:
+            run_check(evidence, check)
+        checks.append(check)
+    return Verdict(str(path), evidence.state, checks)
+
+
+def verify_sweep(path: str | os.PathLike[str], process_limit: int | None = None) -> SweepVerdict:
+    """Judge every job of a sweep, by default on all cores of the CPU affinity."""
+    if not is_sweep_directory(Path(path)):
+        raise InputError(f"{path} is not a sweep directory: it has no jobs/")
+    directories = list_job_directories(Path(path))
+    started = [directory for directory in directories if _has_records(directory)]
+    if not started:
+        raise InputError(f"{path}: no job in jobs/ has started, so there is nothing to verify")
+    process_count = min(len(started), process_limit or _count_default_workers(started))
+    if process_count == 1:
+        results = list(map(_verify_job, started))
+    else:
+        # Forking needs no importable `__main__`, so this also works in a script without a guard.
+        with ProcessPoolExecutor(process_count, mp_context=get_context("fork")) as executor:
+            results = list(executor.map(_verify_job, started))
+    named_results = [(job.name, result) for job, result in zip(started, results, strict=True)]
+    return SweepVerdict(
+        str(path),
+        {name: result for name, result in named_results if isinstance(result, Verdict)},
+        {name: result for name, result in named_results if isinstance(result, str)},
+        sorted(directory.name for directory in set(directories).difference(started)),
+    )
+
+
+def _has_records(directory: Path) -> bool:
+    return (directory / "run.json").exists() or any(directory.glob("versions/*"))
+
+
+def _verify_job(directory: Path) -> Verdict | str:
+    try:
+        return verify_run(directory)
+    except InputError as error:
+        return str(error)
+
+
+def _count_default_workers(directories: list[Path]) -> int:
+    log_byte_count = max(
+        sum(path.stat().st_size for path in directory.glob("*/*.log")) for directory in directories
+    )
+    worker_byte_count = _WORKER_BASE_BYTE_COUNT + _MEMORY_PER_LOG_BYTE * log_byte_count
+    memory_byte_count = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return max(1, min(len(os.sched_getaffinity(0)), memory_byte_count // 2 // worker_byte_count))

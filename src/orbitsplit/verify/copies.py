@@ -1,0 +1,129 @@
+"""P3: every version has intact copies on three satellites' disks, so any two can be lost."""
+
+import os
+import shutil
+import sqlite3
+import tempfile
+from collections import defaultdict
+from collections.abc import Collection
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+from orbitsplit.verify.evidence import Evidence, compute_digest
+from orbitsplit.verify.verdict import Check
+
+REQUIRED_COPY_COUNT = 3
+_MAX_THREAD_COUNT = 8
+
+
+def check_copies(evidence: Evidence, check: Check) -> None:
+    end_us, repair_us = evidence.end_us, 3 * evidence.pass_window_us
+    crashes = [
+        (satellite, fault)
+        for fault in evidence.faults.faults
+        if fault.kind == "crash"
+        for satellite in evidence.faults.list_satellite_victims(fault)
+    ]
+    crashed = {satellite for satellite, fault in crashes if fault.end_us > end_us}
+    satellites = sorted(set(range(evidence.names.satellite_count)) - crashed)
+    digests = {manifest.digest for manifest in evidence.manifests.values()}
+    holders: defaultdict[str, set[int]] = defaultdict(set)
+    damaged_satellites = _find_holders(evidence, satellites, digests, holders)
+    if evidence.state == "unfinished":  # A disk that changed while it was copied is read again.
+        scarce_digests = {item for item in digests if len(holders[item]) < REQUIRED_COPY_COUNT}
+        if scarce_digests:
+            damaged_satellites = _find_holders(evidence, satellites, scarce_digests, holders)
+
+    is_repair_open = not evidence.is_finished and any(
+        fault.time_us > end_us - repair_us for _, fault in crashes
+    )
+    repairing_versions = []
+    for number, manifest in evidence.manifests.items():
+        copies = sorted(holders[manifest.digest])
+        if len(copies) >= REQUIRED_COPY_COUNT:
+            continue
+        if copies and is_repair_open:
+            repairing_versions.append(number)
+        else:
+            check.add_violation(
+                f"version {number} is intact on {len(copies)} live satellites' disks "
+                f"{[evidence.names.format(node) for node in copies]}, "
+                f"expected at least {REQUIRED_COPY_COUNT}"
+            )
+    min_copy_count = min((len(holders[digest]) for digest in digests), default=0)
+    check.notes.append(
+        f"{len(evidence.manifests)} versions, each on at least {min_copy_count} disks"
+    )
+    if crashed:
+        check.notes.append(f"{len(crashed)} crashed satellites count as lost")
+    if damaged_satellites:
+        check.notes.append(f"{len(damaged_satellites)} disks are damaged")
+    if repairing_versions:
+        check.notes.append(f"repair after a recent crash is open for versions {repairing_versions}")
+    if not check.passed and evidence.faults.list_third_losses(repair_us):
+        check.notes.append("three satellites were lost within 3W, which is beyond the promise")
+    check.measures["min_copy_count"] = min_copy_count
+
+
+def _find_holders(
+    evidence: Evidence,
+    satellites: list[int],
+    digests: Collection[str],
+    holders: defaultdict[str, set[int]],
+) -> list[int]:
+    """Add the satellites that hold each digest to `holders`. Return those with damaged disks."""
+    paths = [
+        evidence.run.path / "nodes" / evidence.names.format(satellite) / "node.sqlite"
+        for satellite in satellites
+    ]
+    damaged_satellites = []
+    with ThreadPoolExecutor(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))) as executor:
+        results = executor.map(lambda path: _read_disk(path, digests), paths)
+        for satellite, (intact_digests, is_damaged) in zip(satellites, results, strict=True):
+            for digest in intact_digests:
+                holders[digest].add(satellite)
+            if is_damaged:
+                damaged_satellites.append(satellite)
+    return damaged_satellites
+
+
+def _read_disk(path: Path, digests: Collection[str]) -> tuple[list[str], bool]:
+    """Return the digests whose blobs are intact, and whether anything was unreadable.
+
+    SQLite writes beside a WAL database even to read it. So a database is opened as immutable or,
+    if it has a write-ahead log, which that mode would ignore, through a temporary copy.
+    """
+    if not path.exists():
+        return [], False
+    log_path = path.with_name(f"{path.name}-wal")
+    if not log_path.exists():
+        return _read_blobs(f"{path.resolve().as_uri()}?immutable=1", digests)
+    with tempfile.TemporaryDirectory(prefix="orbitsplit-verify-") as directory:
+        try:
+            for source in (path, log_path):
+                shutil.copyfile(source, Path(directory, source.name))
+        except FileNotFoundError:  # A live job removed the file.
+            return [], False
+        return _read_blobs(Path(directory, path.name).as_uri(), digests)
+
+
+def _read_blobs(uri: str, digests: Collection[str]) -> tuple[list[str], bool]:
+    intact_digests, is_damaged = [], False
+    try:
+        connection = sqlite3.connect(uri, uri=True)
+    except sqlite3.Error:
+        return [], True
+    with closing(connection):
+        for digest in digests:
+            try:
+                query = "SELECT value FROM entries WHERE key = ?"
+                row = connection.execute(query, (f"blob/{digest}",)).fetchone()
+            except sqlite3.Error:
+                is_damaged = True
+                continue
+            if row and isinstance(row[0], bytes) and compute_digest(row[0]) == digest:
+                intact_digests.append(digest)
+            elif row:
+                is_damaged = True
+    return intact_digests, is_damaged

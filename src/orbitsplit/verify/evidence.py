@@ -1,0 +1,198 @@
+"""Everything that the checks read from a run directory, loaded once.
+
+Of `summary.json`, only `status` is used, and only to decide whether work may still be open.
+"""
+
+import bisect
+import hashlib
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from functools import cached_property
+from operator import attrgetter
+from typing import Any, TypeVar
+
+import msgspec
+
+from orbitsplit.errors import InputError
+from orbitsplit.records import events
+from orbitsplit.records.names import format_contribution_id
+from orbitsplit.records.run import Run
+from orbitsplit.scenario import Scenario
+from orbitsplit.units import to_microseconds, to_seconds
+from orbitsplit.verify.faults import FaultTimeline
+from orbitsplit.verify.links import Contacts, Transmissions, load_contacts, load_transmissions
+from orbitsplit.verify.verdict import RunState
+
+RowType = TypeVar("RowType", bound=events.Row)
+PayloadKey = tuple[str, str]  # contribution id and payload digest in hex
+StepKey = tuple[int, int, int, int, int]
+
+get_step_key: Callable[[events.StepRow], StepKey] = attrgetter(
+    "sensor", "relay", "attachment", "base_version", "step"
+)
+
+
+class RunFacts(msgspec.Struct):
+    """The keys of `run.json` that the checks use."""
+
+    satellite_count: int
+    relay_count: int
+    sensor_count: int
+    relay_regions: list[int]
+    pass_window_s: float
+    buffer_names: list[str]
+    training_duration_s: float
+    update_byte_count: int
+    version_byte_count: int
+
+
+class ManifestEntry(msgspec.Struct, gc=False):
+    id: str
+    relay: str | int
+    base_version: int
+    weight: int
+    payload_digest: str
+    clip_count: int
+
+
+class Manifest(msgspec.Struct):
+    version: int
+    digest: str
+    parent_digest: str | None
+    time_s: float
+    contributions: list[ManifestEntry]
+
+
+class Evidence:
+    def __init__(self, run: Run) -> None:
+        self.run = run
+        self.names = run.names
+        self.facts = _convert_file(run, "run.json", run.info, RunFacts)
+        # Not `load_scenario`: the job's input files need not exist where it is verified.
+        self.scenario = _convert_file(run, "scenario.toml", run.settings, Scenario)
+        self.pass_window_us = to_microseconds(self.facts.pass_window_s)
+        self.slot_us = self.scenario.links.slot_ms * 1000
+
+        # A live job's files grow, so each is read before the files that record its causes.
+        self.state = _read_state(run)
+        self.is_finished = self.state == "finished"
+        self.manifests: dict[int, Manifest] = {}
+        self.manifest_errors: list[str] = []
+        self._read_manifests()
+        self.transmissions: Transmissions = load_transmissions(run)
+        self._rows: defaultdict[type, list[Any]] = defaultdict(list)
+        for row in run.read_history():
+            self._rows[type(row)].append(row)
+        for row in sorted(run.read_events(), key=lambda row: row.time_us):
+            self._rows[type(row)].append(row)
+
+        self.latest_version = max(self.manifests, default=0)
+        self.faults = FaultTimeline(
+            self.get_rows(events.FaultFired), self.get_rows(events.ColdStarted), self.names
+        )
+        self._close_times_us = [to_microseconds(item.time_s) for item in self.manifests.values()]
+        self._version_numbers = list(self.manifests)
+        # Cells run ahead of the global clock, so their rows do not show how far it has advanced.
+        self.end_us = max([int(self.transmissions.start_us.max(initial=0)), *self._close_times_us])
+        stops = self.get_rows(events.TrainingStopped)
+        self.stop_us = stops[-1].time_us if stops else self.end_us
+
+    def get_rows(self, row_type: type[RowType]) -> list[RowType]:
+        """Return history rows in each client's own order, or `events.log` rows in time order."""
+        return self._rows[row_type]
+
+    @cached_property
+    def contacts(self) -> Contacts | None:
+        """The contacts that really opened, or None if `contacts.csv` is absent."""
+        path = self.run.path / "contacts.csv"
+        return load_contacts(path, self.names) if path.exists() else None
+
+    @cached_property
+    def sent_contributions(self) -> dict[PayloadKey, events.ContributionSent]:
+        """The first `contribution_sent` row of each payload."""
+        rows = self.get_rows(events.ContributionSent)
+        return {get_payload_key(row): row for row in reversed(rows)}
+
+    @cached_property
+    def merged_versions(self) -> dict[PayloadKey, int]:
+        """The version whose manifest lists each payload."""
+        return {
+            (entry.id, entry.payload_digest): manifest.version
+            for manifest in self.manifests.values()
+            for entry in manifest.contributions
+        }
+
+    @cached_property
+    def uploads(self) -> dict[PayloadKey, list[events.UploadSent]]:
+        uploads = defaultdict(list)
+        for row in self.get_rows(events.UploadSent):
+            uploads[get_payload_key(row)].append(row)
+        return dict(uploads)
+
+    @cached_property
+    def step_sent_times_us(self) -> dict[StepKey, int]:
+        return {get_step_key(row): row.time_us for row in self.get_rows(events.StepSent)}
+
+    @cached_property
+    def gradient_times_us(self) -> dict[StepKey, int]:
+        return dict(self.list_gradients())
+
+    def list_gradients(self) -> Iterator[tuple[StepKey, int]]:
+        """Yield each activation message that a relay used, and the time of its gradient."""
+        for row in self.get_rows(events.GradientsSent):
+            for sensor, attachment in zip(row.sensors, row.attachments, strict=False):
+                yield (sensor, row.relay, attachment, row.base_version, row.step), row.time_us
+
+    def find_latest_version(self, time_us: int) -> int:
+        """Return the last version whose round had closed by `time_us`."""
+        index = bisect.bisect_right(self._close_times_us, time_us)
+        return self._version_numbers[index - 1] if index else 0
+
+    def read_version_file(self, version: int) -> bytes | None:
+        try:
+            return self.run.get_version_path(version).read_bytes()
+        except FileNotFoundError:
+            return None
+
+    def _read_manifests(self) -> None:
+        for path in self.run.list_manifest_paths():
+            try:
+                manifest = msgspec.json.decode(path.read_bytes(), type=Manifest)
+            except msgspec.DecodeError as error:
+                self.manifest_errors.append(f"versions/{path.name} is invalid: {error}")
+                continue
+            if manifest.version != int(path.stem) or manifest.version in self.manifests:
+                self.manifest_errors.append(
+                    f"versions/{path.name} is a second manifest of version {manifest.version}"
+                )
+            else:
+                self.manifests[manifest.version] = manifest
+
+
+def get_payload_key(row: events.ContributionRow) -> PayloadKey:
+    return format_contribution_id(row.relay, row.base_version), row.payload_digest.hex()
+
+
+def compute_digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+def format_time(time_us: float) -> str:
+    return f"{to_seconds(time_us):.6f}".rstrip("0").rstrip(".") + " s"
+
+
+def _read_state(run: Run) -> RunState:
+    summary = run.summary
+    if summary is None:
+        return "unfinished"
+    return "failed" if summary.get("status") == "failed" else "finished"
+
+
+Converted = TypeVar("Converted")
+
+
+def _convert_file(run: Run, name: str, content: object, target: type[Converted]) -> Converted:
+    try:
+        return msgspec.convert(content, target)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{run.path / name}: {error}") from error

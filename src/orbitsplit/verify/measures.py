@@ -1,0 +1,33 @@
+"""Figures that the checks and the report share."""
+
+from collections.abc import Iterable
+
+from orbitsplit.records.events import RelayAdopted
+
+
+def list_commit_times(adoptions: Iterable[RelayAdopted]) -> list[tuple[int, int]]:
+    """Return (time_us, version) for each time that a relay received a version newer than all."""
+    commits, latest_version = [], 0
+    for time_us, version in sorted((row.time_us, row.version) for row in adoptions):
+        if version > latest_version:
+            commits.append((time_us, version))
+            latest_version = version
+    return commits
+
+
+def compute_inclusion_waits(
+    inclusions: Iterable[tuple[int, int]], relay_count: int, latest_version: int
+) -> list[int]:
+    """Return each relay's longest wait in versions, given (relay, version) in version order.
+
+    A relay that is in every version waits 1. The first wait starts at version 0, and the last
+    is at least the distance to the version after `latest_version`.
+    """
+    last_versions, longest_waits = [0] * relay_count, [0] * relay_count
+    for relay, version in inclusions:
+        longest_waits[relay] = max(longest_waits[relay], version - last_versions[relay])
+        last_versions[relay] = version
+    return [
+        max(wait, latest_version + 1 - last_version)
+        for wait, last_version in zip(longest_waits, last_versions, strict=True)
+    ]

@@ -1,0 +1,217 @@
+"""P2: acknowledged contributions are merged exactly once, and versions follow from them.
+
+The merge is linear. So the weighted checksums that the relays recorded must equal the checksums
+of the version's stored sum, and the strategy must turn parent and sum into the version's bytes.
+"""
+
+import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
+
+from orbitsplit.errors import InputError, JobError
+from orbitsplit.learning.checksums import CHECKSUM_COUNT, combine_checksums, compute_checksums
+from orbitsplit.learning.merge import Merger, build_merger
+from orbitsplit.records import events
+from orbitsplit.records.files import format_version_stem
+from orbitsplit.units import to_microseconds
+from orbitsplit.verify.evidence import (
+    Evidence,
+    Manifest,
+    compute_digest,
+    format_time,
+    get_payload_key,
+)
+from orbitsplit.verify.verdict import Check
+
+
+def check_merges(evidence: Evidence, check: Check) -> None:
+    manifests = [manifest for number, manifest in evidence.manifests.items() if number > 0]
+    versions_by_id: dict[str, int] = {}
+    for manifest in manifests:
+        _check_entries(evidence, check, manifest, versions_by_id)
+    acknowledged_count, open_count = _check_acknowledgements(evidence, check, versions_by_id)
+
+    merger = _load_merger(evidence, check) if manifests else None
+    # The strategy's state is not stored, so recomputation must start at version 1.
+    state = merger.initial_state if merger else None
+    audited_count = recomputed_count = 0
+    for expected_version, manifest in enumerate(manifests, start=1):
+        merged_sum = _load_sum(evidence, check, manifest.version)
+        if merged_sum is not None:
+            audited_count += _check_checksums(evidence, check, manifest, merged_sum)
+        if merger is None:
+            continue
+        _check_weights(check, merger, manifest)
+        if state is None or merged_sum is None or manifest.version != expected_version:
+            state = None
+            continue
+        state = _recompute_version(evidence, check, merger, manifest, merged_sum, state)
+        recomputed_count += state is not None
+    if merger and recomputed_count < len(manifests):
+        check.omissions.append(
+            f"the bytes of versions after {recomputed_count}, where the chain of sums breaks"
+        )
+    check.notes.append(
+        f"{acknowledged_count:,} acknowledged, {len(versions_by_id):,} merged, "
+        f"checksums of {audited_count} versions audited, {recomputed_count} recomputed"
+    )
+    if open_count:
+        check.notes.append(f"{open_count:,} acknowledged for a version that is not stored yet")
+    check.measures.update(
+        acknowledged_count=acknowledged_count,
+        merged_count=len(versions_by_id),
+        recomputed_version_count=recomputed_count,
+        uncommitted_count=open_count,
+    )
+
+
+def _check_entries(
+    evidence: Evidence, check: Check, manifest: Manifest, versions_by_id: dict[str, int]
+) -> None:
+    version, max_staleness = manifest.version, evidence.scenario.round.max_staleness_versions
+    if not manifest.contributions:
+        check.add_violation(f"version {version} holds no contribution")
+    for entry in manifest.contributions:
+        subject = f"{entry.id} in version {version}"
+        if entry.id in versions_by_id:
+            check.add_violation(
+                f"{entry.id} is merged twice: in versions {versions_by_id[entry.id]} and {version}"
+            )
+        versions_by_id[entry.id] = version
+        if entry.weight <= 0:
+            check.add_violation(f"{subject} has weight {entry.weight}")
+        if not 0 <= version - 1 - entry.base_version <= max_staleness:
+            check.add_violation(
+                f"{subject} has staleness {version - 1 - entry.base_version}, "
+                f"outside 0 to round.max_staleness_versions = {max_staleness}"
+            )
+        sent = evidence.sent_contributions.get((entry.id, entry.payload_digest))
+        if sent is None:
+            check.add_violation(f"{subject} was never sent with digest {entry.payload_digest}")
+        elif entry.relay not in (sent.relay, f"relay-{sent.relay}") or (
+            (entry.base_version, entry.clip_count) != (sent.base_version, sent.clip_count)
+        ):
+            check.add_violation(
+                f"{subject} has relay {entry.relay}, base_version {entry.base_version} and "
+                f"clip_count {entry.clip_count}, but was sent with clip_count {sent.clip_count}"
+            )
+        elif sent.time_us > to_microseconds(manifest.time_s):
+            check.add_violation(
+                f"{subject} was first sent at {format_time(sent.time_us)}, "
+                f"after the round closed at {manifest.time_s} s"
+            )
+
+
+def _check_acknowledgements(
+    evidence: Evidence, check: Check, versions_by_id: dict[str, int]
+) -> tuple[int, int]:
+    """Return the numbers of acknowledged payloads and of those whose round is still open."""
+    acknowledged_keys, open_keys = set(), set()
+    for row in evidence.get_rows(events.ContributionAcknowledged):
+        key = get_payload_key(row)
+        acknowledged_keys.add(key)
+        merged_version = evidence.merged_versions.get(key)
+        subject = f"{key[0]} was acknowledged for version {row.version}"
+        if merged_version is not None:
+            if merged_version != row.version:
+                check.add_violation(f"{subject}, but merged in version {merged_version}")
+        elif key[0] in versions_by_id:
+            check.add_violation(f"{subject}, but another payload was merged under its id")
+        elif evidence.is_finished or row.version <= evidence.latest_version:
+            check.add_violation(f"{subject} at {format_time(row.time_us)}, but is in no manifest")
+        else:
+            open_keys.add(key)
+    return len(acknowledged_keys), len(open_keys)
+
+
+def _load_merger(evidence: Evidence, check: Check) -> Merger | None:
+    initial_file, manifest = evidence.read_version_file(0), evidence.manifests.get(0)
+    if initial_file is None or manifest is None or compute_digest(initial_file) != manifest.digest:
+        reason = "version 0 is missing or corrupt"
+    else:
+        facts = evidence.facts
+        try:
+            return build_merger(
+                evidence.scenario, initial_file, facts.buffer_names, facts.relay_count
+            )
+        except InputError as error:
+            reason = f"the strategy cannot be loaded ({error})"
+    check.omissions.append(f"the weight rule and the versions' bytes, because {reason}")
+    return None
+
+
+def _load_sum(evidence: Evidence, check: Check, version: int) -> NDArray[np.int64] | None:
+    name = f"audit/{format_version_stem(version)}.safetensors"
+    try:
+        merged_sum = safetensors.numpy.load((evidence.run.path / name).read_bytes()).get("sum")
+    except (OSError, safetensors.SafetensorError) as error:
+        check.add_violation(f"{name} cannot be read: {error}")
+        return None
+    if merged_sum is None or merged_sum.dtype != np.int64 or merged_sum.ndim != 1:
+        check.add_violation(f"{name} holds no int64 vector named 'sum'")
+        return None
+    return merged_sum
+
+
+def _check_checksums(
+    evidence: Evidence, check: Check, manifest: Manifest, merged_sum: NDArray[np.int64]
+) -> bool:
+    """Return whether every entry was sent, so that the checksums could be compared."""
+    terms = []
+    for entry in manifest.contributions:
+        sent = evidence.sent_contributions.get((entry.id, entry.payload_digest))
+        if sent is None:
+            return False
+        terms.append((entry.weight, sent.checksums))
+    is_well_formed = all(len(checksums) == CHECKSUM_COUNT for _, checksums in terms)
+    if not is_well_formed or combine_checksums(terms) != compute_checksums(merged_sum):
+        check.add_violation(
+            f"the sum of version {manifest.version} is not the weighted sum of the payloads in "
+            "its manifest: the checksums differ"
+        )
+    return True
+
+
+def _check_weights(check: Check, merger: Merger, manifest: Manifest) -> None:
+    for entry in manifest.contributions:
+        staleness = manifest.version - 1 - entry.base_version
+        if staleness < 0:
+            continue
+        try:
+            expected_weight = merger.get_weight(entry.clip_count, staleness)
+        except JobError as error:
+            check.add_violation(f"the weight of {entry.id} cannot be recomputed: {error}")
+            continue
+        if entry.weight != expected_weight:
+            check.add_violation(
+                f"{entry.id} has weight {entry.weight} in version {manifest.version}, but "
+                f"clip_count {entry.clip_count} at staleness {staleness} gives {expected_weight}"
+            )
+
+
+def _recompute_version(
+    evidence: Evidence,
+    check: Check,
+    merger: Merger,
+    manifest: Manifest,
+    merged_sum: NDArray[np.int64],
+    state: bytes,
+) -> bytes | None:
+    """Return the strategy's next state, or None if the version cannot be computed at all."""
+    version, entries = manifest.version, manifest.contributions
+    parent_file = evidence.read_version_file(version - 1)
+    if parent_file is None or compute_digest(parent_file) != manifest.parent_digest:
+        return None  # P1 reports this.
+    total_weight = sum(entry.weight for entry in entries)
+    try:
+        version_file, next_state = merger.commit(
+            parent_file, state, merged_sum, total_weight, len(entries), version
+        )
+    except (JobError, ValueError) as error:
+        check.add_violation(f"version {version} cannot be recomputed: {error}")
+        return None
+    if compute_digest(version_file) != manifest.digest:
+        factory = evidence.scenario.strategy.factory
+        hint = f" (or strategy.factory = {factory!r} has changed since the job)" if factory else ""
+        check.add_violation(f"version {version} does not follow from its parent and sum{hint}")
+    return next_state

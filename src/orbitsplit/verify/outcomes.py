@@ -1,0 +1,163 @@
+"""P5: every contribution ends in exactly one outcome, and its reason is true.
+
+A relay that restarts cannot know what it has already logged. So after a crash it may repeat an
+outcome, learn `superseded` for finished work, or learn the real outcome of work logged as lost.
+"""
+
+import bisect
+import itertools
+from collections import Counter, defaultdict
+
+from orbitsplit.records import events
+from orbitsplit.verify.evidence import Evidence, PayloadKey, format_time, get_payload_key
+from orbitsplit.verify.steps import check_step_outcomes
+from orbitsplit.verify.verdict import Check
+
+_OUTCOME_NAMES: dict[type[events.ContributionRow], str] = {
+    events.ContributionLost: "lost",
+    events.ContributionAcknowledged: "acknowledged",
+    events.ContributionRefused: "refused",
+    events.ContributionSuperseded: "superseded",
+}
+
+
+def check_outcomes(evidence: Evidence, check: Check) -> None:
+    outcomes: defaultdict[PayloadKey, list[events.ContributionRow]] = defaultdict(list)
+    for row_type in _OUTCOME_NAMES:
+        for row in evidence.get_rows(row_type):
+            outcomes[get_payload_key(row)].append(row)
+    reasons = _ReasonChecker(evidence)
+    counts: Counter[str] = Counter()
+    refusal_counts: Counter[str] = Counter()
+    for key, rows in outcomes.items():
+        # The most informative outcome is the one that is counted.
+        outcome = next((row for row in rows if type(row) is not events.ContributionLost), rows[0])
+        counts[_OUTCOME_NAMES[type(outcome)]] += 1
+        if isinstance(outcome, events.ContributionRefused):
+            refusal_counts[outcome.reason] += 1
+        rows.sort(key=lambda row: row.time_us)
+        _check_sequence(evidence, check, key, rows)
+        for row in rows:
+            if objection := reasons.find_objection(key, row):
+                check.add_violation(f"{key[0]} was {_describe_outcome(row)}, but {objection}")
+    for key, sent in evidence.sent_contributions.items():
+        if key not in outcomes:
+            counts["open"] += 1
+            if evidence.is_finished:
+                check.add_violation(
+                    f"{key[0]} was sent at {format_time(sent.time_us)} and has no outcome"
+                )
+    check.notes.append(
+        f"{len(evidence.sent_contributions):,} contributions"
+        + "".join(f", {count:,} {name}" for name, count in sorted(counts.items()))
+    )
+    check.measures.update(contribution_counts=dict(counts), refusal_counts=dict(refusal_counts))
+    check_step_outcomes(evidence, check)
+
+
+def _describe_outcome(row: events.ContributionRow) -> str:
+    name = _OUTCOME_NAMES[type(row)]
+    if isinstance(row, events.ContributionRefused):
+        name += f" as {row.reason!r}"
+    elif isinstance(row, events.ContributionAcknowledged):
+        name += f" for version {row.version}"
+    return f"{name} at {format_time(row.time_us)}"
+
+
+def _check_sequence(
+    evidence: Evidence, check: Check, key: PayloadKey, rows: list[events.ContributionRow]
+) -> None:
+    row_types = {type(row) for row in rows}
+    sent = evidence.sent_contributions.get(key)
+    node = evidence.names.satellite_count + rows[0].relay
+    for row in rows:
+        is_sent = sent is not None and sent.time_us <= row.time_us
+        if not is_sent and not isinstance(row, events.ContributionLost):
+            check.add_violation(f"{key[0]} was {_describe_outcome(row)}, but had not been sent")
+    for first, second in itertools.pairwise(rows):
+        if not evidence.faults.has_crashed(node, first.time_us, second.time_us):
+            check.add_violation(
+                f"{key[0]} has two outcomes without a crash of its relay between them: "
+                f"{_describe_outcome(first)} and {_describe_outcome(second)}"
+            )
+    version = evidence.merged_versions.get(key)
+    if events.ContributionRefused in row_types:
+        if version is not None:
+            check.add_violation(f"{key[0]} was refused, but is merged in version {version}")
+        elif events.ContributionAcknowledged in row_types:
+            check.add_violation(f"{key[0]} was both acknowledged and refused")
+    elif version is not None and row_types == {events.ContributionSuperseded}:
+        check.add_violation(f"{key[0]} was only superseded, but is merged in version {version}")
+
+
+class _ReasonChecker:
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence = evidence
+        self._sent_by_id: defaultdict[str, list[events.ContributionSent]] = defaultdict(list)
+        # By relay: the times at which it first sent a higher base, and those bases.
+        self._rising_bases: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
+        for key, sent in sorted(
+            evidence.sent_contributions.items(), key=lambda item: item[1].time_us
+        ):
+            self._sent_by_id[key[0]].append(sent)
+            bases = self._rising_bases[sent.relay]
+            if not bases or sent.base_version > bases[-1][1]:
+                bases.append((sent.time_us, sent.base_version))
+
+    def find_objection(self, key: PayloadKey, row: events.ContributionRow) -> str | None:
+        """Return what contradicts the outcome `row`, or None if its reason is true."""
+        if isinstance(row, events.ContributionRefused):
+            return self._find_refusal_objection(key, row)
+        if isinstance(row, events.ContributionLost):
+            sent = self._evidence.sent_contributions.get(key)
+            start_us = sent.time_us if sent and sent.time_us <= row.time_us else 0
+            node = self._evidence.names.satellite_count + row.relay
+            if not self._evidence.faults.has_crashed(node, start_us, row.time_us):
+                return "its relay had not crashed"
+        elif isinstance(row, events.ContributionSuperseded):
+            bases = self._rising_bases[row.relay]
+            index = bisect.bisect_right(bases, row.time_us, key=lambda item: item[0])
+            if index == 0 or bases[index - 1][1] <= row.base_version:
+                return "its relay had sent no contribution with a later base"
+        return None
+
+    def _find_refusal_objection(
+        self, key: PayloadKey, row: events.ContributionRefused
+    ) -> str | None:
+        evidence = self._evidence
+        sent = evidence.sent_contributions.get(key)
+        if sent is None:
+            return None  # `_check_sequence` reports this.
+        match row.reason:
+            case "stale":
+                latest_version = evidence.find_latest_version(row.time_us)
+                limit = evidence.scenario.round.max_staleness_versions
+                # In a job that has not finished, later versions may not be stored yet.
+                is_known = evidence.is_finished or latest_version < evidence.latest_version
+                if is_known and latest_version - row.base_version <= limit:
+                    return (
+                        f"the latest version was {latest_version} and "
+                        f"round.max_staleness_versions = {limit}"
+                    )
+            case "duplicate":
+                others = [other for other in self._sent_by_id[key[0]] if other is not sent]
+                if not any(other.time_us <= row.time_us for other in others):
+                    return "no other payload had been sent under its id"
+            case "non_finite" | "out_of_range":
+                # A relay that finds such values sends zeros, whose checksums are zero.
+                if any(sent.checksums):
+                    return "its relay had encoded it without a defect"
+            case "wrong_shape":
+                sizes = {
+                    upload.offset + upload.byte_count
+                    for upload in evidence.uploads.get(key, ())
+                    if upload.is_last_part
+                }
+                if not sizes - {evidence.facts.update_byte_count}:
+                    return "its relay had uploaded no payload of a wrong size"
+            case "zero_weight":
+                if sent.clip_count > 0:
+                    return f"its clip_count is {sent.clip_count}"
+            case _:
+                return "that is not a known reason"
+        return None

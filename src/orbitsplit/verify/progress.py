@@ -1,0 +1,143 @@
+"""P4: some relay first receives a new version in every eligible interval of 3W.
+
+A gap is the time between two such receptions. Its eligible part runs from the first start of an
+eligible, unexcused interval to the gap's end, so the promise is that no such part exceeds 3W.
+"""
+
+import bisect
+import itertools
+import statistics
+from collections.abc import Iterator
+
+from orbitsplit.records import events
+from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
+from orbitsplit.verify.eligibility import Eligibility
+from orbitsplit.verify.evidence import Evidence, format_time
+from orbitsplit.verify.intervals import Interval, merge_intervals
+from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.measures import list_commit_times
+from orbitsplit.verify.verdict import Check
+
+_CONNECTIVITY_SAMPLES_PER_PASS_WINDOW = 8
+
+
+def check_progress(evidence: Evidence, check: Check) -> None:
+    _check_uploads(evidence, check)
+    contacts = evidence.contacts
+    if contacts is None:
+        report_missing_contacts(evidence, check, "commit gaps")
+        return
+    limit_us, stop_us = 3 * evidence.pass_window_us, evidence.stop_us
+    commits = list_commit_times(evidence.get_rows(events.RelayAdopted))
+    commit_times_us = [time_us for time_us, _ in commits if time_us < stop_us]
+    excuses = _list_excuses(evidence, commit_times_us)
+    eligibility = Eligibility(evidence, contacts)
+
+    def find_start_us(start_us: int, end_us: int, periods: list[Interval]) -> int | None:
+        starts = merge_intervals((first - limit_us, last + 1) for first, last in periods)
+        return eligibility.find_first_start_us(start_us, end_us, starts)
+
+    def is_late(start_us: int | None, end_us: int) -> bool:
+        return start_us is not None and end_us - start_us > limit_us
+
+    gaps = list(itertools.pairwise([0, *commit_times_us, stop_us]))
+    eligible_gaps_us, excused_count, ineligible_count = [], 0, 0
+    for previous_us, end_us in gaps:
+        start_us = find_start_us(previous_us, end_us, excuses)
+        if is_late(start_us, end_us):
+            partitions = list(_sample_partitions(evidence, contacts, previous_us, end_us))
+            start_us = find_start_us(previous_us, end_us, excuses + partitions)
+        if start_us is not None:
+            eligible_gaps_us.append(end_us - start_us)
+        if start_us is not None and is_late(start_us, end_us):
+            check.add_violation(
+                f"no relay received a new version from {format_time(previous_us)} to "
+                f"{format_time(end_us)}, although the interval of 3W = {format_time(limit_us)} "
+                f"from {format_time(start_us)} was eligible"
+            )
+        elif is_late(find_start_us(previous_us, end_us, []), end_us):
+            excused_count += 1
+        elif is_late(previous_us, end_us):
+            ineligible_count += 1
+
+    median_s = worst_s = None
+    if eligible_gaps_us:
+        median_s = to_seconds(statistics.median(eligible_gaps_us))
+        worst_s = to_seconds(max(eligible_gaps_us))
+        check.notes.append(
+            f"{len(eligible_gaps_us)} eligible gaps: median {median_s:.0f} s, "
+            f"worst {worst_s:.0f} s, limit {to_seconds(limit_us):.0f} s"
+        )
+    else:
+        check.notes.append("no interval was eligible")
+    if excused_count:
+        check.notes.append(
+            f"{excused_count} longer gaps are excused by a partition, a cold start or a third loss"
+        )
+    if ineligible_count:
+        check.notes.append(f"{ineligible_count} longer gaps held no eligible interval")
+    check.measures.update(
+        limit_s=to_seconds(limit_us),
+        median_eligible_gap_s=median_s,
+        max_eligible_gap_s=worst_s,
+        max_gap_s=to_seconds(max(end_us - start_us for start_us, end_us in gaps)),
+        excused_gap_count=excused_count,
+        ineligible_gap_count=ineligible_count,
+    )
+
+
+def report_missing_contacts(evidence: Evidence, check: Check, subject: str) -> None:
+    if evidence.is_finished:
+        check.add_violation(f"contacts.csv is missing, so nothing supports the {subject}")
+    else:
+        check.omissions.append(f"{subject}, because the job has not written contacts.csv")
+
+
+def _check_uploads(evidence: Evidence, check: Check) -> None:
+    """Require that the relay sent every byte of each merged payload before the round closed."""
+    expected_count = evidence.facts.update_byte_count
+    for key, version in evidence.merged_versions.items():
+        close_us = to_microseconds(evidence.manifests[version].time_s)
+        ranges = merge_intervals(
+            (row.offset, row.offset + row.byte_count)
+            for row in evidence.uploads.get(key, ())
+            if row.time_us <= close_us
+        )
+        if ranges != [(0, expected_count)]:
+            check.add_violation(
+                f"{key[0]} is merged in version {version}, but its relay had uploaded the byte "
+                f"ranges {ranges} of {expected_count} bytes"
+            )
+
+
+def _list_excuses(evidence: Evidence, commit_times_us: list[int]) -> list[Interval]:
+    """Return the closed periods of faults beyond the promises."""
+    faults, window_us = evidence.faults, evidence.pass_window_us
+    periods = [(time_us, time_us) for time_us in faults.cold_starts_us]
+    periods += [(row.time_us, row.end_us) for row in faults.faults if row.kind == "partition"]
+    for loss_us, return_us in faults.list_third_losses(3 * window_us):
+        # A commit at least W after the loss was not already in flight, so it shows recovery.
+        index = bisect.bisect_left(commit_times_us, loss_us + window_us)
+        recovery_us = commit_times_us[index] - 1 if index < len(commit_times_us) else NEVER_US
+        periods.append((loss_us, min(return_us, recovery_us)))
+    return periods
+
+
+def _sample_partitions(
+    evidence: Evidence, contacts: Contacts, start_us: int, end_us: int
+) -> Iterator[Interval]:
+    """Yield sampled instants at which the crosslinks do not connect the live satellites."""
+    satellite_count = evidence.names.satellite_count
+    contacts = contacts.select_overlapping(start_us, end_us)
+    crosslinks = contacts.select_rows(
+        (contacts.source < satellite_count) & (contacts.destination < satellite_count)
+    )
+    step_us = max(1, evidence.pass_window_us // _CONNECTIVITY_SAMPLES_PER_PASS_WINDOW)
+    for time_us in range(start_us, end_us, step_us):
+        live = {
+            satellite
+            for satellite in range(satellite_count)
+            if not evidence.faults.is_silent(satellite, time_us, time_us)
+        }
+        if live and len(crosslinks.count_hops(min(live), time_us, live)) < len(live):
+            yield time_us, time_us

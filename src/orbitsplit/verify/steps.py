@@ -1,0 +1,165 @@
+"""Sensors' steps: each has one outcome (P5), and only matching gradients are applied (F3)."""
+
+from collections import Counter, defaultdict
+from operator import attrgetter
+
+from orbitsplit.records import events
+from orbitsplit.verify.evidence import Evidence, StepKey, format_time, get_step_key
+from orbitsplit.verify.intervals import has_time_in_range
+from orbitsplit.verify.verdict import Check
+
+_OUTCOME_NAMES: dict[type[events.StepRow], str] = {
+    events.StepApplied: "applied",
+    events.StepRefused: "refused",
+    events.StepAbandoned: "abandoned",
+}
+# Only the sensor observes these causes, so the record can neither confirm nor contradict them.
+_UNOBSERVABLE_REASONS = ("timeout", "replaced", "asleep")
+
+
+def check_step_outcomes(evidence: Evidence, check: Check) -> None:
+    sent_times_us = evidence.step_sent_times_us
+    sent_rows = evidence.get_rows(events.StepSent)
+    if len(sent_times_us) < len(sent_rows):
+        for key, count in Counter(map(get_step_key, sent_rows)).items():
+            if count > 1:
+                check.add_violation(f"{_describe_step(key)} was sent {count} times")
+    open_times_us = dict(sent_times_us)
+    counts = {}
+    for row_type, name in _OUTCOME_NAMES.items():
+        rows = evidence.get_rows(row_type)
+        counts[name] = len(rows)
+        for key, row in zip(map(get_step_key, rows), rows, strict=True):
+            sent_us = open_times_us.pop(key, None)
+            if sent_us is None and key in sent_times_us:
+                check.add_violation(f"{_describe_step(key)} has a second outcome: {name}")
+            elif sent_us is None or sent_us > row.time_us:
+                check.add_violation(
+                    f"{_describe_step(key)} was {name} at {format_time(row.time_us)}, "
+                    "but had not been sent"
+                )
+    counts["open"] = len(open_times_us)
+    if evidence.is_finished:
+        for key, sent_us in open_times_us.items():
+            check.add_violation(
+                f"{_describe_step(key)} was sent at {format_time(sent_us)} and has no outcome"
+            )
+    _check_step_reasons(evidence, check)
+    check.notes.append(
+        f"{len(sent_times_us):,} steps"
+        + "".join(f", {count:,} {name}" for name, count in counts.items() if count)
+    )
+    check.measures["step_counts"] = counts
+
+
+def check_gradients(evidence: Evidence, check: Check) -> None:
+    sent_times_us, gradient_times_us = evidence.step_sent_times_us, evidence.gradient_times_us
+    _check_used_activations(evidence, check)
+    last_gradients_us = {row.relay: row.time_us for row in evidence.get_rows(events.GradientsSent)}
+    move_times_us = _index_moves(evidence)
+    applied_rows = evidence.get_rows(events.StepApplied)
+    applied_keys: set[StepKey] = set()
+    unlogged_count = 0
+    for key, row in zip(map(get_step_key, applied_rows), applied_rows, strict=True):
+        sent_us, gradient_us = sent_times_us.get(key), gradient_times_us.get(key)
+        objection = None
+        if key in applied_keys:
+            objection = "it had already been applied"
+        elif sent_us is None:
+            objection = "the sensor sent no activations with those tags"
+        elif gradient_us is None:
+            # The log of a live job's relay may have been read before that of its sensor.
+            if evidence.is_finished or row.time_us < last_gradients_us.get(row.relay, 0):
+                objection = "the relay sent no gradient with those tags"
+            else:
+                unlogged_count += 1
+        elif not sent_us <= gradient_us <= row.time_us:
+            objection = (
+                f"the activations were sent at {format_time(sent_us)} "
+                f"and the gradient at {format_time(gradient_us)}"
+            )
+        elif row.sensor in move_times_us and has_time_in_range(
+            move_times_us[row.sensor], sent_us + 1, row.time_us - 1
+        ):
+            objection = "the sensor had moved since it sent the activations"
+        if objection:
+            check.add_violation(
+                f"the gradient of {_describe_step(key)} was applied at "
+                f"{format_time(row.time_us)}, but {objection}"
+            )
+        applied_keys.add(key)
+
+    refused_count = len(evidence.get_rows(events.GradientRefused))
+    step_counts = Counter(map(attrgetter("sensor"), applied_rows))
+    moving_step_count = sum(step_counts[sensor] for sensor in move_times_us)
+    check.notes.append(f"{len(applied_rows):,} gradients applied, {refused_count:,} refused")
+    if move_times_us:
+        check.notes.append(
+            f"{len(move_times_us):,} of {evidence.names.sensor_count:,} sensors moved, "
+            f"and applied {moving_step_count:,} of them"
+        )
+    if unlogged_count:
+        check.omissions.append(f"{unlogged_count:,} gradients after the end of their relay's log")
+    check.measures.update(
+        applied_count=len(applied_rows),
+        refused_count=refused_count,
+        moving_sensor_count=len(move_times_us),
+        moving_sensor_applied_count=moving_step_count,
+    )
+
+
+def _check_used_activations(evidence: Evidence, check: Check) -> None:
+    """Require that relays used each activation message once, and only those that were sent."""
+    rows, gradient_times_us = evidence.get_rows(events.GradientsSent), evidence.gradient_times_us
+    if len(gradient_times_us) < sum(len(row.sensors) for row in rows):
+        for key, count in Counter(key for key, _ in evidence.list_gradients()).items():
+            if count > 1:
+                check.add_violation(f"the relay used {_describe_step(key)} {count} times")
+    if evidence.is_finished:
+        for key in sorted(gradient_times_us.keys() - evidence.step_sent_times_us.keys()):
+            check.add_violation(f"the relay used {_describe_step(key)}, which was never sent")
+
+
+def _check_step_reasons(evidence: Evidence, check: Check) -> None:
+    for refusal in evidence.get_rows(events.StepRefused):
+        key = get_step_key(refusal)
+        if not refusal.reason:
+            check.add_violation(f"{_describe_step(key)} was refused without a reason")
+        elif key in evidence.gradient_times_us:
+            check.add_violation(
+                f"{_describe_step(key)} was refused as {refusal.reason!r}, but the relay used it"
+            )
+    move_times_us = _index_moves(evidence)
+    first_sensor = evidence.names.satellite_count + evidence.names.relay_count
+    for row in evidence.get_rows(events.StepAbandoned):
+        key = get_step_key(row)
+        sent_us = evidence.step_sent_times_us.get(key, 0)
+        if row.reason == "moved":
+            is_true = has_time_in_range(move_times_us.get(row.sensor, []), sent_us, row.time_us)
+        elif row.reason == "crash":
+            # A cell runs ahead, so an unplanned crash can be dated before a step that it ended.
+            is_true = evidence.faults.has_crashed(first_sensor + row.sensor, 0, row.time_us)
+        elif row.reason == "job_ended":
+            is_true = not evidence.is_finished or row.time_us >= evidence.stop_us
+        else:
+            is_true = row.reason in _UNOBSERVABLE_REASONS
+        if not is_true:
+            check.add_violation(
+                f"{_describe_step(key)} was abandoned as {row.reason!r} at "
+                f"{format_time(row.time_us)}, but the record shows no such cause"
+            )
+
+
+def _index_moves(evidence: Evidence) -> dict[int, list[int]]:
+    move_times_us = defaultdict(list)
+    for row in evidence.get_rows(events.SensorMoved):
+        move_times_us[row.sensor].append(row.time_us)
+    return {sensor: sorted(times_us) for sensor, times_us in move_times_us.items()}
+
+
+def _describe_step(key: StepKey) -> str:
+    sensor, relay, attachment, base_version, step = key
+    return (
+        f"step {step} of sensor-{sensor} "
+        f"(relay-{relay}, attachment {attachment}, base_version {base_version})"
+    )

@@ -1,0 +1,150 @@
+"""The results of the checks, as data and as plain text."""
+
+import dataclasses
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+MAX_LISTED_VIOLATION_COUNT = 20
+MAX_PRINTED_VIOLATION_COUNT = 5
+
+# `finished`: training stopped and the fleet drained, so no work may be open.
+RunState = Literal["finished", "failed", "unfinished"]
+
+
+@dataclass
+class Check:
+    """The result for one promise.
+
+    `violations` lists the first of the `violation_count` violations. `omissions` says what the
+    record did not allow to be judged. `detail` says what was judged, and repeats the omissions.
+    """
+
+    promise: str
+    title: str
+    violations: list[str] = field(default_factory=list)
+    violation_count: int = 0
+    notes: list[str] = field(default_factory=list)
+    omissions: list[str] = field(default_factory=list)
+    measures: dict[str, Any] = field(default_factory=dict)
+
+    @property
+    def passed(self) -> bool:
+        return self.violation_count == 0
+
+    @property
+    def detail(self) -> str:
+        return "; ".join([*self.notes, *(f"not checked: {text}" for text in self.omissions)])
+
+    def add_violation(self, message: str) -> None:
+        self.violation_count += 1
+        if len(self.violations) < MAX_LISTED_VIOLATION_COUNT:
+            self.violations.append(message)
+
+    def to_dict(self) -> dict[str, Any]:
+        return {**dataclasses.asdict(self), "passed": self.passed, "detail": self.detail}
+
+    def format_lines(self) -> list[str]:
+        result = "VIOLATED" if not self.passed else "partial" if self.omissions else "ok"
+        printed = self.violations[:MAX_PRINTED_VIOLATION_COUNT]
+        lines = [f"{self.promise} {result:8} {self.title}: {self.detail}"]
+        lines += [f"    {message}" for message in printed]
+        if self.violation_count > len(printed):
+            lines.append(f"    and {self.violation_count - len(printed)} more")
+        return lines
+
+
+@dataclass
+class Verdict:
+    path: str
+    state: RunState
+    checks: list[Check]
+
+    @property
+    def passed(self) -> bool:
+        return all(check.passed for check in self.checks)
+
+    @property
+    def violation_count(self) -> int:
+        return sum(check.violation_count for check in self.checks)
+
+    def get_check(self, promise: str) -> Check:
+        return {check.promise: check for check in self.checks}[promise]
+
+    def to_dict(self) -> dict[str, Any]:
+        return {
+            "path": self.path,
+            "state": self.state,
+            "passed": self.passed,
+            "violation_count": self.violation_count,
+            "checks": [check.to_dict() for check in self.checks],
+        }
+
+    def format_result(self) -> str:
+        """Return one line: the number of violations and whatever limits the verdict."""
+        parts = [_format_violation_count(self.violation_count)]
+        if self.state != "finished":
+            parts.append("the job failed" if self.state == "failed" else "the job has not ended")
+        if partial_promises := [check.promise for check in self.checks if check.omissions]:
+            parts.append(f"only partly checked: {', '.join(partial_promises)}")
+        return "; ".join(parts)
+
+    def format_text(self) -> str:
+        lines = [line for check in self.checks for line in check.format_lines()]
+        return "\n".join([*lines, f"{self.path}: {self.format_result()}"])
+
+
+@dataclass
+class SweepVerdict:
+    """By job name: verdicts, the errors of unreadable jobs, and jobs that recorded nothing."""
+
+    path: str
+    jobs: dict[str, Verdict]
+    errors: dict[str, str]
+    unstarted_jobs: list[str]
+
+    @property
+    def passed(self) -> bool:
+        return not self.errors and all(verdict.passed for verdict in self.jobs.values())
+
+    @property
+    def violation_count(self) -> int:
+        return sum(verdict.violation_count for verdict in self.jobs.values())
+
+    def to_dict(self) -> dict[str, Any]:
+        return {
+            "path": self.path,
+            "passed": self.passed,
+            "violation_count": self.violation_count,
+            "jobs": {name: verdict.to_dict() for name, verdict in self.jobs.items()},
+            "errors": self.errors,
+            "unstarted_jobs": self.unstarted_jobs,
+        }
+
+    def format_result(self) -> str:
+        parts = [f"{_format_violation_count(self.violation_count)} in {len(self.jobs)} jobs"]
+        verdicts = self.jobs.values()
+        counts = {
+            "failed": sum(verdict.state == "failed" for verdict in verdicts),
+            "not ended": sum(verdict.state == "unfinished" for verdict in verdicts),
+            "only partly checked": sum(
+                any(check.omissions for check in verdict.checks) for verdict in verdicts
+            ),
+            "unreadable": len(self.errors),
+            "not started": len(self.unstarted_jobs),
+        }
+        return "; ".join(parts + [f"{count} {label}" for label, count in counts.items() if count])
+
+    def format_text(self) -> str:
+        lines = []
+        for name, verdict in self.jobs.items():
+            lines.append(f"{name}: {verdict.format_result()}")
+            for check in verdict.checks:
+                if not check.passed:
+                    lines += [f"  {line}" for line in check.format_lines()]
+        lines += [f"{name}: unreadable: {error}" for name, error in self.errors.items()]
+        lines += [f"{name}: not started" for name in self.unstarted_jobs]
+        return "\n".join([*lines, f"{self.path}: {self.format_result()}"])
+
+
+def _format_violation_count(count: int) -> str:
+    return {0: "no violation", 1: "1 violation"}.get(count, f"{count} violations")

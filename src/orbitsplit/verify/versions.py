@@ -1,0 +1,100 @@
+"""P1: each version has one digest and one parent, and no client's adopted number falls."""
+
+from collections.abc import Iterable
+
+from orbitsplit.records import events
+from orbitsplit.verify.evidence import Evidence, compute_digest, format_time
+from orbitsplit.verify.verdict import Check
+
+Adoption = events.RelayAdopted | events.SensorAdopted | events.ReaderAdopted
+
+
+def check_versions(evidence: Evidence, check: Check) -> None:
+    for message in evidence.manifest_errors:
+        check.add_violation(message)
+    _check_chain(evidence, check)
+    digests = {number: manifest.digest for number, manifest in evidence.manifests.items()}
+    relay_rows = evidence.get_rows(events.RelayAdopted)
+    sensor_rows = evidence.get_rows(events.SensorAdopted)
+    reader_rows = evidence.get_rows(events.ReaderAdopted)
+    client_count = sum(
+        _check_adoptions(evidence, check, digests, adoptions)
+        for adoptions in (
+            (("reader", row) for row in reader_rows),
+            ((f"relay-{row.relay}", row) for row in relay_rows),
+            ((f"sensor-{row.sensor}", row) for row in sensor_rows),
+        )
+    )
+    adoption_count = len(relay_rows) + len(sensor_rows) + len(reader_rows)
+    check.notes.append(
+        f"versions 0 to {evidence.latest_version}, "
+        f"{adoption_count:,} adoptions by {client_count:,} clients"
+    )
+    if unstored_versions := sorted(digests.keys() - evidence.manifests.keys()):
+        check.notes.append(f"adopted but absent from versions/: {unstored_versions}")
+    check.measures.update(latest_version=evidence.latest_version, adoption_count=adoption_count)
+
+
+def _check_chain(evidence: Evidence, check: Check) -> None:
+    manifests = evidence.manifests
+    if evidence.is_finished and not manifests:
+        check.add_violation("versions/ holds no manifest")
+    for number, manifest in manifests.items():
+        data = evidence.read_version_file(number)
+        if data is None:
+            check.add_violation(f"version {number} has a manifest but no safetensors file")
+        elif (digest := compute_digest(data)) != manifest.digest:
+            check.add_violation(
+                f"the file of version {number} has SHA-256 {digest}, "
+                f"but its manifest says {manifest.digest}"
+            )
+        if number == 0:
+            continue
+        parent = manifests.get(number - 1)
+        if parent is None:
+            check.add_violation(f"version {number} has no parent: {number - 1} has no manifest")
+        elif manifest.parent_digest != parent.digest:
+            check.add_violation(
+                f"version {number} has parent_digest {manifest.parent_digest}, "
+                f"but version {number - 1} has digest {parent.digest}"
+            )
+        elif manifest.time_s < parent.time_s:
+            check.add_violation(
+                f"version {number} closed at {manifest.time_s} s, "
+                f"before its parent at {parent.time_s} s"
+            )
+
+
+def _check_adoptions(
+    evidence: Evidence,
+    check: Check,
+    digests: dict[int, str],
+    adoptions: Iterable[tuple[str, Adoption]],
+) -> int:
+    """Return the number of clients. Adds versions without a manifest to `digests`."""
+    last_rows: dict[str, Adoption] = {}
+    for client, row in adoptions:
+        digest = row.digest.hex()
+        if row.version not in digests:
+            digests[row.version] = digest
+            if evidence.is_finished or row.version < evidence.latest_version:
+                check.add_violation(
+                    f"{client} adopted version {row.version}, which has no manifest"
+                )
+        elif digest != digests[row.version]:
+            check.add_violation(
+                f"{client} adopted version {row.version} with digest {digest}, "
+                f"but its digest is {digests[row.version]}"
+            )
+        last = last_rows.get(client, row)
+        # The number must not fall in the order written, nor in the order of time.
+        if row.version < last.version or (
+            row.version > last.version and row.time_us < last.time_us
+        ):
+            lower, higher = sorted((row, last), key=lambda item: item.version)
+            check.add_violation(
+                f"{client} adopted version {lower.version} at {format_time(lower.time_us)}, "
+                f"after version {higher.version} at {format_time(higher.time_us)}"
+            )
+        last_rows[client] = row
+    return len(last_rows)
