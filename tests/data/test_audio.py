@@ -120,7 +120,7 @@ def test_worker_count_does_not_change_the_result(source, tmp_path):
 @pytest.mark.parametrize(
     ("labels", "expected"),
     [
-        (["7", "sensor-2", "0", "7", "2", "0"], [7, 2, 0, 7, 2, 0]),
+        (["7", "sensor-2", "0", "7.0", "2", "0"], [7, 2, 0, 7, 2, 0]),
         (["ridge", "lake", "hut", "hut", "lake", "ridge"], [2, 1, 0, 0, 1, 2]),
     ],
 )
@@ -135,7 +135,7 @@ def test_sensor_column_gives_a_partition(source, tmp_path, labels, expected):
     assert table["sensor"].tolist() == [expected[files.index(file)] for file in clip_files]
 
 
-@pytest.mark.parametrize("label", ["", "2.0", "1 200", "n/a"])
+@pytest.mark.parametrize("label", ["", "2.5", "1 200", "n/a"])
 def test_invalid_sensor_index_is_refused(source, tmp_path, label):
     with pytest.raises(InputError, match=f"line 4: sensor = '{label}'"):
         import_audio(write_index(source, [0, 1, label, 3, 4, 5])[0], tmp_path / "calls.npz")

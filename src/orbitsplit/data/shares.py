@@ -71,7 +71,7 @@ def draw_shares(
             weights = _draw_gammas(generator, concentrations, sensors.count)
         weights *= is_allowed[sensor_regions]
     else:
-        pool_weights: Floats = class_sizes * class_weights
+        pool_weights = class_weights * class_sizes.astype(np.float64)
         if settings.zipf_exponent == 0:
             is_allowed, class_pools = np.unique(is_allowed, axis=1, return_inverse=True)
             clip_pools = class_pools[clip_pools]

@@ -28,6 +28,8 @@ class MetricWriter:
         from tensorboard.summary.writer.record_writer import RecordWriter
 
         directory.mkdir(parents=True, exist_ok=True)
+        for old_path in directory.glob("events.out.tfevents.*.orbitsplit"):
+            old_path.unlink()
         path = directory / f"events.out.tfevents.{time.time_ns()}.orbitsplit"
         self._event_type = Event
         self._records = RecordWriter(path.open("wb", buffering=0))
@@ -48,6 +50,6 @@ class MetricWriter:
 
 
 def open_metric_writer(run_directory: Path) -> MetricWriter:
-    """Start a new event file in `tensorboard/`. TensorBoard joins the files of a resumed job."""
+    """Replace the event file in `tensorboard/`: a resumed job writes all of its rows again."""
     check_tensorboard()
     return MetricWriter(run_directory / "tensorboard")

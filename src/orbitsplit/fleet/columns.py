@@ -44,7 +44,7 @@ def read_node_table(
 
 def parse_node_column(table: Table, column: str) -> NDArray[np.int64]:
     """Convert a text column: in the column `relay`, both "3" and "relay-3" become 3."""
-    pattern = re.compile(rf"(?:{column}-)?([0-9]{{1,15}})", re.IGNORECASE)
+    pattern = re.compile(rf"(?:{column}-)?([0-9]{{1,15}})(?:\.0)?", re.IGNORECASE)
     labels, label_indices = np.unique(table[column], return_inverse=True)
     matches = map(pattern.fullmatch, labels.tolist())
     indices = np.array([int(match[1]) if match else -1 for match in matches])[label_indices]

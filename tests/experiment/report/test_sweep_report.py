@@ -1,0 +1,82 @@
+import html
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from orbitsplit.experiment.output_directory import lock_directory
+from orbitsplit.experiment.report import write_report
+from orbitsplit.experiment.report.sweep_charts import compute_band
+from orbitsplit.experiment.report.sweep_jobs import JobGroup, JobResult, group_jobs
+
+
+def create_job(state="reached", target_time_s=None, curve=(), **settings):
+    metrics = [{"time_s": time_s, "macro_recall": recall} for time_s, recall in curve]
+    return JobResult("job", Path(), settings, state, "", {"target_time_s": target_time_s}, metrics)
+
+
+def test_finished_sweep_has_one_band_for_each_variant(finished_sweep, read_figure_rows, user_names):
+    rows = read_figure_rows(finished_sweep.path, "recall_by_time")
+    assert {row["setting"] for row in rows} == set(user_names["variants"])
+    assert {row["job_count"] for row in rows} == {"2"}
+    page = finished_sweep.report_path.read_text(encoding="utf-8")
+    assert html.escape(user_names["variants"][0]) in page
+    assert "<b>" not in page
+    assert "6 of 6 checked" in page
+
+
+def test_sweep_shows_jobs_in_every_state(finished_sweep, read_figure_rows, tmp_path):
+    directory = shutil.copytree(finished_sweep.path, tmp_path / "sweep")
+    _, failed, _, running, pending, corrupt = (
+        directory / "jobs" / job.name for job in finished_sweep.jobs
+    )
+    (failed / "summary.json").write_text(json.dumps({"status": "failed", "reason": "<diverged>"}))
+    (running / "summary.json").unlink()
+    shutil.rmtree(pending)
+    (corrupt / "summary.json").write_text("{")
+    with lock_directory(running):
+        page = write_report(directory).read_text(encoding="utf-8")
+    rows = read_figure_rows(directory, "time_to_target")
+    expected_states = ["reached", "failed", "target not reached", "running", "pending", "failed"]
+    assert [row["state"] for row in rows] == expected_states
+    assert [bool(row["target_time_s"]) for row in rows] == [True] + [False] * 5
+    assert {row["job_count"] for row in read_figure_rows(directory, "recall_by_time")} == {"1"}
+    assert "&lt;diverged&gt;" in page
+
+
+def test_sweep_without_a_started_job_lists_its_jobs(finished_sweep, tmp_path):
+    shutil.copy(finished_sweep.path / "sweep.json", tmp_path)
+    assert write_report(tmp_path).read_text(encoding="utf-8").count(">pending<") == 6
+
+
+def test_band_interpolates_and_holds_the_last_value():
+    jobs = [create_job(curve=[(0, 0.0), (10, 0.5)]), create_job(curve=[(0, 0.0), (20, 0.4)])]
+    band = compute_band(jobs, "time_s")
+    assert band["time_s"].tolist() == [0, 10, 20]
+    assert band["mean"] == pytest.approx([0, 0.35, 0.45])
+    assert band["min"] == pytest.approx([0, 0.2, 0.4])
+    assert band["ended_job_count"].tolist() == [0, 0, 1]
+
+
+def test_median_counts_an_unreached_job_as_slowest_and_ignores_a_failed_one():
+    reached = [create_job(target_time_s=time_s) for time_s in (10, 30)]
+    unreached, failed = create_job("target not reached"), create_job("failed")
+    assert JobGroup("", [*reached, unreached, failed]).compute_median_target_time_s() == 30
+    assert JobGroup("", [*reached, unreached, unreached]).compute_median_target_time_s() is None
+
+
+def test_labels_omit_seeds_and_keep_ambiguous_keys_whole():
+    jobs = [
+        create_job(
+            **{"training.learning_rate": rate, "strategy.learning_rate": rate},
+            **{"model.cut": 1, "model.hidden_units": [rate], "seed": seed},
+        )
+        for rate in (1, 2)
+        for seed in (1, 2)
+    ]
+    first, _ = group_jobs(jobs)
+    assert (
+        first.label == "training.learning_rate = 1, strategy.learning_rate = 1, hidden_units = [1]"
+    )
+    assert first.jobs == jobs[:2]

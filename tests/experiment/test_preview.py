@@ -1,0 +1,130 @@
+import json
+
+import pytest
+
+from orbitsplit.experiment.preview import format_preview, preview_scenario
+from orbitsplit.scenario import load_scenario
+
+SMALL_SETTINGS = {
+    "fleet.regions": [{"name": "[b]marsh[/b]", "latitude_deg": 45, "relay_count": 2}],
+    "fleet.sensors_per_relay": 4,
+    "data.synthetic": {
+        "class_count": 4,
+        "image_shape": [8, 8],
+        "train_clips_per_class": 8,
+        "test_clips_per_class": 2,
+    },
+    "model.conv_channels": [4, 4],
+    "training.sensors_per_round": 3,
+    "stop.max_versions": 20,
+}
+PERIOD_S = 1000
+PASS_S = 400
+
+
+def preview_small_scenario(overrides=None):
+    preview = preview_scenario(load_scenario(None, SMALL_SETTINGS | (overrides or {})))
+    assert json.loads(json.dumps(preview, allow_nan=False)) == preview
+    return preview
+
+
+def write_contact_plan(directory, kbit_s=(1000, 1000), has_crosslinks=True, period_count=12):
+    """Return the settings of a plan in which satellite-0 passes over each relay once a period."""
+    lines = ["source,destination,start_s,end_s,kbit_s"]
+    for relay, rate in enumerate(kbit_s):
+        for start_s in range(0, period_count * PERIOD_S, PERIOD_S):
+            lines.append(f"relay-{relay},satellite-0,{start_s},{start_s + PASS_S},{rate}")
+            lines.append(f"satellite-0,relay-{relay},{start_s},{start_s + PASS_S},1000")
+    for satellite in range(1, 5):
+        end_s = period_count * PERIOD_S
+        if has_crosslinks:
+            lines.append(f"satellite-0,satellite-{satellite},0,{end_s},10000")
+            lines.append(f"satellite-{satellite},satellite-0,0,{end_s},10000")
+        else:
+            lines.append(f"satellite-{satellite},relay-0,0,1,1")
+    path = directory / "plan.csv"
+    path.write_text("\n".join(lines))
+    return {"constellation": {"kind": "contact_plan", "format": "csv", "path": str(path)}}
+
+
+def test_walker_preview_describes_model_and_bytes():
+    preview = preview_small_scenario()
+    assert preview["three_window_promise"]["feasible"]
+    assert preview["crosslinks"]["connected_fraction"] == 1
+    assert 240 <= preview["passes"]["min_s"] <= preview["passes"]["max_s"] <= 540
+    activation_byte_count = 8 * 4 * 4 * 4 * 4  # batch, channels, height, width, float32
+    assert preview["bytes"]["step_downlink"] == activation_byte_count + 48
+    assert preview["bytes"]["relay_uplink_per_version"] == 2 * preview["bytes"]["contribution"]
+    text = format_preview(preview)
+    for expected in ("[b]marsh[/b]", "input 1 x 8 x 8; 4 x 4 x 4 at cut 1", "no BatchNorm layer"):
+        assert expected in text
+
+
+def test_coverage_and_wait_follow_from_a_contact_plan(tmp_path):
+    preview = preview_small_scenario(write_contact_plan(tmp_path) | {"stop.max_versions": 100})
+    (region,) = preview["regions"]
+    assert preview["pass_window_s"] == preview["passes"]["median_s"] == PASS_S
+    assert region["covered_fraction"] == pytest.approx(0.4)
+    assert region["longest_gap_s"] == PERIOD_S - PASS_S
+    # At worst, the pass ends just as the relay asks for a version or finishes training.
+    expected_s = PERIOD_S - PASS_S + preview["training_s"]
+    assert preview["waits"]["longest_wait_s"] == pytest.approx(expected_s, abs=1)
+    assert preview["waits"]["relays_over_staleness_limit"] == []
+    # A start in the first 200 s of a gap has no contact within W.
+    assert preview["three_window_promise"]["eligible_fraction"] == pytest.approx(0.8, abs=0.02)
+    assert "the contact plan ends at 12,000 s" in preview["warnings"][0]
+
+
+def test_slow_relay_is_listed_and_an_unserved_one_is_warned_of(tmp_path):
+    contribution_kbit = preview_small_scenario()["bytes"]["contribution"] / 125
+    three_pass_kbit_s = contribution_kbit / (2.5 * PASS_S)
+    waits = preview_small_scenario(write_contact_plan(tmp_path, (1000, three_pass_kbit_s)))["waits"]
+    assert waits["slowest_relay"] == "relay-1"
+    assert waits["relays_over_staleness_limit"] == ["relay-1"]
+    assert waits["longest_wait_s"] == pytest.approx(3 * PERIOD_S - PASS_S / 2, rel=0.02)
+
+    preview = preview_small_scenario(write_contact_plan(tmp_path, (1e-3, 1000)))
+    assert preview["waits"]["unserved_relays"] == ["relay-0"]
+    assert "relay-0: beyond the horizon" in format_preview(preview)
+
+
+def test_shared_budget_lengthens_the_wait(tmp_path):
+    contribution_kbit = preview_small_scenario()["bytes"]["contribution"] / 125
+    # Alone, a relay would upload in 0.75 passes; with two relays, each needs 1.5.
+    budget = {"links.satellite_uplink_kbit_s": contribution_kbit / (0.75 * PASS_S)}
+    waits = preview_small_scenario(write_contact_plan(tmp_path) | budget)["waits"]
+    assert waits["longest_wait_s"] == pytest.approx(2 * PERIOD_S - PASS_S / 2, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected"),
+    [
+        ({"links.crosslink_range_km": 10}, "no usable crosslinks"),
+        ({"links.crosslink_range_km": 2500}, "raise links.crosslink_range_km = 2500"),
+        ({"links.crosslink_kbit_s": 0.5}, "two takeovers"),
+        ({"training.sensor_step_s": 1000}, "no relay can fetch, train"),
+        (
+            {"fleet.regions": [{"name": "polar", "latitude_deg": 89}, {"relay_count": 1}]},
+            "half of the relays never have contact",
+        ),
+    ],
+)
+def test_infeasible_promise_is_explained(overrides, expected):
+    preview = preview_small_scenario(overrides)
+    assert not preview["three_window_promise"]["feasible"]
+    assert expected in preview["three_window_promise"]["reasons"][0]
+    assert "NOT feasible" in format_preview(preview)
+
+
+def test_plan_file_without_crosslinks_is_named(tmp_path):
+    preview = preview_small_scenario(write_contact_plan(tmp_path, has_crosslinks=False))
+    (reason,) = preview["three_window_promise"]["reasons"]
+    assert "no version can commit" in reason
+    assert str(tmp_path / "plan.csv") in reason
+
+
+def test_time_limit_bounds_the_estimated_costs():
+    full_costs = preview_small_scenario()["costs"]
+    short_costs = preview_small_scenario({"stop.max_time_s": 1000})["costs"]
+    assert (full_costs["version_count"], short_costs["version_count"]) == (20, 3)
+    assert short_costs["disk_byte_count"] < full_costs["disk_byte_count"]
