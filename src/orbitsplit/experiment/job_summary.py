@@ -23,10 +23,8 @@ RECORDED_PACKAGES = ("orbitsplit", "torch", "numpy", "sgp4", "msgspec", "safeten
 
 def read_cpu_name() -> str:
     with Path("/proc/cpuinfo").open() as stream:
-        fields = dict(
-            (part.strip() for part in line.split(":", 1))
-            for line in itertools.takewhile(str.strip, stream)
-        )
+        lines = [line.partition(":") for line in itertools.takewhile(str.strip, stream)]
+    fields = {key.strip(): value.strip() for key, _, value in lines}
     parts = [fields.get("model name", platform.machine())]
     return ", ".join(
         parts

@@ -17,7 +17,7 @@ class Message(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=True):
     pass
 
 
-class ContributionHeader(Value):
+class ContributionHeader(Value, frozen=True):
     relay: int
     base_version: int
     payload_digest: bytes
@@ -29,25 +29,25 @@ class ContributionHeader(Value):
 # Relay to gateway. A gateway holds one request per relay, until the pass ends.
 
 
-class DownloadRequest(Message):
+class DownloadRequest(Message, frozen=True):
     last_served_us: int
     minimum_version: int
     partial_version: int  # the relay has the first `offset` bytes of this version
     offset: int
 
 
-class UploadRequest(Message):
+class UploadRequest(Message, frozen=True):
     last_served_us: int
     header: ContributionHeader
     offset: int
     fresh_until_us: int  # the contribution cannot be stale before this time
 
 
-class CancelRequest(Message):
+class CancelRequest(Message, frozen=True):
     pass
 
 
-class UploadPart(Message):
+class UploadPart(Message, frozen=True):
     header: ContributionHeader
     assembler: int
     offset: int
@@ -57,14 +57,14 @@ class UploadPart(Message):
 # Relay to aggregator, through a gateway.
 
 
-class Submission(Message):
+class Submission(Message, frozen=True):
     """A whole contribution or, without `payload`, a query for its outcome."""
 
     header: ContributionHeader
     payload: bytes | None
 
 
-class BootQuery(Message):
+class BootQuery(Message, frozen=True):
     relay: int
     nonce: int
 
@@ -72,25 +72,25 @@ class BootQuery(Message):
 # Gateway or aggregator to relay.
 
 
-class VersionPart(Message):
+class VersionPart(Message, frozen=True):
     info: VersionInfo
     byte_count: int
     offset: int
     data: bytes
 
 
-class UploadGrant(Message):
+class UploadGrant(Message, frozen=True):
     payload_digest: bytes
     offset: int
     byte_count: int
     finish_us: int  # the gateway's estimate
 
 
-class OutcomeReply(Message):
+class OutcomeReply(Message, frozen=True):
     outcome: Outcome
 
 
-class BootReply(Message):
+class BootReply(Message, frozen=True):
     relay: int
     nonce: int
     latest_version: int
@@ -100,46 +100,46 @@ class BootReply(Message):
 # Between gateways and the aggregator.
 
 
-class Replies(Message):
+class Replies(Message, frozen=True):
     replies: tuple[OutcomeReply | BootReply, ...]
 
 
-class VersionQuery(Message):
+class VersionQuery(Message, frozen=True):
     """Asks for the latest version after `known_version`, now or when it commits."""
 
     known_version: int
 
 
-class VersionReply(Message):
+class VersionReply(Message, frozen=True):
     info: VersionInfo
     file: bytes | None  # None: the gateway already has it
     current_until_us: int
 
 
-class Announcement(Message):
+class Announcement(Message, frozen=True):
     """The satellite of `term` is the aggregator."""
 
     term: Term
     replicas: tuple[int, ...]
 
 
-class AggregatorQuery(Message):
+class AggregatorQuery(Message, frozen=True):
     pass
 
 
 # Replication.
 
 
-class Write(Message):
+class Write(Message, frozen=True):
     record: Record
     blobs: dict[bytes, bytes]
 
 
-class Heartbeat(Message):
+class Heartbeat(Message, frozen=True):
     term: Term
 
 
-class ReplicaStatus(Message):
+class ReplicaStatus(Message, frozen=True):
     """The reply to a Write, a Heartbeat or a Probe."""
 
     incarnation: int
@@ -148,23 +148,23 @@ class ReplicaStatus(Message):
     is_missing_blobs: bool
 
 
-class Probe(Message):
+class Probe(Message, frozen=True):
     pass
 
 
-class Retire(Message):
+class Retire(Message, frozen=True):
     """A quorum holds the record at `position`, whose replica set excludes the receiver."""
 
     position: Position
 
 
-class Prepare(Message):
+class Prepare(Message, frozen=True):
     term: Term
     is_pre_vote: bool  # only asks whether the replica would promise
     is_handoff: bool
 
 
-class Promise(Message):
+class Promise(Message, frozen=True):
     term: Term
     is_pre_vote: bool
     is_granted: bool
@@ -173,15 +173,15 @@ class Promise(Message):
     record: Record | None
 
 
-class BlobQuery(Message):
+class BlobQuery(Message, frozen=True):
     digests: tuple[bytes, ...]
 
 
-class BlobReply(Message):
+class BlobReply(Message, frozen=True):
     blobs: dict[bytes, bytes]
 
 
-class Handoff(Message):
+class Handoff(Message, frozen=True):
     """Tells the successor to take over, with the round's state as the aggregator last wrote it."""
 
     write: Write
@@ -192,23 +192,23 @@ class Handoff(Message):
 # Archive.
 
 
-class ArchivePoll(Message):
+class ArchivePoll(Message, frozen=True):
     version_count: int  # committed so far
     first_recorded_version: int  # the aggregator can supply this one and later ones
     sources: tuple[int, ...]
     latest: StoredVersion | None
 
 
-class ArchiveStatus(Message):
+class ArchiveStatus(Message, frozen=True):
     incarnation: int
     version_count: int
 
 
-class ArchiveQuery(Message):
+class ArchiveQuery(Message, frozen=True):
     numbers: tuple[int, ...]
 
 
-class ArchiveReply(Message):
+class ArchiveReply(Message, frozen=True):
     versions: tuple[StoredVersion, ...]
 
 
@@ -221,7 +221,7 @@ SatelliteMessage = (
 )  # fmt: skip
 
 
-class Branch(Value):
+class Branch(Value, frozen=True):
     """A node of a packet's routing tree."""
 
     satellite: int
@@ -229,7 +229,7 @@ class Branch(Value):
     children: tuple["Branch", ...]
 
 
-class Packet(Message):
+class Packet(Message, frozen=True):
     """A message between satellites, on one hop. `branch` is rooted at the hop's receiver."""
 
     source: int

@@ -41,7 +41,7 @@ class Value(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """An immutable value that is encoded as an array."""
 
 
-class VersionInfo(Value):
+class VersionInfo(Value, frozen=True):
     number: int
     digest: bytes
     parent_digest: bytes  # empty for version 0
@@ -49,7 +49,7 @@ class VersionInfo(Value):
     closed_us: int  # no later version had been committed by this time
 
 
-class ManifestEntry(Value):
+class ManifestEntry(Value, frozen=True):
     relay: int
     base_version: int
     weight: int
@@ -57,7 +57,7 @@ class ManifestEntry(Value):
     clip_count: int
 
 
-class Outcome(Value):
+class Outcome(Value, frozen=True):
     """The fate of one payload: `version` holds it, or else `reason` says why not."""
 
     relay: int
@@ -67,7 +67,7 @@ class Outcome(Value):
     reason: str | None
 
 
-class Holder(Value):
+class Holder(Value, frozen=True):
     """A satellite whose disk holds versions 0 to `version_count` - 1."""
 
     satellite: int
@@ -75,7 +75,7 @@ class Holder(Value):
     version_count: int
 
 
-class RoundState(Value):
+class RoundState(Value, frozen=True):
     versions: tuple[VersionInfo, ...]  # the latest is last; the others are not yet archived
     state_digest: bytes  # the strategy's state after the latest version
     merged_sum_digest: bytes  # the sum that the latest version was computed from
@@ -85,7 +85,7 @@ class RoundState(Value):
     outcomes: bytes
 
 
-class Record(Value):
+class Record(Value, frozen=True):
     term: Term
     sequence: int
     members: tuple[Member, ...]

@@ -32,7 +32,7 @@ CONTRIBUTION_KEY = "contribution"
 PAYLOAD_KEY = "payload"
 
 
-class Contribution(Value):
+class Contribution(Value, frozen=True):
     header: m.ContributionHeader
     checksums: tuple[int, ...]
     base_closed_us: int

@@ -8,7 +8,7 @@ from orbitsplit.protocol.election import Campaign, Election
 from orbitsplit.protocol.gateway import Gateway
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.replica import Replica
-from orbitsplit.protocol.stored import read_blob
+from orbitsplit.protocol.stored import StoredVersion, read_blob
 from orbitsplit.protocol.submitter import Submitter
 from orbitsplit.records.events import HandoffArrived
 
@@ -90,11 +90,7 @@ class Satellite:
             case m.ArchiveReply():
                 self._holder.handle_reply(message)
             case m.ArchiveQuery():
-                found = [
-                    self._holder.read_version(number)
-                    or (aggregator and aggregator.get_version(number))
-                    for number in message.numbers
-                ]
+                found = [self._find_version(number) for number in message.numbers]
                 self._network.send(source, m.ArchiveReply(tuple(filter(None, found))), "archive")
             case _:
                 self._dispatch_replication(source, message)
@@ -134,6 +130,10 @@ class Satellite:
                     HandoffArrived(self._context.now_us, self._context.node, source)
                 )
                 self._election.start_campaign("handoff", message)
+
+    def _find_version(self, number: int) -> StoredVersion | None:
+        version = self._holder.read_version(number)
+        return self._aggregator.get_version(number) if self._aggregator and not version else version
 
     def _follow_term(self, is_accepted: bool) -> None:
         """React to a message from the term that the replica has promised, if it `is_accepted`."""

@@ -4,10 +4,10 @@ from orbitsplit.protocol.messages import Message
 from orbitsplit.protocol.record import Value
 from orbitsplit.protocol.timing import LABEL_BYTES, STEP_HEADER_BYTES
 
-Buffer = bytes | memoryview
+Buffer = bytes | bytearray | memoryview
 
 
-class StepTag(Value):
+class StepTag(Value, frozen=True):
     """Names one step. A message whose tag the receiver does not expect is refused."""
 
     sensor: int
@@ -18,7 +18,7 @@ class StepTag(Value):
     step: int
 
 
-class Invitation(Message):
+class Invitation(Message, frozen=True):
     """Starts a round on a sensor. The buffer is the front layers."""
 
     relay: int
@@ -29,21 +29,21 @@ class Invitation(Message):
     expires_us: int
 
 
-class Gradient(Message):
+class Gradient(Message, frozen=True):
     tag: StepTag
 
 
-class StepRefusal(Message):
+class StepRefusal(Message, frozen=True):
     tag: StepTag
     reason: str
 
 
-class Activations(Message):
+class Activations(Message, frozen=True):
     tag: StepTag
     labels: bytes
 
 
-class FrontWeights(Message):
+class FrontWeights(Message, frozen=True):
     """The sensor's layers after its last step. `tag.step` is the number of steps."""
 
     tag: StepTag

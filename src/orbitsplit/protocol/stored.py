@@ -16,7 +16,7 @@ from orbitsplit.protocol.record import (
 Reader = Callable[[str], bytes | None]
 
 
-class StoredVersion(Value):
+class StoredVersion(Value, frozen=True):
     info: VersionInfo
     file: bytes
     manifest: bytes

@@ -49,6 +49,9 @@ class Channel:
     def is_empty(self) -> bool:
         return not self._queue
 
+    def has_only(self, kind: TrafficKind) -> bool:
+        return bool(self._queue) and self._queue[0].kind == kind == self._queue[-1].kind
+
     def estimate_drain_us(self) -> int:
         """Return when a channel with a single link will have sent its queue."""
         head = self._queue[0]

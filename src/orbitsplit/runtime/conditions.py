@@ -72,6 +72,7 @@ class Conditions:
         self._satellite_count = names.satellite_count
         self.first_sensor = names.satellite_count + names.relay_count
         self.states = bytearray([DOWN]) * (self.first_sensor + names.sensor_count)
+        self.boot_times_us: dict[int, int] = {}  # of satellites and relays; -1 while down
         self.is_training_stopped = False
         self._link_faults: dict[int, tuple[str, frozenset[int], float]] = {}
 
@@ -81,13 +82,16 @@ class Conditions:
                 state = RUNNING if isinstance(command, StartNodes) else DOWN
                 for start, stop in command.nodes:
                     self.states[start:stop] = bytes([state]) * (stop - start)
+                    boot_us = time_us if state == RUNNING else -1
+                    nodes = range(start, min(stop, self.first_sensor))
+                    self.boot_times_us.update(dict.fromkeys(nodes, boot_us))
             case SetPaused():
                 for node in unpack_nodes(command.nodes):
                     if self.states[node] != DOWN:
                         self.states[node] = PAUSED if command.is_paused else RUNNING
             case SetLinkFault() if command.nodes:
-                nodes = frozenset(unpack_nodes(command.nodes))
-                self._link_faults[command.key] = (command.kind, nodes, command.rate_factor)
+                victims = frozenset(unpack_nodes(command.nodes))
+                self._link_faults[command.key] = (command.kind, victims, command.rate_factor)
             case SetLinkFault():
                 self._link_faults.pop(command.key, None)
             case MoveSensors():

@@ -10,6 +10,7 @@ from orbitsplit.protocol.steps import FromSensor, ToSensor
 
 NodeRanges = list[tuple[int, int]]  # half-open ranges of node numbers
 TOKEN_SENDER_BITS = 16
+INLINE = -1  # in place of a shared buffer's index: the bytes follow the frame's header
 
 
 class Frame(msgspec.Struct, array_like=True, gc=False, tag=True):
@@ -162,13 +163,13 @@ class EnvelopeBatch(Frame):
 
 
 class SensorBatch(Frame):
-    """A cell's messages to one host's sensors: time, sensor, message and buffer length."""
+    """A cell's messages to one host's sensors: time, sensor, message, length, buffer index."""
 
     sender: int
     relay: int
     exchange: tuple[int, int]  # the cell's boot time and counter
     global_us: int
-    items: list[tuple[int, int, ToSensor, int]]
+    items: list[tuple[int, int, ToSensor, int, int]]
 
 
 class SensorReplies(Frame):
@@ -177,7 +178,8 @@ class SensorReplies(Frame):
     sender: int
     relay: int
     exchange: tuple[int, int]
-    items: list[tuple[FromSensor, int]]
+    arena_identity: bytes
+    items: list[tuple[FromSensor, int, int]]  # message, length and buffer index
 
 
 PeerFrame = EnvelopeBatch | SensorBatch | SensorReplies

@@ -136,6 +136,8 @@ class RelayDriver(Driver):
             lambda job: cell.start_round(self.context.now_us, job),
             is_provisioned=boot_us == 0,
         )
+        self._early_effects: Effects | None = None
+        self._records_payloads = world.scenario.record.payloads
         self.machine.is_stopped = conditions.is_training_stopped
         if boot_us:
             contribution = self.machine.contribution
@@ -149,9 +151,35 @@ class RelayDriver(Driver):
 
     def run_slot(self, now_us: int) -> Effects:
         if self.cell.result_us <= now_us:
-            self.cell.result_us, self.context.now_us = NEVER_US, now_us
-            self.machine.finish_training(self.cell.trainer.result)
+            if self._early_effects:
+                self.context.effects.observations += self._early_effects.observations
+            else:
+                self.context.now_us = now_us
+                self.machine.finish_training(self.cell.trainer.result)
+            self.cell.result_us, self._early_effects = NEVER_US, None
         return super().run_slot(now_us)
+
+    def store_result_early(self, horizon_us: int) -> None:
+        """Hand the relay a result that lies ahead of the clock, so that no slot waits for its sync.
+
+        Until then the relay would only have waited for it, and no fault comes before `horizon_us`.
+        A payload that is recorded must reach the experimenter before it is stored.
+        """
+        result_us, result = self.cell.result_us, self.cell.trainer.result
+        if (
+            result
+            and result_us < horizon_us
+            and not (self._early_effects or self._records_payloads)
+        ):
+            self.context.now_us = result_us
+            self.machine.finish_training(result)
+            self._early_effects = self.context.take_effects()
+            self.write_effects(self._early_effects)
+
+    def discard_early_result(self, now_us: int) -> None:
+        """Undo a store whose time a cold start has forestalled."""
+        if self._early_effects:
+            self._files.commit(self.node, now_us, dict.fromkeys(self._early_effects.stores), True)
 
     def write_logs(self) -> None:
         history = self.cell.trainer.history

@@ -1,7 +1,6 @@
 """Forks children that share the coordinator's imports and world."""
 
 import contextlib
-import ctypes
 import gc
 import os
 import signal
@@ -11,9 +10,8 @@ import traceback
 from collections.abc import Callable, Iterator, Sequence
 
 from orbitsplit.errors import JobError
-from orbitsplit.runtime.processes import die_with_parent
+from orbitsplit.runtime.processes import become_subreaper, die_with_parent
 
-PR_SET_CHILD_SUBREAPER = 36
 MAX_FORKER_COUNT = 16
 CHILDREN_PER_FORKER = 8
 ChildMain = Callable[[int, socket.socket], None]
@@ -25,7 +23,7 @@ def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, so
     A fork copies the page tables, which takes milliseconds. So short-lived forkers do it in
     parallel, and this process adopts their children.
     """
-    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    become_subreaper()
     parent_pid = os.getpid()
     forker_count = min(
         len(os.sched_getaffinity(0)), MAX_FORKER_COUNT, -(-len(indices) // CHILDREN_PER_FORKER)

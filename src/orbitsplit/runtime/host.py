@@ -11,6 +11,7 @@ from orbitsplit.protocol.context import Effects
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.runtime import control
+from orbitsplit.runtime.cell import Cell
 from orbitsplit.runtime.conditions import RUNNING, Conditions
 from orbitsplit.runtime.control import Command, EnvelopeBatch, NodeRanges, Report
 from orbitsplit.runtime.drivers import Driver, RelayDriver, SatelliteDriver, format_history_name
@@ -51,7 +52,9 @@ class Host:
             group: SensorGroup(world, files, group, placement.list_members(group))
             for group in placement.list_groups(index)
         }
-        self.exchanges = Exchanges(placement, index, self._groups, send_frame)
+        self.exchanges = Exchanges(
+            world, self._conditions, placement, index, self._groups, send_frame, self._record_cell
+        )
         self._drivers: dict[int, Driver] = {}
         self._installed: Write | None = None
         self._now_us = self._horizon_us = 0
@@ -140,8 +143,8 @@ class Host:
             case control.SetPaused():
                 self._pause_nodes(time_us, command)
             case control.StopTraining():
-                for driver in self._list_relays():
-                    driver.machine.is_stopped = True
+                for relay in self._list_relays():
+                    relay.machine.is_stopped = True
             case control.EndJob():
                 self._end_job(time_us)
         if isinstance(command, control.StopNodes | control.SetPaused | control.SetLinkFault):
@@ -170,7 +173,8 @@ class Host:
 
     def _stop_nodes(self, time_us: int, command: control.StopNodes) -> None:
         for node in self._select_nodes(command.nodes):
-            self._drivers.pop(node, None)
+            if isinstance(driver := self._drivers.pop(node, None), RelayDriver):
+                driver.discard_early_result(time_us)
             self._wake_times.pop(node, None)
             self.exchanges.remove_cell(node - self._world.names.satellite_count)
             self._files.close_disk(node, time_us, command.disk)
@@ -233,6 +237,12 @@ class Host:
 
     def _list_relays(self) -> list[RelayDriver]:
         return [driver for driver in self._drivers.values() if isinstance(driver, RelayDriver)]
+
+    def _record_cell(self, cell: Cell) -> None:
+        driver = self._drivers[self._world.names.satellite_count + cell.relay]
+        driver.write_logs()
+        if isinstance(driver, RelayDriver):
+            driver.store_result_early(self._horizon_us)
 
     def _offer_cell(self, driver: RelayDriver) -> None:
         cell = driver.cell

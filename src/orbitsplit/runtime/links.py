@@ -2,7 +2,7 @@
 
 Nothing is queued between slot boundaries, so a satellite's outgoing channels are run one slot
 ahead. Its shared uplink is run one slot behind, because it hears of the relays' offers a slot
-after they are made.
+after they are made. A finished upload waits in the radio until the satellite next polls it.
 
 The link layer acknowledges each message. A sender whose message was lost, or whose peer is down
 or cut off, notices the missing acknowledgement after a timeout and cannot tell which it was.
@@ -104,7 +104,10 @@ class SatelliteLinks(Links):
         outgoing_us = self._downlink.next_event_us
         for channel in self._crosslinks.values():
             outgoing_us = min(outgoing_us, channel.next_event_us)
-        event_us = min(outgoing_us - self._slot_us, self._uplink.next_event_us)
+        incoming_us = self._uplink.next_event_us
+        if self._uplink.has_only("upload"):
+            incoming_us = round_up(incoming_us, self._world.poll_us)
+        event_us = min(outgoing_us - self._slot_us, incoming_us)
         return event_us if event_us < NEVER_US // 2 else NEVER_US
 
     def get_backlog(self) -> Mapping[int, int]:
@@ -114,6 +117,8 @@ class SatelliteLinks(Links):
 
     def receive_offers(self, now_us: int, offers: list[UplinkOffer]) -> None:
         offered_us = now_us - self._slot_us
+        if self._uplink.next_event_us <= offered_us:
+            self._complete_transfers(now_us, self._uplink.advance_time(offered_us))
         for offer in offers:
             if offer.arrival_us == now_us:  # an earlier one waited out a pause
                 transfer = self._create_transfer(
@@ -230,11 +235,11 @@ class SatelliteLinks(Links):
             )
             if not delays_us:
                 self._report_undelivered(now_us, source, destination, transfer.message)
+            is_polled = transfer.kind == "upload" and source >= self._satellite_count
+            period_us = self._world.poll_us if is_polled else self._slot_us
             for index, delay_us in enumerate(delays_us):
-                arrival_us = (
-                    round_up(finish_us + transfer.light_us + delay_us, self._slot_us)
-                    + index * self._slot_us
-                )
+                arrival_us = round_up(finish_us + transfer.light_us + delay_us, period_us)
+                arrival_us += index * self._slot_us
                 self._counter += 1
                 self.envelopes.append(
                     Delivery(

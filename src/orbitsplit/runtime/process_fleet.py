@@ -70,7 +70,9 @@ class ProcessFleet:
         return observations
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:
-        shared = [command for command in commands if not isinstance(command, control.InstallRecord)]
+        shared: list[Command] = [
+            command for command in commands if not isinstance(command, control.InstallRecord)
+        ]
         self._command_log += [(time_us, command) for command in shared]
         installed_hosts = {
             self._placement.node_hosts[member.satellite]

@@ -93,9 +93,9 @@ class Simulation:
                 self.supervisor.hold_nodes(row.nodes, row.end_us)
             else:
                 self._apply_fault(row)
-        for row in past_events:
-            if isinstance(row, events.TrainingStopped):
-                self.stop_reason, self._is_stopped, self._stop_us = row.reason, True, start_us
+        for event in past_events:
+            if isinstance(event, events.TrainingStopped):
+                self.stop_reason, self._is_stopped, self._stop_us = event.reason, True, start_us
                 self.faults.cancel_faults()
                 self._fleet.apply_commands(start_us, [control.StopTraining()])
         self._install_record("resume" if start_us else None, ground_boot_us=start_us)
@@ -319,12 +319,9 @@ class Simulation:
         is_empty = not progress.acknowledged_count and not (
             progress.confirmed and progress.confirmed.contribution_count
         )
-        if (
-            progress.defect_count
-            and is_empty
-            and not self._is_stopped
-            and gap_us > self._timing.round_us + 3 * self._timing.pass_window_us
-        ):
+        is_busy = progress.count_relays("training") or progress.count_relays("submitting")
+        timeout_us = self._timing.round_us + 3 * self._timing.pass_window_us if is_busy else 0
+        if progress.defect_count and is_empty and not self._is_stopped and gap_us > timeout_us:
             raise JobError(
                 f"training diverged: all {progress.defect_count} contributions after version "
                 f"{progress.version} had non-finite or out-of-range values; lower training.learning_rate"

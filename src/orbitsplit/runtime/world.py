@@ -1,6 +1,7 @@
 """Everything that a job derives from its scenario before any process starts."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 from orbitsplit.contacts.plan import build_contact_plan
@@ -16,13 +17,26 @@ from orbitsplit.protocol.policies import load_policies
 from orbitsplit.protocol.timing import derive_timing
 from orbitsplit.records.names import NodeNames
 from orbitsplit.runtime.fault_targets import check_fault_targets
+from orbitsplit.runtime.shared_buffers import BufferArena
 from orbitsplit.scenario import Scenario
+from orbitsplit.units import round_up
+
+POLLS_PER_TICK = 4
 
 
 @dataclass(frozen=True, kw_only=True)
 class World(Environment):
     dataset: Dataset
     names: NodeNames
+    arena: BufferArena
+
+    @cached_property
+    def poll_us(self) -> int:
+        """The period at which relays collect a trained round, and gateways finished uploads.
+
+        All nodes poll at its multiples, so that their events share slots.
+        """
+        return round_up(self.timing.tick_us // POLLS_PER_TICK, self.timing.slot_us)
 
     def prepare(self, time_us: int) -> None:
         """Compute the contacts and moves that nodes will look up until some time after `time_us`."""
@@ -51,6 +65,11 @@ def build_world(scenario: Scenario, cache_directory: Path | None = None) -> Worl
         learner=learner,
         policies=load_policies(scenario),
         dataset=dataset,
+        arena=BufferArena(
+            relays.count,
+            scenario.training.sensors_per_round,
+            max(learner.activation_byte_count, learner.front_byte_count),
+        ),
         names=NodeNames(plan.satellite_count, relays.count, sensors.count),
     )
     check_fault_targets(world, world.names)

@@ -70,6 +70,12 @@ class Runtime(Section):
     cell_lookahead: Annotated[
         bool, Meta(description="A relay and its sensors run ahead of the global clock.")
     ] = True
+    shared_memory: Annotated[
+        bool,
+        Meta(
+            description="Tensors cross between one machine's processes in shared memory, not sockets."
+        ),
+    ] = True
     hang_timeout_s: Annotated[
         float,
         Meta(
