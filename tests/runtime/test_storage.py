@@ -1,0 +1,54 @@
+import shutil
+
+import pytest
+
+from orbitsplit.runtime.shared_buffers import BufferArena, BufferPool
+from orbitsplit.runtime.storage import DATABASE_NAME, Database, DiskLostError, open_for_reading
+
+
+def test_commit_is_visible_after_reopening(tmp_path):
+    database = Database(tmp_path)
+    database.commit({"kept": b"1", "deleted": b"2"}, needs_sync=True)
+    database.commit({"deleted": None}, needs_sync=False)
+    database.release_descriptors()
+    assert (database.read("kept"), database.read("deleted")) == (b"1", None)
+    with open_for_reading(tmp_path) as read:
+        assert (read("kept"), read("deleted")) == (b"1", None)
+
+
+def test_write_to_a_deleted_disk_is_not_acknowledged(tmp_path):
+    database = Database(tmp_path / "node")
+    database.commit({"record": b"1"}, needs_sync=True)
+    shutil.rmtree(tmp_path / "node")
+    with pytest.raises(DiskLostError):
+        database.commit({"record": b"2"}, needs_sync=True)
+
+
+def test_disk_replaced_by_an_old_copy_is_noticed(tmp_path):
+    database = Database(tmp_path / "node")
+    database.commit({"record": b"1"}, needs_sync=True)
+    shutil.copytree(tmp_path / "node", tmp_path / "old")
+    database.commit({"record": b"2"}, needs_sync=True)
+    shutil.rmtree(tmp_path / "node")
+    shutil.move(tmp_path / "old", tmp_path / "node")
+    with pytest.raises(DiskLostError):
+        database.read("record")
+
+
+def test_corrupt_file_boots_as_an_empty_disk(tmp_path):
+    (tmp_path / DATABASE_NAME).write_bytes(b"not a database" * 1000)
+    database = Database(tmp_path)
+    assert database.read("record") is None
+    database.commit({"record": b"1"}, needs_sync=True)
+    assert database.read("record") == b"1"
+
+
+def test_shared_buffer_is_not_reused_while_a_view_of_it_exists():
+    arena = BufferArena(relay_count=1, sensors_per_round=1, buffer_bytes=64)
+    pool = BufferPool(arena, [0])
+    leases = [pool.lease_buffer() for _ in range(arena.buffers_per_relay)]
+    index, view = leases[0][0], leases[0][1][:8]
+    del leases[0]
+    assert pool.lease_buffer() is None
+    del view
+    assert pool.lease_buffer()[0] == index

@@ -1,0 +1,100 @@
+"""Runs the examples and the tutorial as a user would."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import orbitsplit
+from orbitsplit.verify import verify_run
+
+
+@pytest.fixture
+def run_tiny(repository_directory, tmp_path):
+    def run(name, overrides):
+        scenario = orbitsplit.load_scenario(
+            repository_directory / "tests/scenarios/tiny.toml", overrides
+        )
+        orbitsplit.run_job(scenario, tmp_path / name, processes=1)
+        return orbitsplit.load_run(tmp_path / name)
+
+    return run
+
+
+def test_selector_changes_the_model(run_tiny, repository_directory):
+    factory = f"{repository_directory}/examples/policies.py:LargeSensorsFirst"
+    default, custom = (
+        run_tiny("default", {}),
+        run_tiny("custom", {"training.selector_factory": factory}),
+    )
+    assert custom.summary["status"] == "finished"
+    assert custom.summary["final_digest"] != default.summary["final_digest"]
+
+
+@pytest.mark.parametrize(
+    ("key", "name"),
+    [("admission.factory", "SlowLinksFirst"), ("round.successor_factory", "LongestPass")],
+)
+def test_policy_keeps_the_promises(run_tiny, repository_directory, key, name):
+
+    run = run_tiny("custom", {key: f"{repository_directory}/examples/policies.py:{name}"})
+    assert run.summary["version_count"] >= 4
+    assert verify_run(run.path).passed
+
+
+@pytest.mark.parametrize(
+    "key", ["admission.factory", "round.successor_factory", "training.selector_factory"]
+)
+def test_failing_policy_ends_the_job_with_its_name(repository_directory, tmp_path, key):
+    (tmp_path / "broken.py").write_text(
+        "class Broken:\n    def get_priority(self, option):\n        return 1 / 0\n"
+    )
+    arguments = [
+        repository_directory / "tests/scenarios/tiny.toml",
+        "--output",
+        tmp_path / "run",
+        "--processes=2",
+    ]
+    command = [
+        sys.executable,
+        "-m",
+        "orbitsplit",
+        "run",
+        *arguments,
+        f"--set={key}={tmp_path}/broken.py:Broken",
+    ]
+    assert subprocess.run(command, capture_output=True, check=False).returncode == 1
+    assert "Broken.get_priority" in orbitsplit.load_run(tmp_path / "run").summary["reason"]
+
+
+@pytest.mark.parametrize(
+    "overrides",
+    [
+        {"training.scheme": "central"},
+        {"training.scheme": "splitfed_v1"},
+        {"training.scheme": "splitfed_v2"},
+        {"training.activation_bits": 8, "training.update_bits": 8},
+        {"links.always_connected": True},
+        {"round.handoff": False},
+        {"admission.policy": "first_come"},
+    ],
+    ids=str,
+)
+def test_baseline_runs_and_verifies(run_tiny, overrides):
+
+    run = run_tiny("baseline", overrides)
+    assert run.summary["version_count"] >= 4
+    assert verify_run(run.path).passed
+
+
+def test_tutorial(repository_directory, tmp_path):
+    page = (repository_directory / "docs/tutorial.md").read_text(encoding="utf-8")
+    script = "\n".join(re.findall(r"```sh\n(.*?)```", page, re.DOTALL))
+    launcher = f'orbitsplit() {{ "{sys.executable}" -m orbitsplit "$@"; }}\n'
+    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+    subprocess.run(["bash", "-ec", launcher + script], cwd=tmp_path, env=environment, check=True)
+    assert (tmp_path / "study/runs/comparison/report.html").exists()
+    assert len((tmp_path / "study/runs/comparison/results.csv").read_text().splitlines()) == 5

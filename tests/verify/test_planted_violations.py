@@ -1,0 +1,174 @@
+"""Each check fails when its violation is planted in a copy of a real run."""
+
+import json
+import shutil
+import subprocess
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from orbitsplit.records import events
+from orbitsplit.records.log import encode_frame, read_rows
+from orbitsplit.verify import verify_run
+
+
+@pytest.fixture(scope="module")
+def clean_run(tmp_path_factory, repository_directory):
+    directory = tmp_path_factory.mktemp("clean") / "run"
+    scenario = repository_directory / "tests/scenarios/tiny.toml"
+    arguments = [
+        "run",
+        scenario,
+        "--output",
+        directory,
+        "--processes=1",
+        "--no-verify",
+        "--no-report",
+    ]
+    subprocess.run([sys.executable, "-m", "orbitsplit", *arguments], check=True)
+    return directory
+
+
+@pytest.fixture
+def run(clean_run, tmp_path):
+    return shutil.copytree(clean_run, tmp_path / "run")
+
+
+def list_violated(directory):
+    return {check.promise for check in verify_run(directory).checks if not check.passed}
+
+
+def edit_rows(paths, row_type, edit_row):
+    """Replace the last row of `row_type` in the first log that has one by `edit_row(row)`."""
+    for path in sorted(paths):
+        rows = list(read_rows(path))
+        indices = [index for index, row in enumerate(rows) if type(row) is row_type]
+        if indices:
+            rows[indices[-1] : indices[-1] + 1] = edit_row(rows[indices[-1]])
+            path.write_bytes(encode_frame(rows))
+            return
+    raise AssertionError(f"no log holds a {row_type.__name__}")
+
+
+def edit_manifest(run, version, edit_contributions):
+    path = run / f"versions/{version:06d}.json"
+    manifest = json.loads(path.read_text())
+    manifest["contributions"] = edit_contributions(manifest["contributions"])
+    path.write_text(json.dumps(manifest))
+
+
+def test_clean_run_has_no_violation(run):
+    assert list_violated(run) == set()
+
+
+def test_dropped_contribution(run):
+    edit_manifest(run, 2, lambda entries: entries[1:])
+    assert "P2" in list_violated(run)
+
+
+def test_double_merge(run):
+    earlier = json.loads((run / "versions/000001.json").read_text())["contributions"][0]
+    edit_manifest(run, 2, lambda entries: [*entries, earlier])
+    assert "P2" in list_violated(run)
+
+
+def test_merged_sum_of_another_round(run):
+    shutil.copyfile(run / "audit/000001.safetensors", run / "audit/000002.safetensors")
+    assert "P2" in list_violated(run)
+
+
+def test_reordered_version(run):
+    first = next(
+        row for row in read_rows(run / "history/relay-0.log") if type(row) is events.RelayAdopted
+    )
+    edit_rows(
+        [run / "history/relay-0.log"],
+        events.RelayAdopted,
+        lambda row: [row, replace(first, time_us=row.time_us + 1)],
+    )
+    assert "P1" in list_violated(run)
+
+
+def test_two_digests_of_one_version(run):
+    edit_rows(
+        run.glob("history/sensors-*"),
+        events.SensorAdopted,
+        lambda row: [replace(row, digest=bytes(32))],
+    )
+    assert "P1" in list_violated(run)
+
+
+def test_silent_refusal(run):
+    def add_unanswered(row):
+        return [row, replace(row, base_version=row.base_version + 1, payload_digest=bytes(32))]
+
+    edit_rows(run.glob("history/relay-*"), events.ContributionSent, add_unanswered)
+    assert "P5" in list_violated(run)
+
+
+def test_refused_and_merged(run):
+    def refuse(row):
+        return [
+            events.ContributionRefused(
+                row.time_us, row.relay, row.base_version, row.payload_digest, "stale"
+            )
+        ]
+
+    edit_rows(run.glob("history/relay-*"), events.ContributionAcknowledged, refuse)
+    assert "P5" in list_violated(run)
+
+
+def test_step_without_outcome(run):
+    edit_rows(run.glob("history/sensors-*"), events.StepApplied, lambda row: [])
+    assert "P5" in list_violated(run)
+
+
+def test_missing_copies(run):
+    for path in list(run.glob("nodes/satellite-*/node.sqlite"))[2:]:
+        path.unlink()
+    assert "P3" in list_violated(run)
+
+
+def test_truncated_upload(run):
+    edit_rows(
+        run.glob("history/relay-*"),
+        events.UploadSent,
+        lambda row: [replace(row, byte_count=row.byte_count - 1)],
+    )
+    assert "P4" in list_violated(run)
+
+
+def test_commit_gap_above_three_windows(run):
+    facts = json.loads((run / "run.json").read_text())
+    (run / "run.json").write_text(json.dumps(facts | {"pass_window_s": 100.0}))
+    assert "P4" in list_violated(run)
+
+
+def test_handoff_without_transmission(run):
+    for path in run.glob("links/*.log"):
+        path.write_bytes(encode_frame([row for row in read_rows(path) if row.kind != "handoff"]))
+    assert "F1" in list_violated(run)
+
+
+def test_transmission_above_link_rate(run):
+    edit_rows(
+        run.glob("links/*.log"),
+        events.Transmission,
+        lambda row: [replace(row, byte_count=row.byte_count * 100)],
+    )
+    assert "F2" in list_violated(run)
+
+
+def test_gradient_of_another_attachment(run):
+    edit_rows(
+        run.glob("history/sensors-*"),
+        events.StepApplied,
+        lambda row: [replace(row, attachment=row.attachment + 1)],
+    )
+    assert "F3" in list_violated(run)
+
+
+def test_gradient_applied_twice(run):
+    edit_rows(run.glob("history/sensors-*"), events.StepApplied, lambda row: [row, row])
+    assert "F3" in list_violated(run)
