@@ -215,7 +215,9 @@ def test_invalid_user_model_is_refused(create_learner, write_model, expression, 
 
 
 def test_central_training_learns_and_repeats(create_learner):
-    learner = create_learner({"data.clips_per_sensor": 100, "data.partition": "iid", "model.hidden_units": [32]})
+    learner = create_learner(
+        {"data.clips_per_sensor": 100, "data.partition": "iid", "model.hidden_units": [32]}
+    )
     first, second = (
         list(itertools.islice(iterate_central_versions(learner, 10, 1), 5)) for _ in range(2)
     )

@@ -112,7 +112,9 @@ def test_invalid_contributions_have_a_reason():
     assert merger.check_payload(bytes(12)) == merger.check_payload(b"") == "wrong_shape"
     assert merger.check_payload(np.array([0, -(2**31)], "<i4").tobytes()) == "out_of_range"
     oversized_step = np.array([INT32_MAX], "<i4").tobytes() + b"\x02\x00"
-    assert create_merger({"training.update_bits": 8}).check_payload(oversized_step) == "out_of_range"
+    assert (
+        create_merger({"training.update_bits": 8}).check_payload(oversized_step) == "out_of_range"
+    )
     assert merger.get_weight(0, 0) == 0
     with pytest.raises(ValueError, match="weight = 0"):
         merger.add_payload(merger.create_sum(), bytes(8), 0)
@@ -130,14 +132,14 @@ def test_invalid_contributions_have_a_reason():
     ],
 )
 def test_weights(weighting, exponent, expected):
-    merger = create_merger({"strategy.weighting": weighting, "strategy.staleness_exponent": exponent})
+    merger = create_merger(
+        {"strategy.weighting": weighting, "strategy.staleness_exponent": exponent}
+    )
     assert [merger.get_weight(*pair) for pair in ((320, 0), (80, 0), (80, 3))] == expected
 
 
 def test_batch_norm_statistics_are_averaged_on_both_sides_of_the_cut(create_learner, write_model):
-    factory = write_model(
-        "Sequential(BatchNorm2d(2), Flatten(), BatchNorm1d(240), Linear(240, 5))"
-    )
+    factory = write_model("Sequential(BatchNorm2d(2), Flatten(), BatchNorm1d(240), Linear(240, 5))")
     overrides = {"model.factory": factory, "strategy.optimizer": "fedadam"}
     learner = create_learner(overrides)
     merger = learner.merger
@@ -145,7 +147,9 @@ def test_batch_norm_statistics_are_averaged_on_both_sides_of_the_cut(create_lear
     for prefix in ("0", "2"):
         changes[1, merger.layout.slices[f"{prefix}.running_mean"]] = 4
         changes[:, merger.layout.slices[f"{prefix}.num_batches_tracked"]] = [[1], [4]]
-    version, state = commit_changes(merger, list(zip(changes, (1, 3), strict=True)), learner.initial_version)
+    version, state = commit_changes(
+        merger, list(zip(changes, (1, 3), strict=True)), learner.initial_version
+    )
     tensors = parse_tensors(version)
     for prefix in ("0", "2"):
         assert set(tensors[f"{prefix}.running_mean"]) == {3}
@@ -160,7 +164,9 @@ def test_shrinking_variance_never_becomes_negative(staleness):
     versions, state = [NORM_VERSION_0], None
     for index in range(20):
         variance = parse_tensors(versions[max(index - staleness, 0)])["0.running_var"].item()
-        version, state = commit_changes(merger, [([1, -0.6 * variance, -1], 1)], versions[-1], state)
+        version, state = commit_changes(
+            merger, [([1, -0.6 * variance, -1], 1)], versions[-1], state
+        )
         versions.append(version)
         assert 0 <= parse_tensors(version)["0.running_var"] < 1
     assert parse_tensors(versions[-1])["0.num_batches_tracked"] == 2**40 + 21

@@ -220,4 +220,6 @@ def test_evaluation_equals_pytorch(create_learner, backend):
     assert evaluation.recalls == pytest.approx(recalls)
     assert evaluation.macro_recall == pytest.approx(np.mean(recalls))
     assert evaluation.accuracy == pytest.approx((logits.argmax(1) == labels).numpy().mean())
-    assert evaluation.loss == pytest.approx(functional.cross_entropy(logits, labels).item(), rel=1e-5)
+    assert evaluation.loss == pytest.approx(
+        functional.cross_entropy(logits, labels).item(), rel=1e-5
+    )

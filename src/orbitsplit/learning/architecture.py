@@ -17,6 +17,7 @@ from orbitsplit.learning.stages import Chain, ConvStage, LinearStage, ReluStage,
 from orbitsplit.scenario.sections.learning import Model
 
 MAX_VALUE_COUNT = 2**28
+OUTPUT_LAYER_GAIN = 0.3  # Initial logits near zero; see journal/default-strategy.md.
 
 
 @dataclass(frozen=True)
@@ -83,12 +84,10 @@ def draw_initial_tensors(children: list[Child], settings: Model, seed: int) -> T
     for child in filter(Child.has_parameters, children):
         shape = child.get_weight_shape()
         bound = math.prod(shape[1:]) ** -0.5
-        if settings.initialization == "pytorch":
-            weight = generator.uniform(-bound, bound, shape)
-            bias = generator.uniform(-bound, bound, shape[0])
-        else:
-            weight = generator.normal(0, math.sqrt(2) * bound, shape)
-            bias = np.zeros(shape[0])
+        weight = generator.uniform(-bound, bound, shape)
+        bias = generator.uniform(-bound, bound, shape[0])
+        if settings.initialization == "lecun":
+            weight *= OUTPUT_LAYER_GAIN if child is children[-1] else math.sqrt(3)
         tensors[f"{child.get_prefix()}.weight"] = weight.astype(np.float32)
         tensors[f"{child.get_prefix()}.bias"] = bias.astype(np.float32)
     return tensors

@@ -25,11 +25,11 @@ class Model(Section):
         Meta(ge=1, description="Number of the model's children that run on the sensor."),
     ] = 1
     initialization: Annotated[
-        Literal["he", "pytorch"],
+        Literal["lecun", "pytorch"],
         Meta(
-            description="Initial weights of the built-in model: He normal with zero biases, or PyTorch's layer defaults."
+            description="Initial weights of the built-in model: LeCun uniform with a small output layer, or PyTorch's layer defaults."
         ),
-    ] = "he"
+    ] = "lecun"
     factory: Annotated[
         str | None,
         Meta(
@@ -113,17 +113,30 @@ class Strategy(Section):
     """How contributions are weighted and how their mean becomes the next version."""
 
     optimizer: Annotated[
-        Literal["fedadam", "fedavgm", "fedavg"],
-        Meta(description="The server optimiser."),
-    ] = "fedadam"
+        Literal["fedmuon", "fedadam", "fedavgm", "fedavg"],
+        Meta(
+            description="The server optimiser. `fedmuon` orthogonalises the momentum of each weight matrix."
+        ),
+    ] = "fedmuon"
     learning_rate: Annotated[
         Annotated[float, Meta(gt=0, le=1e6)] | None,
-        Meta(description="Server learning rate. Absent: 0.005 for `fedadam`, otherwise 1."),
+        Meta(
+            description="Server learning rate. Absent: 0.015 for `fedmuon`, 0.005 for `fedadam`, otherwise 1."
+        ),
     ] = None
     momentum: Annotated[
-        DecayRate,
-        Meta(description="Decay rate of the first moment (`fedadam`, `fedavgm`)."),
-    ] = 0.9
+        DecayRate | None,
+        Meta(
+            description="Decay rate of the first moment. Absent: 0.5 for `fedmuon`, otherwise 0.9. `fedavg` has none."
+        ),
+    ] = None
+    decay_versions: Annotated[
+        float,
+        Meta(
+            gt=0,
+            description="After v versions, `fedmuon` divides its learning rate by 1 + v / `decay_versions`.",
+        ),
+    ] = 2.0
     weighting: Annotated[
         Literal["clips", "equal"],
         Meta(description="A contribution's weight is proportional to its clip count, or constant."),

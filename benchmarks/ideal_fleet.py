@@ -1,0 +1,67 @@
+"""Training on `Learner` alone, without protocol, links or processes, for the learning benchmarks."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from orbitsplit.data.datasets import load_dataset
+from orbitsplit.data.partition import build_partition
+from orbitsplit.fleet.relays import build_relays
+from orbitsplit.fleet.sensors import build_sensors
+from orbitsplit.learning.learner import build_learner
+from orbitsplit.scenario import Scenario
+
+
+class IdealFleet:
+    """Holds the latest version, and trains and merges contributions on request."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self.scenario = scenario
+        self.relays = build_relays(scenario)
+        sensors = build_sensors(scenario, self.relays)
+        dataset = load_dataset(scenario)
+        partition = build_partition(scenario, dataset, self.relays, sensors)
+        self.learner = build_learner(scenario, dataset, partition, self.relays.count)
+        self.versions = [self.learner.initial_version]
+        self._home_relays = sensors.home_relay
+        self._state = self.learner.merger.initial_state
+
+    def train_relay(self, relay: int, base_version: int) -> bytes:
+        """Return the payload of one round of split training."""
+        training, learner = self.scenario.training, self.learner
+        generator = np.random.default_rng([self.scenario.seed, relay, base_version])
+        attached = np.flatnonzero(self._home_relays == relay)
+        sensors = generator.permutation(attached)[: training.sensors_per_round].tolist()
+        back_seed, *seeds = generator.integers(2**63, size=1 + len(sensors)).tolist()
+        back = learner.start_back(self.versions[base_version], back_seed)
+        fronts = {
+            sensor: learner.start_front(back.front, sensor, seed)
+            for sensor, seed in zip(sensors, seeds, strict=True)
+        }
+        for _ in range(training.steps_per_round):
+            gradients = back.step([(sensor, *front.forward()) for sensor, front in fronts.items()])
+            for front, gradient in zip(fronts.values(), gradients, strict=True):
+                front.backward(gradient)
+        update = back.finish([(sensor, front.get_weights(), 1) for sensor, front in fronts.items()])
+        return b"" if update.defect else update.payload
+
+    def commit_version(self, contributions: Sequence[tuple[bytes, int]]) -> bytes:
+        """Merge the (payload, base version) `contributions`, and return the new version."""
+        merger, training = self.learner.merger, self.scenario.training
+        clip_count = training.sensors_per_round * training.steps_per_round * training.batch_size
+        accepted = [item for item in contributions if merger.check_payload(item[0]) is None]
+        merged_sum, total_weight = merger.create_sum(), 0
+        for payload, base_version in accepted:
+            weight = merger.get_weight(clip_count, len(self.versions) - 1 - base_version)
+            merger.add_payload(merged_sum, payload, weight)
+            total_weight += weight
+        file, self._state = merger.commit(
+            self.versions[-1],
+            self._state,
+            merged_sum,
+            total_weight,
+            len(accepted),
+            len(self.versions),
+        )
+        self.versions.append(file)
+        return file
