@@ -18,7 +18,7 @@ def run_tiny(repository_directory, tmp_path):
         scenario = orbitsplit.load_scenario(
             repository_directory / "tests/scenarios/tiny.toml", overrides
         )
-        orbitsplit.run_job(scenario, tmp_path / name, processes=1)
+        orbitsplit.run_job(scenario, tmp_path / name, process_limit=1, report=False)
         return orbitsplit.load_run(tmp_path / name)
 
     return run
