@@ -35,6 +35,8 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     hang_timeout_s: float
     resume: bool = False
     process_limit: int | None = None
+    agent_addresses: tuple[tuple[str, int], ...] = ()  # The machines that a job spans.
+    agent_secret: bytes = b""
     size: JobSize | None = None
 
 

@@ -21,6 +21,7 @@ from orbitsplit.protocol.stored import Reader
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.log import LogWriter, read_rows
+from orbitsplit.runtime.cluster.machines import MAX_CLUSTER_HOST_COUNT, AgentGroup, ClusterSpawner
 from orbitsplit.runtime.fleet import Fleet, LocalFleet
 from orbitsplit.runtime.host_files import RunFiles
 from orbitsplit.runtime.host_process import count_free_descriptors
@@ -46,11 +47,12 @@ def execute_job(
     process_limit: int,
     resume: bool,
     cache_directory: Path | None,
+    agents: AgentGroup | None = None,
 ) -> dict[str, Any]:
     """Run the job to its end and return its summary. The caller must have no other threads."""
     started_s = time.monotonic()
     return Job(build_world(scenario, cache_directory), run_directory.absolute(), started_s).run(
-        process_limit, resume
+        process_limit, resume, agents
     )
 
 
@@ -63,6 +65,7 @@ class Job:
         self._state = "starting"
         self._fleet: Fleet | None = None
         self._simulation: Simulation | None = None
+        self._cluster: ClusterSpawner | None = None
         self._process_count = 0
         self._create_directories()
         self._event_log = LogWriter(run_directory / "events.log")
@@ -71,13 +74,13 @@ class Job:
         gc.freeze()  # a collection in a child would otherwise copy every inherited page
         self._results = Results(world, run_directory, self.show_progress)
 
-    def run(self, process_limit: int, resume: bool) -> dict[str, Any]:
+    def run(self, process_limit: int, resume: bool, agents: AgentGroup | None) -> dict[str, Any]:
         world, failure, end_us = self._world, None, 0
         try:
             if world.scenario.training.scheme == "central":
                 end_us = train_centrally(world, self._results, self.record_event)
             else:
-                self._simulate(process_limit, resume)
+                self._simulate(process_limit, resume, agents)
         except (JobError, InputError, SafetyError, OSError) as error:
             failure = str(error)
         finally:
@@ -104,6 +107,9 @@ class Job:
             "cpu_time_s": round(sum(usage.ru_utime + usage.ru_stime for usage in usages), 3),
             "process_count": self._process_count,
         }
+        if self._cluster:
+            summary["cpu_types"] = self._cluster.cpu_names
+            summary["digests_may_differ"] = len(self._cluster.cpu_names) > 1
         self._state = str(summary["status"])
         self._write_status()
         self._write_json("summary.json", summary)
@@ -121,6 +127,8 @@ class Job:
 
     def reserve_time(self, until_us: int) -> None:
         self._write_json(CLOCK_NAME, {"resume_us": until_us})
+        if self._cluster:
+            self._cluster.prepare_world(until_us)
 
     def show_progress(self) -> None:
         if time.monotonic() - self._status_s >= STATUS_INTERVAL_S:
@@ -128,6 +136,8 @@ class Job:
             self._write_status()
 
     def list_disks(self) -> list[Reader]:
+        if self._cluster:
+            self._cluster.collect_disks()
         return list_satellite_disks(self._directory)
 
     def read_history(self) -> Iterator[Row]:
@@ -147,16 +157,20 @@ class Job:
         if not (self._directory / "run.json").exists():
             self._write_json("run.json", describe_run(self._world))
 
-    def _simulate(self, process_limit: int, resume: bool) -> None:
+    def _simulate(self, process_limit: int, resume: bool, agents: AgentGroup | None) -> None:
         world, clock_path = self._world, self._directory / CLOCK_NAME
         start_us = (
             msgspec.json.decode(clock_path.read_bytes())["resume_us"]
             if resume and clock_path.exists()
             else 0
         )
+        process_limit = min(process_limit, MAX_CLUSTER_HOST_COUNT) if agents else process_limit
         placement = place_nodes(world, process_limit)
         self._process_count = placement.host_count
-        if placement.host_count == 1:
+        if agents:
+            self._cluster = ClusterSpawner(world, placement, process_limit, self._directory, agents)
+            self._fleet = ProcessFleet(world, placement, self._cluster, self.show_progress)
+        elif placement.host_count == 1:
             self._fleet = LocalFleet(
                 world, RunFiles(world, self._directory, count_free_descriptors(1))
             )

@@ -5,7 +5,6 @@ import hashlib
 import importlib.metadata
 import itertools
 import platform
-from pathlib import Path
 from typing import Any
 
 from orbitsplit.experiment.job_results import Results, find_target_version
@@ -14,22 +13,12 @@ from orbitsplit.records.events import Row
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.runtime.control import pack_nodes
 from orbitsplit.runtime.fleet import format_ranges
+from orbitsplit.runtime.processes import read_cpu_name
 from orbitsplit.runtime.world import World
 from orbitsplit.scenario import list_input_files
 from orbitsplit.units import NEVER_US, to_seconds
 
 RECORDED_PACKAGES = ("orbitsplit", "torch", "numpy", "sgp4", "msgspec", "safetensors")
-
-
-def read_cpu_name() -> str:
-    with Path("/proc/cpuinfo").open() as stream:
-        lines = [line.partition(":") for line in itertools.takewhile(str.strip, stream)]
-    fields = {key.strip(): value.strip() for key, _, value in lines}
-    parts = [fields.get("model name", platform.machine())]
-    return ", ".join(
-        parts
-        + [f"{key} {fields[key]}" for key in ("cpu family", "model", "CPU part") if key in fields]
-    )
 
 
 def describe_provenance(world: World) -> dict[str, Any]:

@@ -62,7 +62,7 @@ def run_job(
     marker_name = INPUTS_FILE_NAME if resume else None
     hint = "; it is not a run directory" if resume else "; use --resume to continue its run"
     with (
-        contextlib.closing(create_executor(cluster)) as executor,
+        contextlib.closing(create_executor(cluster, is_sweep=False, verify=verify)) as executor,
         open_output_directory(directory, marker_name, hint) as cache_directory,
     ):
         if (directory / INPUTS_FILE_NAME).exists():
@@ -102,11 +102,15 @@ def plan_job(scenario: Scenario | PathLike, *, overrides: Overrides = ()) -> dic
         return read_json(Path(directory) / PLAN_FILE_NAME, dict[str, Any])
 
 
-def create_executor(cluster: str | None) -> Executor:
+def create_executor(cluster: str | None, *, is_sweep: bool, verify: bool) -> Executor:
     """Return the executor for a Dask scheduler's address, or for this machine."""
-    if cluster is not None:
-        raise InputError(f"--cluster {cluster}: this release runs on one machine only")
-    return LocalExecutor()
+    if cluster is None:
+        return LocalExecutor()
+    try:
+        from orbitsplit.experiment.cluster_executor import ClusterExecutor
+    except ModuleNotFoundError as error:
+        raise InputError(f"--cluster {cluster} needs the `cluster` extra: {error}") from error
+    return ClusterExecutor(cluster, spans_machines=not is_sweep, verify=verify)
 
 
 def check_process_limit(process_limit: int | None) -> None:

@@ -94,7 +94,7 @@ def run_sweep(
     ]
     table = _ResultTable(directory / "results.csv", progress_callback)
     with (
-        contextlib.closing(create_executor(cluster)) as executor,
+        contextlib.closing(create_executor(cluster, is_sweep=True, verify=verify)) as executor,
         open_output_directory(directory, SWEEP_FILE_NAME, "; it is not a sweep") as cache_directory,
     ):
         record = SweepRecord(

@@ -17,6 +17,7 @@ from orbitsplit.experiment.output_directory import (
     write_json,
 )
 from orbitsplit.learning import kernels
+from orbitsplit.runtime.cluster.machines import AgentGroup
 from orbitsplit.runtime.world import build_world
 from orbitsplit.scenario import Scenario, load_scenario
 
@@ -93,5 +94,8 @@ def _execute_job_task(task: Task) -> None:
         Path(task.directory),
         process_limit=limit_process_count(task.process_limit),
         resume=task.resume,
+        agents=AgentGroup(task.agent_addresses, task.agent_secret)
+        if task.agent_addresses
+        else None,
         cache_directory=Path(task.cache_directory),
     )

@@ -57,7 +57,12 @@ def _split_frames(path: Path, data: bytes) -> Iterator[tuple[memoryview, int]]:
 
 def read_rows(path: Path) -> Iterator[Row]:
     """Yield the rows of the log at `path` in the order written. The log may be growing."""
-    for payload, end in _split_frames(path, path.read_bytes()):
+    return decode_rows(path, path.read_bytes())
+
+
+def decode_rows(path: Path, data: bytes) -> Iterator[Row]:
+    """Yield the rows of `data`, the content of the log that errors call `path`."""
+    for payload, end in _split_frames(path, data):
         try:
             yield from _DECODER.decode(payload)
         except msgspec.DecodeError as error:
@@ -67,10 +72,10 @@ def read_rows(path: Path) -> Iterator[Row]:
 class LogWriter:
     """The only writer of one log. Opening an existing log truncates its torn tail."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_intact: bool = False) -> None:
         self.path = path
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
-        data = path.read_bytes()
+        data = b"" if is_intact else path.read_bytes()
         valid_length = max((end for _, end in _split_frames(path, data)), default=0)
         if valid_length < len(data):
             os.ftruncate(self._descriptor, valid_length)

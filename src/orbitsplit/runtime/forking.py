@@ -57,6 +57,28 @@ def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, so
     return [children[index] for index in indices]
 
 
+class ChildTable:
+    """The live children of this process, by index."""
+
+    def __init__(self) -> None:
+        self.pids: dict[int, int] = {}
+
+    def start_children(self, indices: Sequence[int], main: ChildMain) -> list[socket.socket]:
+        children = fork_children(indices, main)
+        self.pids.update(zip(indices, (pid for pid, _ in children), strict=True))
+        return [stream for _, stream in children]
+
+    def kill_children(self, indices: Sequence[int]) -> None:
+        pids = [self.pids.pop(index) for index in indices if index in self.pids]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        for pid in pids:
+            os.waitpid(pid, 0)
+
+    def list_stopped(self) -> list[int]:
+        return [index for index, pid in self.pids.items() if is_stopped(pid)]
+
+
 def kill_child(pid: int) -> None:
     os.kill(pid, signal.SIGKILL)
     os.waitpid(pid, 0)

@@ -66,7 +66,8 @@ class Host:
 
     def add_envelopes(self, envelopes: list[AnyEnvelope]) -> None:
         for envelope in envelopes:
-            if driver := self._drivers.get(envelope.destination):
+            driver = self._drivers.get(envelope.destination)
+            if driver and envelope.arrival_us >= self._now_us:  # else its sender was given up
                 driver.add_envelope(envelope)
                 self._schedule_node(driver.node, envelope.arrival_us)
 

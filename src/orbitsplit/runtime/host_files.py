@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Protocol
 
 from orbitsplit.records.events import Row
-from orbitsplit.records.log import LogWriter, read_rows
+from orbitsplit.records.log import LogWriter, decode_rows
 from orbitsplit.runtime.storage import DATABASE_NAME, Database, erase_disk
 from orbitsplit.runtime.world import World
 
@@ -32,6 +32,34 @@ class HostFiles(Protocol):
     def close(self) -> None: ...
 
 
+class LogFiles:
+    """The logs under a run directory, of which at most `open_limit` are open."""
+
+    def __init__(self, run_directory: Path, open_limit: int) -> None:
+        self._run_directory = run_directory
+        self._open_limit = open_limit
+        self._writers: dict[str, LogWriter] = {}  # least recently used first
+        self._checked: set[str] = set()  # for a torn tail, which reads the whole file
+
+    def get_writer(self, name: str) -> LogWriter:
+        writer = self._writers.pop(name, None) or LogWriter(
+            self._run_directory / name, is_intact=name in self._checked
+        )
+        self._writers[name] = writer
+        self._checked.add(name)
+        if len(self._writers) > self._open_limit:
+            self._writers.pop(next(iter(self._writers))).close()
+        return writer
+
+    def read_bytes(self, name: str) -> bytes:
+        path = self._run_directory / name
+        return path.read_bytes() if path.exists() else b""
+
+    def close(self) -> None:
+        while self._writers:
+            self._writers.popitem()[1].close()
+
+
 class RunFiles:
     """The files under a run directory."""
 
@@ -41,7 +69,7 @@ class RunFiles:
         self._database_limit = max(descriptor_limit // (DESCRIPTORS_PER_DATABASE + 2), 1)
         self._databases: dict[int, Database] = {}
         self._connected: dict[int, Database] = {}  # least recently used first
-        self._logs: dict[str, LogWriter] = {}
+        self._logs = LogFiles(run_directory, 2 * self._database_limit)
         self._keeps_snapshots = any(fault.disk == "old" for fault in world.scenario.faults)
         self._snapshot_periods: dict[int, int] = {}
         self._has_old_relay_disks = any(
@@ -81,21 +109,15 @@ class RunFiles:
                 shutil.copyfile(snapshot, directory / DATABASE_NAME)
 
     def append_log(self, name: str, rows: Sequence[Row]) -> None:
-        writer = self._logs.pop(name, None) or LogWriter(self._run_directory / name)
-        self._logs[name] = writer
-        writer.write(rows)
-        if len(self._logs) > 2 * self._database_limit:
-            self._logs.pop(next(iter(self._logs))).close()
+        self._logs.get_writer(name).write(rows)
 
     def read_log(self, name: str) -> Iterator[Row]:
-        path = self._run_directory / name
-        return read_rows(path) if path.exists() else iter(())
+        return decode_rows(self._run_directory / name, self._logs.read_bytes(name))
 
     def close(self) -> None:
         for database in self._connected.values():
             database.release_descriptors()
-        while self._logs:
-            self._logs.popitem()[1].close()
+        self._logs.close()
 
     def _get_directory(self, parent: str, node: int) -> Path:
         return self._run_directory / parent / self._world.names.format(node)

@@ -84,7 +84,11 @@ def place_nodes(world: World, process_limit: int) -> Placement:
         relay_hosts = [group_hosts[relay % group_count] for relay in range(relay_count)]
     else:
         relay_host_count = min(relay_count, ground_count - min(group_count, ground_count // 3 or 1))
-        relay_hosts = [relay % relay_host_count for relay in range(relay_count)]
+        relay_hosts = list(range(relay_count))
+        if relay_host_count < relay_count:  # relays that share a process share sensor hosts too
+            by_group = sorted(range(relay_count), key=lambda relay: relay % group_count)
+            for rank, relay in enumerate(by_group):
+                relay_hosts[relay] = rank * relay_host_count // relay_count
         group_hosts = [
             relay_host_count + group % (ground_count - relay_host_count)
             for group in range(group_count)

@@ -20,7 +20,7 @@ from orbitsplit.runtime.control import Command, NodeRanges
 from orbitsplit.runtime.host import CommandLog
 from orbitsplit.runtime.placement import Placement
 from orbitsplit.runtime.spawner import Spawner
-from orbitsplit.runtime.transport import Connection, Poller
+from orbitsplit.runtime.transport import Connection
 from orbitsplit.runtime.world import World
 from orbitsplit.units import NEVER_US
 
@@ -38,7 +38,7 @@ class ProcessFleet:
         self._spawner = spawner
         self._handle_idle = handle_idle
         self._hang_timeout_s = world.scenario.runtime.hang_timeout_s
-        self._poller = Poller()
+        self._poller = spawner.poller
         self._connections: dict[int, Connection] = {}  # of the live hosts
         self._wake_times = [NEVER_US] * placement.host_count
         self._wake_heap: list[tuple[int, int]] = []

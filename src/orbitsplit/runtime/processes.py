@@ -1,7 +1,9 @@
 """Linux process control: lifetime, reaping and stop detection."""
 
 import ctypes
+import itertools
 import os
+import platform
 import signal
 from pathlib import Path
 
@@ -56,3 +58,14 @@ def _record_parent_pid() -> None:
 
 
 os.register_at_fork(before=_record_own_pid, after_in_child=_record_parent_pid)
+
+
+def read_cpu_name() -> str:
+    with Path("/proc/cpuinfo").open() as stream:
+        lines = [line.partition(":") for line in itertools.takewhile(str.strip, stream)]
+    fields = {key.strip(): value.strip() for key, _, value in lines}
+    parts = [fields.get("model name", platform.machine())]
+    return ", ".join(
+        parts
+        + [f"{key} {fields[key]}" for key in ("cpu family", "model", "CPU part") if key in fields]
+    )

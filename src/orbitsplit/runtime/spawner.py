@@ -2,23 +2,25 @@
 
 import os
 import shutil
-import signal
 import socket
 from functools import partial
 from pathlib import Path
 from typing import Any, Protocol
 
 from orbitsplit.runtime.fleet import describe_process
-from orbitsplit.runtime.forking import fork_children, is_stopped
+from orbitsplit.runtime.forking import ChildTable
 from orbitsplit.runtime.host import CommandLog
 from orbitsplit.runtime.host_files import RunFiles
 from orbitsplit.runtime.host_process import HostProcess
 from orbitsplit.runtime.peers import UnixPeers
 from orbitsplit.runtime.placement import Placement
+from orbitsplit.runtime.transport import Poller
 from orbitsplit.runtime.world import World
 
 
 class Spawner(Protocol):
+    poller: Poller  # the coordinator runs it while it waits
+
     def start_hosts(self, hosts: list[int], command_log: CommandLog) -> list[socket.socket]:
         """Start `hosts`, and return the coordinator's connection to each."""
 
@@ -39,7 +41,8 @@ class ForkSpawner:
         self._socket_directory = run_directory / "sockets"
         shutil.rmtree(self._socket_directory, ignore_errors=True)
         self._socket_directory.mkdir(mode=0o700)
-        self._pids: dict[int, int] = {}
+        self.poller = Poller()
+        self._children = ChildTable()
         self._descriptions: dict[int, dict[str, Any]] = {}
 
     def start_hosts(self, hosts: list[int], command_log: CommandLog) -> list[socket.socket]:
@@ -55,25 +58,22 @@ class ForkSpawner:
                 command_log,
             )
 
-        children = fork_children(hosts, run_host)
-        for host, (pid, _) in zip(hosts, children, strict=True):
-            self._pids[host] = pid
-            self._descriptions[host] = describe_process(self._world, self._placement, host, pid)
-        return [stream for _, stream in children]
+        streams = self._children.start_children(hosts, run_host)
+        for host in hosts:
+            self._descriptions[host] = describe_process(
+                self._world, self._placement, host, self._children.pids[host]
+            )
+        return streams
 
     def kill_hosts(self, hosts: list[int]) -> None:
-        pids = [self._pids.pop(host) for host in hosts if host in self._pids]
-        for pid in pids:
-            os.kill(pid, signal.SIGKILL)
-        for pid in pids:
-            os.waitpid(pid, 0)
+        self._children.kill_children(hosts)
 
     def list_stopped_hosts(self) -> list[int]:
-        return [host for host, pid in self._pids.items() if is_stopped(pid)]
+        return self._children.list_stopped()
 
     def describe_processes(self) -> list[dict[str, Any]]:
-        return [self._descriptions[host] for host in sorted(self._pids)]
+        return [self._descriptions[host] for host in sorted(self._children.pids)]
 
     def close(self) -> None:
-        self.kill_hosts(list(self._pids))
+        self.kill_hosts(list(self._children.pids))
         shutil.rmtree(self._socket_directory, ignore_errors=True)

@@ -16,6 +16,7 @@ ALIGNMENT = 16
 READ_BYTES = 16384
 SEND_BUFFER_BYTES = 4 << 20  # a step's activations in one write, where the kernel allows it
 MAX_VECTOR_COUNT = 512
+MAX_FRAME_BYTES = 1 << 32
 _PREFIX = struct.Struct("<QQ")  # the lengths of the header and of the payload
 _PADDING = bytes(ALIGNMENT)
 _encode = msgspec.msgpack.Encoder().encode
@@ -85,6 +86,9 @@ class Connection:
                     vectors.append(_PADDING[: -len(buffer) % ALIGNMENT])
             payload_length = sum(map(len, vectors)) - len(encoded)
         vectors[0] = _PREFIX.pack(len(encoded), payload_length)
+        self.send_vectors(vectors)
+
+    def send_vectors(self, vectors: list[Buffer]) -> None:
         was_idle = not self.backlog
         self.backlog.extend(vectors)
         if was_idle:
@@ -117,7 +121,7 @@ class Connection:
                 is_open = self._read_frames()
             except BlockingIOError:
                 return
-            except ConnectionError:
+            except OSError:
                 is_open = False
             if not is_open:
                 self.close()
@@ -130,7 +134,7 @@ class Connection:
             sent_count = self._stream.sendmsg(itertools.islice(backlog, MAX_VECTOR_COUNT))
         except BlockingIOError:
             return
-        except ConnectionError:  # the reading side reports the closed connection
+        except OSError:  # the reading side reports the closed connection
             backlog.clear()
             return
         while backlog and len(backlog[0]) <= sent_count:
@@ -159,6 +163,8 @@ class Connection:
         offset = 0
         while len(data) - offset >= _PREFIX.size:
             header_length, payload_length = _PREFIX.unpack_from(data, offset)
+            if header_length + payload_length > MAX_FRAME_BYTES:
+                raise ConnectionError(f"a frame exceeds {MAX_FRAME_BYTES} bytes")
             start = offset + _PREFIX.size
             offset = start + header_length + payload_length
             if not payload_length and offset <= len(data):

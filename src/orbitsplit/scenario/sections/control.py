@@ -76,6 +76,12 @@ class Runtime(Section):
             description="Tensors cross between one machine's processes in shared memory, not sockets."
         ),
     ] = True
+    satellite_placement: Annotated[
+        Literal["spread", "compact"],
+        Meta(
+            description="For a job that spans machines. `compact` puts all satellites on one, whose loss then ends the job."
+        ),
+    ] = "spread"
     hang_timeout_s: Annotated[
         float,
         Meta(
