@@ -22,20 +22,19 @@ from orbitsplit.experiment import cluster_tasks
 from orbitsplit.experiment.capacity import Resources, can_fit, estimate_resources
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
-from orbitsplit.experiment.output_directory import SCENARIO_FILE_NAME
+from orbitsplit.experiment.output_directory import CLUSTER_ID_FILE_NAME, SCENARIO_FILE_NAME
 from orbitsplit.runtime.cluster import wire
 from orbitsplit.scenario import format_scenario, list_input_files, load_scenario
 
 WORKER_TIMEOUT_S = 600.0  # a batch system may take a while to start the first one
 WORKER_POLL_INTERVAL_S = 1.0
 MAX_TRANSFER_THREAD_COUNT = 256
-RUN_ID_FILE_NAME = "cluster-id"
 
 
 class ClusterExecutor:
     def __init__(self, address: str, spans_machines: bool, verify: bool) -> None:
         try:  # The client takes its TLS settings from Dask's configuration.
-            self._client = distributed.Client(address, set_as_default=False)
+            self._client = distributed.Client(address, set_as_default=False, direct_to_workers=True)
         except (OSError, ValueError, TypeError) as error:
             raise InputError(
                 f"--cluster {address}: cannot connect to a Dask scheduler: {error}"
@@ -49,6 +48,7 @@ class ClusterExecutor:
         self._machines: dict[str, Resources] = {}  # by worker address
         self._polled_s = 0.0
         self._scattered: dict[tuple[str, Path], Any] = {}
+        self._computed: set[Task] = set()  # their results are on the way
         self._is_closed = threading.Event()
 
     def has_capacity(self, task: Task) -> bool:
@@ -77,6 +77,7 @@ class ClusterExecutor:
         for task, (_, future) in list(self._remote.items()):
             if future.done():
                 del self._remote[task]
+                self._computed.discard(task)
                 results.append(future.result())
         return results
 
@@ -117,7 +118,11 @@ class ClusterExecutor:
         """Return the least busy worker that has room for `task`."""
         options = []
         for worker, machine in self._machines.items():
-            tasks = [other for other, (address, _) in self._remote.items() if address == worker]
+            tasks = [
+                other
+                for other, (address, _) in self._remote.items()
+                if address == worker and other not in self._computed
+            ]
             if not tasks or can_fit(
                 [estimate_resources(other, machine) for other in (*tasks, task)], machine
             ):
@@ -151,8 +156,10 @@ class ClusterExecutor:
             if self._is_closed.wait(0.05) or worker not in self._machines:
                 future.cancel()
                 raise OSError(f"worker {worker} has left the cluster")
+        if task in self._remote:
+            self._computed.add(task)
         try:
-            return future.result(timeout=task.hang_timeout_s + WORKER_TIMEOUT_S / 10)
+            return future.result(timeout=WORKER_TIMEOUT_S)
         except (CancelledError, distributed.KilledWorker) as error:
             raise OSError(f"worker {worker} was lost: {error!r}") from error
 
@@ -177,7 +184,7 @@ class ClusterExecutor:
         return msgspec.msgpack.decode(encoded, type=TaskResult)
 
     def _start_agents(self, task: Task) -> Task:
-        id_path, secret = Path(task.directory) / RUN_ID_FILE_NAME, os.urandom(wire.TOKEN_BYTES)
+        id_path, secret = Path(task.directory) / CLUSTER_ID_FILE_NAME, os.urandom(wire.TOKEN_BYTES)
         if not id_path.exists():
             id_path.write_text(uuid.uuid4().hex)
         futures = [

@@ -12,6 +12,7 @@ from orbitsplit.experiment.capacity import MAX_PROCESS_COUNT
 from orbitsplit.experiment.executor import Executor, Task
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import (
+    CLUSTER_ID_FILE_NAME,
     INPUTS_FILE_NAME,
     PLAN_FILE_NAME,
     describe_inputs,
@@ -68,6 +69,10 @@ def run_job(
         if (directory / INPUTS_FILE_NAME).exists():
             recorded_inputs = read_json(directory / INPUTS_FILE_NAME, dict[str, str])
             require_same_inputs(recorded_inputs, describe_inputs(scenario), str(directory))
+        if cluster is None and (directory / CLUSTER_ID_FILE_NAME).exists():
+            raise InputError(
+                f"the disks of {directory} are on a cluster's machines: give --cluster"
+            )
         job = Job(directory.name, scenario, directory)
         scheduler = Scheduler(
             executor,

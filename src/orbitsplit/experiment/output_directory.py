@@ -24,6 +24,7 @@ SCENARIO_FILE_NAME = "scenario.toml"
 INPUTS_FILE_NAME = "inputs.json"
 SWEEP_FILE_NAME = "sweep.json"
 VERDICT_FILE_NAME = "verdict.json"
+CLUSTER_ID_FILE_NAME = "cluster-id"  # Names a spanning job's directory on the workers.
 PLAN_FILE_NAME = "plan.json"
 LOCK_FILE_NAME = ".orbitsplit-lock"
 CACHE_DIRECTORY_NAME = ".orbitsplit-cache"

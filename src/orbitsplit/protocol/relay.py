@@ -328,6 +328,7 @@ class Relay:
             context.record(events.ContributionRefused(*key, str(outcome.reason)))
         self.contribution, self._payload = None, b""
         context.delete(CONTRIBUTION_KEY)
+        context.delete(PAYLOAD_KEY)
         self._minimum_version = max(self._minimum_version, header.base_version + 1)
         self._report_activity()
         self._schedule_request(next_request_us)

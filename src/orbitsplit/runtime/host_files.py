@@ -115,7 +115,10 @@ class RunFiles:
         return decode_rows(self._run_directory / name, self._logs.read_bytes(name))
 
     def close(self) -> None:
-        for database in self._connected.values():
+        self._connected.clear()
+        while self._databases:
+            _, database = self._databases.popitem()
+            database.compact()
             database.release_descriptors()
         self._logs.close()
 

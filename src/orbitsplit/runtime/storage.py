@@ -81,6 +81,14 @@ class Database:
                 path.write_bytes(self._connect().serialize())
             self._fingerprint = self._read_fingerprint()
 
+    def compact(self) -> None:
+        """Give the pages of deleted values back to the file system."""
+        self._check_fingerprint()
+        if self._fingerprint[0] is not None:
+            with self._translate_errors():
+                self._connect().execute("VACUUM")
+            self._fingerprint = self._read_fingerprint()
+
     def release_descriptors(self) -> None:
         """Close the files until the next access."""
         if self._connection:
