@@ -35,7 +35,7 @@ def close_contributions(
     )
 
 
-def close_steps(files: HostFiles, name: str) -> None:
+def close_steps(files: HostFiles, name: str, time_us: int) -> None:
     """Record as abandoned each open step in a log whose writer was killed."""
     open_rows: dict[int, StepRow] = {}
     for row in files.read_log(name):
@@ -45,7 +45,13 @@ def close_steps(files: HostFiles, name: str) -> None:
             open_rows.pop(row.sensor, None)
     rows: list[Row] = [
         events.StepAbandoned(
-            row.time_us, row.sensor, row.relay, row.attachment, row.base_version, row.step, "crash"
+            max(time_us, row.time_us),
+            row.sensor,
+            row.relay,
+            row.attachment,
+            row.base_version,
+            row.step,
+            "crash",
         )
         for row in open_rows.values()
     ]

@@ -26,7 +26,7 @@ class SensorGroup:
         self._boot_us: dict[int, int] = {}  # of the sensors that are up
         self._sensors: dict[int, Sensor] = {}  # created on first use
         self._expiries: deque[tuple[int, int]] = deque()
-        close_steps(files, self._log_name)
+        self._has_read_log = False
 
     def select_members(self, nodes: NodeRanges) -> list[int]:
         bounds = np.searchsorted(self._member_nodes, np.array(nodes).reshape(-1, 2))
@@ -37,9 +37,11 @@ class SensorGroup:
         ]
 
     def start_sensors(self, now_us: int, sensors: list[int]) -> None:
+        self._close_inherited_steps(now_us)
         self._boot_us.update(dict.fromkeys(sensors, now_us))
 
     def stop_sensors(self, now_us: int, sensors: Iterable[int], reason: str) -> None:
+        self._close_inherited_steps(now_us)
         is_mobile = self._world.mobility.is_mobile
         for sensor in sensors:
             if sensor in self._boot_us and (sensor in self._sensors or is_mobile[sensor]):
@@ -81,6 +83,11 @@ class SensorGroup:
         if self._history:
             self._files.append_log(self._log_name, self._history)
             self._history.clear()
+
+    def _close_inherited_steps(self, now_us: int) -> None:
+        if not self._has_read_log:
+            self._has_read_log = True
+            close_steps(self._files, self._log_name, now_us)
 
     def _get_sensor(self, sensor: int) -> Sensor:
         state = self._sensors.get(sensor)
