@@ -1,0 +1,121 @@
+"""Corrupts nodes' databases and fills the file system. Each case needs a repair or a clear error.
+
+`corrupt_live` and `corrupt_stopped` overwrite bytes on two replicas and a relay, under the running
+job or before `--resume`; the job must finish. `full` runs in a small tmpfs, in a private mount
+namespace; the job must name the cause, and finish once it is resumed on a larger disk.
+"""
+
+import contextlib
+import itertools
+import random
+import re
+import subprocess
+from functools import partial
+
+from harness import (
+    PROGRAM,
+    TINY_SCENARIO_PATH,
+    Campaign,
+    Job,
+    create_parser,
+    open_campaign,
+    print_result,
+)
+
+CASES = ("corrupt_live", "corrupt_stopped", "full")
+SETTINGS = ("stop.max_versions=30",)
+TMPFS_KIB_RANGE = (200, 12000)
+TMPFS_SCRIPT = """
+mount_point=$1 size_kib=$2 copy=$3; shift 3
+mount -t tmpfs -o size=${size_kib}k tmpfs "$mount_point" || exit 99
+"$@"; exit_status=$?
+cp -a "$mount_point/run" "$copy"; exit $exit_status
+"""
+
+
+def corrupt_disks(job: Job, generator: random.Random) -> str:
+    """Damage two replicas' and a relay's files in a way drawn by `generator`, and return it."""
+    damage = generator.choice(("header", "scattered_bytes", "truncation", "random_content"))
+    replicas = (job.run.status or {}).get("replicas") or ["satellite-0", "satellite-1"]
+    for name in (*generator.sample(replicas, 2), "relay-0"):
+        for path in job.directory.glob(f"nodes/{name}/node.sqlite*"):
+            if path.name.endswith("-shm"):  # shared memory, not a disk's content
+                continue
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as stream:
+                byte_count = path.stat().st_size
+                if damage == "truncation":
+                    stream.truncate(byte_count // 2)
+                elif damage == "scattered_bytes":
+                    for offset in generator.sample(range(byte_count), byte_count // 2000):
+                        stream.seek(offset)
+                        stream.write(generator.randbytes(1))
+                else:
+                    stream.write(generator.randbytes(100 if damage == "header" else byte_count))
+    return damage
+
+
+def resume_job(campaign: Campaign, job: Job, settings: list[str]) -> Job:
+    command = campaign.format_command(job.directory, settings, ["--resume"])
+    return Job(job.directory, command, campaign.timeout_s)
+
+
+def run_corruption(campaign: Campaign, case: str, seed: int) -> None:
+    settings, generator = [f"seed={seed}", *SETTINGS], random.Random(seed)
+    with campaign.start_job(f"{case}-{seed}", settings) as job:
+        while job.wait_for_version(3) and not (job.run.status or {}).get("replicas"):
+            pass
+        if not campaign.expect(job.is_running(), "it ended before the corruption", job):
+            return
+        if case == "corrupt_stopped":
+            job.kill()
+        damage = corrupt_disks(job, generator)
+        final_job = resume_job(campaign, job, settings) if case == "corrupt_stopped" else job
+        job.has_failure = not campaign.expect_success(final_job)
+        if not job.has_failure:
+            fault_count = len(job.read_summary()["unplanned_faults"])
+            print_result(case=case, seed=seed, damage=damage, unplanned_fault_count=fault_count)
+
+
+def run_full_disk(campaign: Campaign, seed: int) -> None:
+    settings = [f"seed={seed}", *SETTINGS]
+    size_kib = random.Random(seed).randint(*TMPFS_KIB_RANGE)
+    directory, mount_point = (campaign.directory / f"{name}-{seed}" for name in ("full", "tmpfs"))
+    mount_point.mkdir()
+    command = ["unshare", "--map-root-user", "--mount", "--pid", "--kill-child", "--mount-proc"]
+    command += ["sh", "-c", TMPFS_SCRIPT, "sh", str(mount_point), str(size_kib), str(directory)]
+    command += campaign.format_command(mount_point / "run", settings)
+    job = Job(directory, command, campaign.timeout_s)
+    exit_status, log = job.wait_for_exit(), job.log_path.read_text()
+    is_clear = re.search("No space left on device|disk is full", log) and "Traceback" not in log
+    campaign.expect(
+        exit_status == 1 and bool(is_clear),
+        f"exit status {exit_status} in {size_kib} KiB\n{job.read_log_tail()}",
+        job,
+    )
+    verdict = subprocess.run([*PROGRAM, "verify", str(directory)], capture_output=True, text=True)
+    campaign.expect(verdict.returncode == 0, verdict.stdout + verdict.stderr, job)
+    version_count = len(job.run.list_manifest_paths())
+    if campaign.expect_success(resume_job(campaign, job, settings)):
+        print_result(case="full", seed=seed, size_kib=size_kib, version_count=version_count)
+
+
+def run_case(campaign: Campaign, key: tuple[str, int]) -> None:
+    case, seed = key
+    if case == "full":
+        run_full_disk(campaign, seed)
+    else:
+        run_corruption(campaign, case, seed)
+
+
+def main() -> None:
+    parser = create_parser(__doc__, TINY_SCENARIO_PATH)
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
+    parser.add_argument("--seeds", type=int, default=12)
+    arguments = parser.parse_args()
+    with open_campaign(arguments) as campaign:
+        keys = itertools.product(arguments.cases, range(1, arguments.seeds + 1))
+        campaign.map_jobs(partial(run_case, campaign), keys)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,170 @@
+"""What the campaigns share: options, jobs started through the command line, and the result."""
+
+import argparse
+import contextlib
+import json
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar
+
+import psutil
+
+from orbitsplit.records.run import Run
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+SHARED_SCENARIO_DIRECTORY = REPOSITORY_DIRECTORY.parent / "shared" / "scenarios"
+TINY_SCENARIO_PATH = REPOSITORY_DIRECTORY / "tests" / "scenarios" / "tiny.toml"
+PROGRAM = (sys.executable, "-m", "orbitsplit")
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+def create_parser(description: str | None, scenario_path: Path) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--scenario", type=Path, default=scenario_path)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--processes", type=int, help="default: one per satellite and relay")
+    parser.add_argument("--parallel", type=int, default=1, help="number of concurrent jobs")
+    parser.add_argument("--timeout-s", type=float, default=1800, help="wall time of one job")
+    parser.add_argument("--output", type=Path, help="default: a temporary directory")
+    return parser
+
+
+class Job:
+    """One `orbitsplit run` process and its run directory."""
+
+    def __init__(self, directory: Path, command: Sequence[str], timeout_s: float) -> None:
+        self.name = directory.name
+        self.directory = directory
+        self.run = Run(directory)
+        self.has_failure = False
+        self.log_path = directory.with_name(f"{directory.name}.log")
+        self._deadline_s = time.monotonic() + timeout_s
+        with self.log_path.open("a") as log:
+            self.process = subprocess.Popen(command, stdout=log, stderr=subprocess.STDOUT)
+
+    def is_running(self) -> bool:
+        return self.process.poll() is None and time.monotonic() < self._deadline_s
+
+    def wait_for_exit(self) -> int | None:
+        """Return the exit status, or kill the job and return None if it exceeds its timeout."""
+        try:
+            return self.process.wait(max(self._deadline_s - time.monotonic(), 0))
+        except subprocess.TimeoutExpired:
+            self.kill()
+            return None
+
+    def wait_for_version(self, version: int) -> bool:
+        """Return whether the job is still running once it has committed `version`."""
+        while self.is_running() and not self.run.get_version_path(version).exists():
+            time.sleep(0.005)
+        return self.is_running()
+
+    def kill(self) -> None:
+        """SIGKILL the launcher, and wait until the processes that die with it have exited."""
+        if self.process.poll() is None:
+            descendants = psutil.Process(self.process.pid).children(recursive=True)
+            self.process.kill()
+            self.process.wait()
+            for process in descendants:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    while process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
+                        time.sleep(0.005)
+
+    def read_summary(self) -> dict[str, Any]:
+        return self.run.summary or {}
+
+    def read_measures(self, promise: str) -> dict[str, Any]:
+        checks = json.loads((self.directory / "verdict.json").read_text())["checks"]
+        return next(check["measures"] for check in checks if check["promise"] == promise)
+
+    def read_digests(self) -> list[str]:
+        return [manifest["digest"] for manifest in self.run.manifests]
+
+    def read_log_tail(self) -> str:
+        lines = self.log_path.read_text().splitlines()
+        return "\n".join([line for line in lines if ": simulated " not in line][-25:])
+
+
+class Campaign:
+    """Starts jobs, prints results as JSON Lines, and counts failed expectations."""
+
+    def __init__(self, arguments: argparse.Namespace, directory: Path) -> None:
+        self.directory = directory
+        self.failure_count = 0
+        self.timeout_s: float = arguments.timeout_s
+        self._arguments = arguments
+
+    def format_command(
+        self, directory: Path, settings: Sequence[str] = (), options: Sequence[str] = ()
+    ) -> list[str]:
+        arguments = self._arguments
+        command = [*PROGRAM, "run", str(arguments.scenario), f"--output={directory}", "--no-report"]
+        command += [f"--processes={arguments.processes}"] if arguments.processes else []
+        return [*command, *(f"--set={item}" for item in (*arguments.set, *settings)), *options]
+
+    @contextlib.contextmanager
+    def start_job(
+        self, name: str, settings: Sequence[str] = (), options: Sequence[str] = ()
+    ) -> Iterator[Job]:
+        """Yield a running job. Its directory is deleted afterwards, unless it has a failure."""
+        directory = self.directory / name
+        command = self.format_command(directory, settings, options)
+        job = Job(directory, command, self.timeout_s)
+        try:
+            yield job
+        finally:
+            job.kill()
+        if not job.has_failure:
+            shutil.rmtree(directory, ignore_errors=True)
+
+    def expect_success(self, job: Job) -> bool:
+        """Wait for `job`, which must finish within its timeout and without a violation."""
+        exit_status = job.wait_for_exit()
+        outcome = "timeout" if exit_status is None else f"exit status {exit_status}"
+        return self.expect(exit_status == 0, f"{outcome}\n{job.read_log_tail()}", job)
+
+    def expect(self, condition: bool, message: str, job: Job | None = None) -> bool:
+        if not condition:
+            self.failure_count += 1
+            if job:
+                job.has_failure = True
+            print(f"FAILED: {f'{job.directory}: ' if job else ''}{message}", file=sys.stderr)
+        return condition
+
+    def map_jobs(
+        self, function: Callable[[Item], Result | None], items: Iterable[Item]
+    ) -> list[Result]:
+        """Apply `function` to `--parallel` items at a time. Return the results other than None."""
+        with ThreadPoolExecutor(self._arguments.parallel) as pool:
+            return [result for result in pool.map(function, items) if result is not None]
+
+
+def print_result(**fields: Any) -> dict[str, Any]:
+    rounded = {
+        key: round(value, 3) if isinstance(value, float) else value for key, value in fields.items()
+    }
+    print(json.dumps(rounded) + "\n", end="", flush=True)
+    return fields
+
+
+@contextlib.contextmanager
+def open_campaign(arguments: argparse.Namespace) -> Iterator[Campaign]:
+    """Yield a campaign, then exit with 1 if an expectation failed."""
+    directory = arguments.output or Path(tempfile.mkdtemp(prefix="campaign-"))
+    directory.mkdir(parents=True, exist_ok=True)
+    campaign = Campaign(arguments, directory)
+    yield campaign
+    if campaign.failure_count:
+        sys.exit(f"{campaign.failure_count} expectations failed; the runs are in {directory}")
+    if not arguments.output:
+        shutil.rmtree(directory)
