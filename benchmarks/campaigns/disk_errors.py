@@ -9,11 +9,9 @@ import contextlib
 import itertools
 import random
 import re
-import subprocess
 from functools import partial
 
 from harness import (
-    PROGRAM,
     TINY_SCENARIO_PATH,
     Campaign,
     Job,
@@ -23,7 +21,6 @@ from harness import (
 )
 
 CASES = ("corrupt_live", "corrupt_stopped", "full")
-SETTINGS = ("stop.max_versions=30",)
 TMPFS_KIB_RANGE = (200, 12000)
 TMPFS_SCRIPT = """
 mount_point=$1 size_kib=$2 copy=$3; shift 3
@@ -54,13 +51,8 @@ def corrupt_disks(job: Job, generator: random.Random) -> str:
     return damage
 
 
-def resume_job(campaign: Campaign, job: Job, settings: list[str]) -> Job:
-    command = campaign.format_command(job.directory, settings, ["--resume"])
-    return Job(job.directory, command, campaign.timeout_s)
-
-
 def run_corruption(campaign: Campaign, case: str, seed: int) -> None:
-    settings, generator = [f"seed={seed}", *SETTINGS], random.Random(seed)
+    settings, generator = [f"seed={seed}"], random.Random(seed)
     with campaign.start_job(f"{case}-{seed}", settings) as job:
         while job.wait_for_version(3) and not (job.run.status or {}).get("replicas"):
             pass
@@ -69,7 +61,7 @@ def run_corruption(campaign: Campaign, case: str, seed: int) -> None:
         if case == "corrupt_stopped":
             job.kill()
         damage = corrupt_disks(job, generator)
-        final_job = resume_job(campaign, job, settings) if case == "corrupt_stopped" else job
+        final_job = campaign.resume_job(job, settings) if case == "corrupt_stopped" else job
         job.has_failure = not campaign.expect_success(final_job)
         if not job.has_failure:
             fault_count = len(job.read_summary()["unplanned_faults"])
@@ -77,7 +69,7 @@ def run_corruption(campaign: Campaign, case: str, seed: int) -> None:
 
 
 def run_full_disk(campaign: Campaign, seed: int) -> None:
-    settings = [f"seed={seed}", *SETTINGS]
+    settings = [f"seed={seed}"]
     size_kib = random.Random(seed).randint(*TMPFS_KIB_RANGE)
     directory, mount_point = (campaign.directory / f"{name}-{seed}" for name in ("full", "tmpfs"))
     mount_point.mkdir()
@@ -92,10 +84,9 @@ def run_full_disk(campaign: Campaign, seed: int) -> None:
         f"exit status {exit_status} in {size_kib} KiB\n{job.read_log_tail()}",
         job,
     )
-    verdict = subprocess.run([*PROGRAM, "verify", str(directory)], capture_output=True, text=True)
-    campaign.expect(verdict.returncode == 0, verdict.stdout + verdict.stderr, job)
+    campaign.expect_no_violation(job)
     version_count = len(job.run.list_manifest_paths())
-    if campaign.expect_success(resume_job(campaign, job, settings)):
+    if campaign.expect_success(campaign.resume_job(job, settings)):
         print_result(case="full", seed=seed, size_kib=size_kib, version_count=version_count)
 
 
@@ -111,7 +102,9 @@ def main() -> None:
     parser = create_parser(__doc__, TINY_SCENARIO_PATH)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
     parser.add_argument("--seeds", type=int, default=12)
+    parser.add_argument("--versions", type=int, default=30, help="of each job")
     arguments = parser.parse_args()
+    arguments.set.append(f"stop.max_versions={arguments.versions}")
     with open_campaign(arguments) as campaign:
         keys = itertools.product(arguments.cases, range(1, arguments.seeds + 1))
         campaign.map_jobs(partial(run_case, campaign), keys)

@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 
 import psutil
 
+import orbitsplit
 from orbitsplit.records.run import Run
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -126,6 +127,15 @@ class Campaign:
             job.kill()
         if not job.has_failure:
             shutil.rmtree(directory, ignore_errors=True)
+
+    def resume_job(self, job: Job, settings: Sequence[str]) -> Job:
+        command = self.format_command(job.directory, settings, ["--resume"])
+        return Job(job.directory, command, self.timeout_s)
+
+    def expect_no_violation(self, job: Job) -> None:
+        """Verify the record of a job that was interrupted or has failed."""
+        verdict = orbitsplit.verify_run(job.directory)
+        self.expect(verdict.passed, verdict.format_text(), job)
 
     def expect_success(self, job: Job) -> bool:
         """Wait for `job`, which must finish within its timeout and without a violation."""

@@ -12,7 +12,6 @@ from orbitsplit.records.events import FaultFired, TermStarted
 from orbitsplit.records.run import Run
 from orbitsplit.units import to_seconds
 
-MAX_RECALL_DIFFERENCE = 0.03
 VARIANTS = {
     "faults": ((), ()),
     "packed": ((), ("--processes=8",)),
@@ -70,6 +69,7 @@ def run_job(campaign: Campaign, key: tuple[int, str]) -> dict[str, Any] | None:
 def main() -> None:
     parser = create_parser(__doc__, SHARED_SCENARIO_DIRECTORY / "faults.toml")
     parser.add_argument("--seeds", type=int, default=5)
+    parser.add_argument("--max-recall-difference", type=float, default=0.03)
     arguments = parser.parse_args()
     with open_campaign(arguments) as campaign:
         keys = [(seed + 1, variant) for seed in range(arguments.seeds) for variant in VARIANTS]
@@ -87,7 +87,7 @@ def main() -> None:
             for group in (faulty, fault_free)
         )
         campaign.expect(
-            abs(recall - fault_free_recall) <= MAX_RECALL_DIFFERENCE,
+            abs(recall - fault_free_recall) <= arguments.max_recall_difference,
             f"macro recall is {recall:.3f} with faults and {fault_free_recall:.3f} without",
         )
         times_s = [time_s for result in faulty for time_s in result["takeover_times_s"]]

@@ -1,0 +1,86 @@
+"""The fault campaigns, on real processes. A campaign exits with 1 on any violation or timeout."""
+
+import subprocess
+
+import pytest
+
+
+def can_mount_tmpfs():
+    namespaces = ["--map-root-user", "--mount", "--pid", "--fork", "--mount-proc"]
+    try:
+        return subprocess.run(["unshare", *namespaces, "true"], capture_output=True).returncode == 0
+    except FileNotFoundError:
+        return False
+
+
+def test_promises_hold_under_signals_and_lost_disks(run_campaign):
+    *jobs, total = run_campaign(
+        "kills", "--signals=30", "--versions=16", "--interval-s=0.02", "--hang-timeout-s=2"
+    )
+    assert total["SIGKILL"] + total["SIGSTOP"] >= 30
+    assert total["aggregator_and_replica"] >= 1
+    assert all(job["listed_fault_count"] for job in jobs)
+
+
+def test_every_version_survives_any_two_satellites_and_repeated_losses(run_campaign):
+    jobs = run_campaign("satellite_pairs", "--losses=3", "--skip-empty-disks", "--processes=4")
+    assert [job["job"] for job in jobs] == ["no_faults", "archive_losses", "interrupted"]
+    assert all(job["pair_count"] >= 10 and job["version_count"] >= 5 for job in jobs)
+
+
+def test_job_resumes_after_its_launcher_is_killed_at_any_moment(run_campaign):
+    (job,) = run_campaign("resume", "--seeds=1", "--versions=12", "--kills=3")
+    assert job["version_count"] >= 12
+
+
+def test_faults_beyond_the_promises_end_in_a_cold_start_or_a_clear_failure(run_campaign):
+    jobs = run_campaign("excess_losses", "--processes=4")
+    assert {job["status"] for job in jobs} == {"finished", "failed"}
+
+
+@pytest.mark.parametrize("case", ["corrupt_live", "corrupt_stopped"])
+def test_corrupt_databases_are_repaired(run_campaign, case):
+    jobs = run_campaign("disk_errors", f"--cases={case}", "--seeds=2", "--versions=12")
+    assert len(jobs) == 2
+    assert all(job["unplanned_fault_count"] for job in jobs)
+
+
+def test_full_disk_gives_a_clear_error_and_the_job_resumes(run_campaign):
+    if not can_mount_tmpfs():
+        pytest.skip("unshare cannot create user, mount and PID namespaces here")
+    assert len(run_campaign("disk_errors", "--cases=full", "--seeds=1", "--versions=12")) == 1
+
+
+@pytest.mark.parametrize(
+    ("fault", "placement"),
+    [
+        ("satellites.crash_old", "default"),
+        ("relays.crash_empty", "no_lookahead"),
+        ("sensors.move", "no_shared_memory"),
+    ],
+)
+def test_faults_on_every_trigger_give_the_same_digests_in_any_placement(
+    run_campaign, fault, placement
+):
+    (result,) = run_campaign(
+        "placement", f"--faults={fault}", "--seeds=2", "--placements", "one_process", placement
+    )
+    assert result["version_count"] >= 10
+
+
+def test_aggregator_is_replaced_within_half_a_pass_window(run_campaign):
+    *jobs, total = run_campaign(
+        "scheduled_faults",
+        "--seeds=1",
+        "--max-recall-difference=1",  # 40 test clips and one seed cannot resolve a difference
+        "--set=stop.max_versions=8",
+        "--set=faults=[{at_s = 600, trigger = 'handoff_started', disk = 'empty',"
+        " targets = ['aggregator', 'successor']}]",
+    )
+    assert total["max_takeover_s"] < jobs[0]["pass_window_s"] / 2
+
+
+def test_moving_sensors_take_part(run_campaign):
+    jobs = run_campaign("mobility", "--versions=10", "--mean-dwell-s=60", "--processes=4")
+    assert [job["variant"] for job in jobs] == ["notified", "untold"]
+    assert all(job["abandoned_step_count"] and not job["open_step_count"] for job in jobs)
