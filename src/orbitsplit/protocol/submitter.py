@@ -106,6 +106,7 @@ class Submitter:
         else:
             is_answer = (
                 isinstance(message, Submission)
+                and message.header.base_version == reply.outcome.base_version
                 and message.header.payload_digest == reply.outcome.payload_digest
                 and not (reply.outcome.reason == UNKNOWN and request.has_payload())
             )

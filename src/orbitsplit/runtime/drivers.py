@@ -141,8 +141,8 @@ class RelayDriver(Driver):
         self.machine.is_stopped = conditions.is_training_stopped
         if boot_us:
             contribution = self.machine.contribution
-            retained_digest = contribution.header.payload_digest if contribution else None
-            close_contributions(files, self._history_name, boot_us, "crash", retained_digest)
+            retained = contribution.header if contribution else None
+            close_contributions(files, self._history_name, boot_us, "crash", retained)
 
     def get_wake_us(self, now_us: int, horizon_us: int) -> int:
         return min(

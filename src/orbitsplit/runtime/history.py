@@ -1,5 +1,6 @@
 """A client's history log. It outlives the client, so it also records what a crash destroyed."""
 
+from orbitsplit.protocol.messages import ContributionHeader
 from orbitsplit.records import events
 from orbitsplit.records.events import ContributionRow, Row, StepRow
 from orbitsplit.runtime.host_files import HostFiles
@@ -14,7 +15,11 @@ CONTRIBUTION_OUTCOMES = (
 
 
 def close_contributions(
-    files: HostFiles, name: str, time_us: int, reason: str, retained_digest: bytes | None = None
+    files: HostFiles,
+    name: str,
+    time_us: int,
+    reason: str,
+    retained: ContributionHeader | None = None,
 ) -> None:
     """Record as lost each contribution without an outcome, except the one still on disk."""
     open_rows: dict[tuple[int, bytes], ContributionRow] = {}
@@ -23,6 +28,8 @@ def close_contributions(
             open_rows[row.base_version, row.payload_digest] = row
         elif isinstance(row, CONTRIBUTION_OUTCOMES):
             open_rows.pop((row.base_version, row.payload_digest), None)
+    if retained:
+        open_rows.pop((retained.base_version, retained.payload_digest), None)
     files.append_log(
         name,
         [
@@ -30,7 +37,6 @@ def close_contributions(
                 time_us, row.relay, row.base_version, row.payload_digest, reason
             )
             for row in open_rows.values()
-            if row.payload_digest != retained_digest
         ],
     )
 

@@ -1,0 +1,1 @@
+"""Deterministic simulation testing: the real protocol in one process, under seeded faults."""

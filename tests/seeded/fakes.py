@@ -1,0 +1,96 @@
+"""A machine in memory, on which a node can die between any two of its effects."""
+
+from collections import defaultdict
+
+from orbitsplit.protocol.record import compute_digest
+from orbitsplit.protocol.relay import PAYLOAD_KEY
+from orbitsplit.runtime.control import Delivery
+from orbitsplit.runtime.fleet import LocalFleet
+
+
+class MemoryFiles:
+    """Disks that lose their unsynced writes in a crash, and can be wiped or rolled back."""
+
+    def __init__(self, generator):
+        self._generator = generator
+        self.disks = defaultdict(dict)
+        self._synced_states = defaultdict(lambda: [{}])
+        self.logs = defaultdict(list)
+        self.payloads = {}
+
+    def read(self, node, key):
+        return self.disks[node].get(key)
+
+    def commit(self, node, time_us, stores, needs_sync):
+        merged = self.disks[node] | stores
+        self.disks[node] = {key: value for key, value in merged.items() if value is not None}
+        if needs_sync:
+            self._synced_states[node].append(self.disks[node])
+        if payload := stores.get(PAYLOAD_KEY):
+            self.payloads[compute_digest(payload)] = payload
+
+    def close_disk(self, node, time_us, disk):
+        states = self._synced_states[node]
+        self.disks[node] = {
+            "intact": states[-1],
+            "empty": {},
+            "old": self._generator.choice(states),
+        }[disk]
+        states.append(self.disks[node])
+
+    def append_log(self, name, rows):
+        if name.startswith("history/"):
+            self.logs[name] += rows
+
+    def read_log(self, name):
+        return iter(self.logs[name])
+
+    def close(self):
+        pass
+
+
+class CrashingFleet(LocalFleet):
+    """`choose_victim(node, effects)` may kill a node in the middle of its slot's effects."""
+
+    def __init__(self, world, files, generator, choose_victim, get_drop_fraction):
+        super().__init__(world, files)
+        self._generator = generator
+        self._choose_victim = choose_victim
+        self._get_drop_fraction = get_drop_fraction
+        self._deliver, self.host.add_envelopes = self.host.add_envelopes, self._hold_envelopes
+        self._flush, self.host.flush_slot = self.host.flush_slot, self._flush_partly
+        self._envelopes = []
+
+    def run_slot(self, time_us, horizon_us):
+        observations = super().run_slot(time_us, horizon_us)
+        self.apply_commands(time_us, [])  # the wake time, now that the envelopes are delivered
+        return observations
+
+    def _hold_envelopes(self, envelopes):
+        self._envelopes = envelopes
+
+    def _flush_partly(self):
+        generator, survival = self._generator, {}
+        for driver, effects in self.host._unwritten:
+            if self._choose_victim(driver.node, effects):
+                point = generator.choice(
+                    ["before_history", "before_store", "before_send", "during_send"]
+                )
+                self._world.branch_counts[f"crash_{point}"] += 1
+                if point == "before_history":
+                    effects.history.clear()
+                if point in ("before_history", "before_store"):
+                    effects.stores.clear()
+                survival[driver.node] = 0.5 if point == "during_send" else 0
+        self._flush()
+        drop_fraction = self._get_drop_fraction()
+        self._deliver(
+            [
+                envelope
+                for envelope in self._envelopes
+                if generator.random()
+                < survival.get(
+                    envelope.creator, 1 - drop_fraction if isinstance(envelope, Delivery) else 1
+                )
+            ]
+        )

@@ -1,0 +1,127 @@
+"""Removes one safety rule at a time from a copy of the source, and expects a violation.
+
+    python -m tests.seeded.mutations [NAME]...
+
+A mutation is caught by the directed tests in `test_rules.py` or else by the campaign.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+MAX_SEED_COUNT = 1500
+
+# Name: file in src/orbitsplit, text, replacement.
+MUTATIONS = {
+    "quorum_of_two": ("protocol/record.py", "QUORUM_SIZE = 3", "QUORUM_SIZE = 2"),
+    "replica_stores_lower_record": (
+        "protocol/replica.py",
+        "if self._disk_record and record.get_position() <=",
+        "if False and record.get_position() <=",
+    ),
+    "unconfirmed_version_is_served": (
+        "protocol/aggregator.py",
+        "        self._report_write(record)\n        context.set_timer",
+        "        self._report_write(record)\n        self._confirmed_blobs = self._replicator.blobs\n        self._publish_version(record, False)\n        context.set_timer",
+    ),
+    "joint_record_needs_one_quorum": (
+        "protocol/record.py",
+        "for members in (self.members, self.old_members)",
+        "for members in (self.members,)",
+    ),
+    "no_write_back": (
+        "protocol/aggregator.py",
+        "self._is_writing and self._replicator.has_quorum()",
+        "self._is_writing and (self._confirmed is None or self._replicator.has_quorum())",
+    ),
+    "no_joint_change": (
+        "protocol/aggregator.py",
+        "self._write_changes(members, old_members=record.members)",
+        "self._write_changes(members)",
+    ),
+    "restarted_replica_counts": (
+        "protocol/record.py",
+        "sum(member in voters for member in members)",
+        "sum(member[0] in {voter[0] for voter in voters} for member in members)",
+    ),
+    "incarnation_from_disk": (
+        "protocol/context.py",
+        "self.incarnation = boot_us // 1000",
+        "self.incarnation = int(device.read('boots') or -1) + 1\n        device._files.commit(node, boot_us, {'boots': b'%d' % self.incarnation}, True)",
+    ),
+    "node_revives_its_record": (
+        "protocol/satellite.py",
+        "        if installed:\n",
+        "        if not installed and (old := self._replica._disk_record):\n            import msgspec\n            self._replica.record = msgspec.structs.replace(old, members=tuple(type(entry)(entry[0], context.incarnation) for entry in old.members), old_members=())\n            self._election.restart_timeout()\n        if installed:\n",
+    ),
+    "contribution_not_on_disk": (
+        "protocol/relay.py",
+        "context.store(CONTRIBUTION_KEY, seal(encode(self.contribution)))",
+        "pass",
+    ),
+    "lower_base_is_merged": (
+        "protocol/ledger.py",
+        "header.base_version <= recorded.base_version",
+        "header.base_version == recorded.base_version",
+    ),
+    "lower_base_is_refused": ("protocol/ledger.py", "reason = SUPERSEDED", "reason = DUPLICATE"),
+    "no_boot_nonce": (
+        "protocol/relay.py",
+        "self._is_confirmed = is_provisioned",
+        "self._is_confirmed = True",
+    ),
+    "nonce_needs_no_write": (
+        "protocol/aggregator.py",
+        "        self._is_dirty = True\n        self._requests.append((gateway, query))",
+        "        self._release_replies({gateway: [self._ledger.answer_boot_query(query)]})",
+    ),
+    "sensor_accepts_unconfirmed_version": (
+        "protocol/sensor.py",
+        "or invitation.confirmed_us < self._boot_us",
+        "",
+    ),
+}
+
+
+def run_mutation(name):
+    """Return what caught the mutation, or None."""
+    file, text, replacement = MUTATIONS[name]
+    with tempfile.TemporaryDirectory() as directory:
+        package = shutil.copytree(REPOSITORY / "src/orbitsplit", Path(directory) / "orbitsplit")
+        (package / file).write_text((package / file).read_text().replace(text, replacement))
+
+        def run_python(*arguments):
+            environment = os.environ | {"PYTHONPATH": directory}
+            return subprocess.run(
+                [sys.executable, *arguments],
+                cwd=REPOSITORY,
+                env=environment,
+                capture_output=True,
+                text=True,
+                check=False,
+            ).stdout.splitlines()
+
+        lines = run_python(
+            "-m", "pytest", "-q", "-x", "-p", "no:cacheprovider", "tests/seeded/test_rules.py"
+        )
+        failures = [line for line in lines if line.startswith("FAILED")]
+        if not failures:
+            lines = run_python("-m", "tests.seeded", f"--seeds={MAX_SEED_COUNT}", "--fail-fast")
+            failures = [line for line in lines if line.startswith("seed ")]
+        return failures[0] if failures else None
+
+
+def main():
+    results = []
+    for name in sys.argv[1:] or MUTATIONS:
+        results.append(run_mutation(name))
+        print(f"{name}: {(results[-1] or 'NOT CAUGHT')[:150]}", flush=True)
+    sys.exit(0 if all(results) else 1)
+
+
+if __name__ == "__main__":
+    main()

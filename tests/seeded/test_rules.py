@@ -1,0 +1,226 @@
+"""Directed schedules for the rules that random faults seldom put to the test."""
+
+import itertools
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from tests.seeded.fakes import MemoryFiles
+from tests.seeded.trial import Trial
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.ledger import Ledger
+from orbitsplit.protocol.record import Member, Term, compute_digest
+from orbitsplit.protocol.relay import Relay
+from orbitsplit.protocol.satellite import Satellite
+from orbitsplit.protocol.sensor import Sensor
+from orbitsplit.protocol.steps import Invitation
+from orbitsplit.protocol.trainer import TrainingResult
+from orbitsplit.records import events
+from orbitsplit.runtime.cold_start import create_first_write
+from orbitsplit.units import SECOND_US
+
+FIRST_MEMBERS = tuple(Member(satellite, 0) for satellite in range(5))
+
+
+@pytest.fixture(scope="module")
+def world():
+    return Trial(0).world
+
+
+def create_context(world, files, node, boot_us):
+    device = SimpleNamespace(
+        read=lambda key: files.read(node, key), get_link_backlog=dict, _files=files
+    )
+    return NodeContext(world, node, boot_us, device)
+
+
+class Constellation:
+    """Satellites whose messages arrive at once, unless `is_blocked(source, destination, body)`."""
+
+    def __init__(self, world):
+        self.world, self.now_us, self.files = world, 0, MemoryFiles(None)
+        self.is_blocked = lambda source, destination, body: False
+        self.nodes, self.queue, self.delivered, self.observations = {}, [], [], []
+        first = create_first_write(world)
+        self.installed = m.Write(
+            replace(first.record, term=Term(0, 0, 0, 0), members=FIRST_MEMBERS), first.blobs
+        )
+        for node in range(world.names.satellite_count):
+            self.boot_node(node, self.installed if node < len(FIRST_MEMBERS) else None)
+
+    def boot_node(self, node, installed=None):
+        context = create_context(self.world, self.files, node, self.now_us)
+        satellite = Satellite(context, None)
+        satellite._network.multicast = lambda destinations, body, kind="control": self.queue.extend(
+            (node, destination, body) for destination in destinations
+        )
+        if installed:
+            satellite._replica.handle_write(installed)
+            satellite._election.restart_timeout()
+            if node == 0:
+                satellite._election.start_campaign("start")
+        self.nodes[node] = (context, satellite)
+
+    def run_for(self, seconds):
+        for _ in range(seconds):
+            self.now_us += SECOND_US
+            for context, _ in self.nodes.values():
+                context.now_us = self.now_us
+                context.run_timers()
+            while self.queue:
+                source, destination, body = entry = self.queue.pop(0)
+                if not self.is_blocked(*entry):
+                    self.delivered.append(entry)
+                    self.nodes[destination][1]._dispatch_message(source, body)
+            for node, (context, _) in self.nodes.items():
+                effects = context.take_effects()
+                self.files.commit(node, self.now_us, effects.stores, True)
+                self.observations += effects.observations
+
+    def get_aggregator(self):
+        return [row for row in self.observations if isinstance(row, events.TermStarted)][
+            -1
+        ].satellite
+
+
+def create_submission(world, relay, base_version, value):
+    change = np.full(world.learner.value_count, value, np.float32)
+    payload = world.learner.merger.encode_change(change).payload
+    return m.Submission(
+        m.ContributionHeader(relay, base_version, compute_digest(payload), len(payload), 8, None),
+        payload,
+    )
+
+
+def test_any_order_and_any_number_of_handoffs_give_the_same_bytes(world):
+    first, merger = create_first_write(world), world.learner.merger
+    submissions = [
+        create_submission(world, relay, 0, value)
+        for relay, value in enumerate([1000, 2**-20, -1000])
+    ]
+    versions = set()
+    for order in itertools.permutations(submissions):
+        for handoffs in itertools.product([False, True], repeat=len(order)):
+            ledger = Ledger(first.record.round, first.blobs, merger, 4)
+            for submission, is_handed_off in zip(order, handoffs, strict=True):
+                assert ledger.apply_submission(submission)
+                if is_handed_off:
+                    record = replace(first.record, round=ledger.export_state())
+                    ledger = Ledger(
+                        record.round, ledger.retain_blobs(record.list_blob_digests()), merger, 4
+                    )
+                assert not ledger.apply_submission(submission)
+            ledger.close_round(0)
+            versions.add(ledger.get_latest())
+    assert len(versions) == 1
+
+
+def test_replica_never_stores_a_lower_record(world):
+    constellation = Constellation(world)
+    replica, installed = constellation.nodes[1][1]._replica, constellation.installed
+    for sequence in (2, 1):
+        replica.handle_write(m.Write(replace(installed.record, sequence=sequence), installed.blobs))
+    assert replica.record.sequence == 2
+
+
+def test_joint_record_needs_a_quorum_of_both_sets(world):
+    new_members = tuple(Member(satellite, 0) for satellite in (0, 1, 2, 3, 5))
+    record = replace(
+        create_first_write(world).record, members=new_members, old_members=FIRST_MEMBERS
+    )
+    assert not record.has_quorum({Member(satellite, 0) for satellite in (0, 1, 5)})
+    assert not record.has_quorum({Member(satellite, 0) for satellite in (0, 1, 4)})
+    assert record.has_quorum({Member(satellite, 0) for satellite in (0, 1, 2)})
+
+
+def test_replica_set_changes_only_through_a_joint_record(world):
+    constellation = Constellation(world)
+    constellation.run_for(2)
+    constellation.is_blocked = lambda source, destination, body: 4 in (source, destination)
+    constellation.run_for(200)
+    records = [body.record for _, _, body in constellation.delivered if isinstance(body, m.Write)]
+    changes = [
+        (earlier, later)
+        for earlier, later in itertools.pairwise(records)
+        if earlier.members != later.members
+    ]
+    assert changes
+    assert all(later.old_members == earlier.members for earlier, later in changes)
+
+
+def test_new_aggregator_serves_nothing_before_a_quorum_has_its_write_back(world):
+    constellation = Constellation(world)
+    constellation.is_blocked = lambda source, destination, body: (
+        isinstance(body, m.Write) and destination > 1
+    )
+    constellation.run_for(3)
+    assert constellation.nodes[0][1]._aggregator is not None
+    assert not [
+        row for row in constellation.observations if type(row).__name__ == "VersionPublished"
+    ]
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_three_restarted_replicas_form_no_quorum(world, is_wiped):
+    constellation = Constellation(world)
+    constellation.is_blocked = lambda source, destination, body: 0 in (source, destination)
+    constellation.run_for(1)
+    for node in (2, 3, 4):
+        if is_wiped:
+            constellation.files.disks[node] = {}
+        constellation.boot_node(node)
+    constellation.run_for(200)
+    assert not [satellite for _, satellite in constellation.nodes.values() if satellite._aggregator]
+    assert not [row for row in constellation.observations if isinstance(row, events.TermStarted)]
+
+
+def test_aggregator_without_a_quorum_answers_no_nonce(world):
+    constellation = Constellation(world)
+    constellation.run_for(2)
+    aggregator = constellation.get_aggregator()
+    constellation.is_blocked = lambda source, destination, body: isinstance(body, m.Write)
+    constellation.queue.append((6, aggregator, m.BootQuery(0, 7)))
+    constellation.run_for(15)
+    assert not [body for _, _, body in constellation.delivered if isinstance(body, m.Replies)]
+
+
+def test_relay_keeps_its_contribution_across_a_restart(world):
+    files, node, jobs = MemoryFiles(None), world.names.satellite_count, []
+    context = create_context(world, files, node, 0)
+    relay = Relay(context, jobs.append, is_provisioned=True)
+    file = world.learner.initial_version
+    relay.handle_message(
+        0, m.VersionPart(create_first_write(world).record.round.versions[0], len(file), 0, file)
+    )
+    update = world.learner.merger.encode_change(np.ones(world.learner.value_count, np.float32))
+    relay.finish_training(TrainingResult(update, 8))
+    files.commit(node, 0, context.take_effects().stores, True)
+    restarted = Relay(
+        create_context(world, files, node, SECOND_US), jobs.append, is_provisioned=False
+    )
+    assert restarted.contribution.header.payload_digest == compute_digest(update.payload)
+
+
+def test_restarted_relay_adopts_nothing_before_its_nonce_is_answered(world):
+    jobs, file = [], world.learner.initial_version
+    context = create_context(world, MemoryFiles(None), world.names.satellite_count, SECOND_US)
+    relay = Relay(context, jobs.append, is_provisioned=False)
+    part = m.VersionPart(create_first_write(world).record.round.versions[0], len(file), 0, file)
+    relay.handle_message(0, m.BootReply(0, 0, 0, -1))  # for an earlier incarnation
+    relay.handle_message(0, part)
+    assert jobs == []
+    relay.handle_message(0, m.BootReply(0, SECOND_US, 0, -1))
+    relay.handle_message(0, part)
+    assert len(jobs) == 1
+
+
+def test_restarted_sensor_accepts_only_a_version_confirmed_since(world):
+    sensor = Sensor(world, 0, SECOND_US, [])
+    front = world.learner.start_back(world.learner.initial_version, 0).front
+    relay = world.mobility.get_attachment(0, SECOND_US)[0]
+    for confirmed_us, is_accepted in ((0, False), (SECOND_US, True)):
+        invitation = Invitation(relay, 0, b"", confirmed_us, SECOND_US, 9 * SECOND_US)
+        assert (sensor.handle_message(SECOND_US, invitation, front) is not None) == is_accepted
