@@ -1,0 +1,141 @@
+"""Run a job with faults through the public CLI, and check every promise from its records."""
+
+import argparse
+import contextlib
+import csv
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from promise_checks import CHECKS, compute_digest
+
+COMMAND = [sys.executable, "-m", "orbitsplit"]
+JOB_TIMEOUT_S = 900
+
+
+def run_command(*arguments, check=True):
+    command = [*COMMAND, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=300, check=check).stdout
+
+
+def run_job_with_kills(directory, seed):
+    """Run the scenario, and SIGKILL the aggregator, a relay and a sensor host every 4 versions."""
+    scenario_path = Path(__file__).with_name("scenario.toml")
+    options = ["--output", directory, "--set", f"seed={seed}", "--no-verify", "--no-report"]
+    generator, kill_version, deadline = random.Random(seed), 3, time.monotonic() + JOB_TIMEOUT_S
+    with subprocess.Popen([*COMMAND, "run", scenario_path, *options]) as launcher:
+        while launcher.poll() is None:
+            if time.monotonic() > deadline:
+                launcher.kill()
+            time.sleep(generator.uniform(0.1, 0.6))
+            status = json.loads(run_command("status", directory, "--json", check=False) or "{}")
+            if (status.get("version") or 0) < kill_version:
+                continue
+            kill_version = status["version"] + 4
+            for name in (f'"{status["aggregator"]}"', '"relay-', '"sensor-'):
+                pids = [
+                    item["pid"] for item in status["processes"] if name in json.dumps(item["nodes"])
+                ]
+                with contextlib.suppress(ProcessLookupError):
+                    if pids:
+                        os.kill(generator.choice(pids), signal.SIGKILL)
+    return launcher.returncode
+
+
+class RunRecords:
+    """The public records of one run directory."""
+
+    def __init__(self, directory):
+        self.directory, self.counts = directory, Counter()
+        self.scenario = tomllib.loads((directory / "scenario.toml").read_text())
+        self.summary = json.loads((directory / "summary.json").read_text())
+        self.manifests = [
+            json.loads(path.read_text()) for path in sorted(directory.glob("versions/*.json"))
+        ]
+        self.entries = [
+            (item["version"], entry) for item in self.manifests for entry in item["contributions"]
+        ]
+        self.history = list(map(json.loads, run_command("history", directory).splitlines()))
+        self.links = list(
+            map(json.loads, run_command("history", directory, "--links").splitlines())
+        )
+        relay_count = sum(region["relay_count"] for region in self.scenario["fleet"]["regions"])
+        self.relays = [f"relay-{index}" for index in range(relay_count)]
+        self.events, self.contacts = defaultdict(list), {}
+        for row in self.history:
+            self.events[row["event"]].append(row)
+        rows = csv.DictReader((directory / "contacts.csv").read_text().splitlines())
+        for row in sorted(rows, key=lambda row: float(row["start_s"])):
+            span = [float(row[key]) for key in ("start_s", "end_s", "kbit_s")]
+            spans = self.contacts.setdefault((row["source"], row["destination"]), [])
+            if spans and spans[-1][1] >= span[0]:
+                spans[-1][1:] = map(max, spans[-1][1:], span[1:])
+            else:
+                spans.append(span)
+
+    def recover_versions(self, satellite_groups):
+        """Return, for each group, the versions that `recover` rebuilds from its disks alone."""
+        with ThreadPoolExecutor(min(8, os.cpu_count())) as executor:
+            return list(executor.map(self.recover_from_disks, satellite_groups))
+
+    def recover_from_disks(self, satellites):
+        with tempfile.TemporaryDirectory() as temporary:
+            copy, output = Path(temporary, "run"), Path(temporary, "recovered")
+            (copy / "nodes").mkdir(parents=True)
+            for name in ("scenario.toml", "run.json"):
+                shutil.copy(self.directory / name, copy)
+            for name in satellites:
+                shutil.copytree(self.directory / "nodes" / name, copy / "nodes" / name)
+            run_command("recover", copy, "--output", output, check=False)
+            found = {path.name: compute_digest(path) for path in output.rglob("*.*")}
+        return {
+            number
+            for number in range(len(self.manifests))
+            if all(
+                found.get(name, "") == compute_digest(self.directory / "versions" / name)
+                for name in (f"{number:06d}.json", f"{number:06d}.safetensors")
+            )
+        }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=7301, help="seed of the job and the kills")
+    parser.add_argument("--run", type=Path, metavar="DIRECTORY", help="check this existing run")
+    arguments = parser.parse_args()
+    directory, failed = arguments.run, False
+    if directory is None:
+        directory = Path(tempfile.mkdtemp(prefix=f"promises-{arguments.seed}-"), "run")
+        if exit_status := run_job_with_kills(directory, arguments.seed):
+            sys.exit(f"FAIL: the job in {directory} exited with status {exit_status}")
+    elif not (directory / "summary.json").exists() or not (directory / "payloads").exists():
+        parser.error(f"--run {directory} is not an ended run with record.payloads = true")
+    run = RunRecords(directory)
+    if run.scenario["strategy"]["optimizer"] != "fedmuon":
+        parser.error('only strategy.optimizer = "fedmuon" can be recomputed')
+    for check in CHECKS:
+        run.counts.clear()
+        violations = list(check(run))
+        failed |= bool(violations)
+        print("FAIL" if violations else "pass", check.__doc__)
+        print("    ", ", ".join(f"{key}: {value}" for key, value in run.counts.items()))
+        for message in violations[:5]:
+            print("     -", message)
+        if len(violations) > 5:
+            print(f"     - and {len(violations) - 5} more")
+    print(f"{'Violation' if failed else 'No violation'} in {directory}")
+    return int(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,339 @@
+"""One generator per promise. Each yields violation messages and updates `run.counts`."""
+
+import hashlib
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+import numpy as np
+from safetensors.numpy import load_file
+
+SCALE = 2**20
+CONTRIBUTION_OUTCOMES = [
+    f"contribution_{name}" for name in ("acknowledged", "refused", "lost", "superseded")
+]
+
+
+def compute_digest(path):
+    return hashlib.sha256(path.read_bytes()).hexdigest() if path.exists() else None
+
+
+def get_first_adoption_times(run, client_prefix=""):
+    times = {}
+    for row in run.events["version_adopted"]:
+        if row["client"].startswith(client_prefix):
+            times[row["version"]] = min(row["time_s"], times.get(row["version"], np.inf))
+    return times
+
+
+def check_version_order(run):
+    """P1: one digest per number, one parent chain, and no client's version decreases."""
+    for number, manifest in enumerate(run.manifests):
+        digest = compute_digest(run.directory / f"versions/{number:06d}.safetensors")
+        if (manifest["version"], manifest["digest"]) != (number, digest):
+            yield f"version {number}: the manifest does not match the file"
+        if number and manifest["parent_digest"] != run.manifests[number - 1]["digest"]:
+            yield f"version {number}: parent_digest is not the previous version's digest"
+        if number and not manifest["contributions"]:
+            yield f"version {number} has no contribution"
+    digests, latest = {item["version"]: item["digest"] for item in run.manifests}, {}
+    for row in run.events["version_adopted"]:
+        if digests.get(row["version"]) != row["digest"] or row["version"] < latest.get(
+            row["client"], 0
+        ):
+            yield f"unknown digest or decreasing version: {row}"
+        latest[row["client"]] = row["version"]
+        run.counts["adoptions"] += 1
+
+
+def check_exactly_once(run):
+    """P2: an acknowledged contribution is in exactly one version; every entry was sent."""
+    sent = {(row["id"], row["payload_digest"]): row for row in run.events["contribution_sent"]}
+    versions = defaultdict(list)
+    for version, entry in run.entries:
+        versions[entry["id"]].append(version)
+        row = sent.get((entry["id"], entry["payload_digest"]))
+        if not row or (row["client"], row["base_version"]) != (
+            entry["relay"],
+            entry["base_version"],
+        ):
+            yield f"version {version}: {entry['id']} was not sent"
+        elif not 0 < entry["weight"] == row["clip_count"]:
+            yield f"{entry['id']}: weight {entry['weight']} is not clip_count {row['clip_count']}"
+    for field in ("id", "payload_digest"):
+        counts = Counter(entry[field] for _, entry in run.entries)
+        yield from (f"{key} is merged {count} times" for key, count in counts.items() if count > 1)
+    for row in run.events["contribution_acknowledged"]:
+        run.counts["acknowledgements"] += 1
+        if versions[row["id"]] != [row["version"]]:
+            yield f"{row['id']}: acknowledged for {row['version']}, merged in {versions[row['id']]}"
+
+
+def round_to_grid(matrix):
+    return np.rint(matrix * 2**24) / 2**24
+
+
+def compute_muon_direction(tensor):
+    gain, matrix = 1, tensor
+    if tensor.ndim >= 2:
+        matrix = tensor.reshape(len(tensor), -1)
+        gain, is_tall = min(1, np.sqrt(512 / matrix.shape[1])), matrix.shape[0] > matrix.shape[1]
+        matrix = matrix.T if is_tall else matrix
+        matrix = round_to_grid(matrix / np.sqrt(np.sum(matrix * matrix)))
+        for _ in range(5):
+            gram = round_to_grid(matrix @ matrix.T)
+            polynomial = round_to_grid(-4.775 * gram + 2.0315 * (gram @ gram))
+            matrix = round_to_grid(3.4445 * matrix + polynomial @ matrix)
+        matrix = matrix.T if is_tall else matrix
+    return (gain / np.sqrt(np.mean(matrix * matrix)) * matrix).reshape(tensor.shape)
+
+
+def check_merge_arithmetic(run):
+    """P2, P4, docs: every version equals, bit for bit, `fedmuon` of its complete payloads."""
+    strategy = run.scenario["strategy"]
+    learning_rate, momentum = strategy.get("learning_rate", 0.015), strategy.get("momentum", 0.5)
+    parent = load_file(run.directory / "versions/000000.safetensors")
+    names, moments, progress, peak_count = sorted(parent), dict.fromkeys(parent, 0.0), 0.0, 0.0
+    for manifest in run.manifests[1:]:
+        entries, sums = manifest["contributions"], dict.fromkeys(names, 0)
+        for entry in entries:
+            payload = load_file(run.directory / f"payloads/{entry['id']}.safetensors")
+            values = {name: np.rint(payload[name] * SCALE).astype(np.int64) for name in names}
+            encoded = b"".join(values[name].astype("<i4").tobytes() for name in names)
+            if hashlib.sha256(encoded).hexdigest() != entry["payload_digest"]:
+                yield f"{entry['id']}: the saved payload does not match payload_digest"
+            sums = {name: sums[name] + entry["weight"] * values[name] for name in names}
+        peak_count = max(len(entries), 0.9 * peak_count)
+        fraction = min(1, 2 * len(entries) / peak_count)
+        step = fraction * learning_rate / (1 + progress / strategy["decay_versions"])
+        progress += fraction
+        actual = load_file(run.directory / f"versions/{manifest['version']:06d}.safetensors")
+        for name in names:
+            change = (
+                sums[name].astype(np.float64) / sum(entry["weight"] for entry in entries) / SCALE
+            )
+            moment = moments[name] + fraction * (1 - momentum) * (change - moments[name])
+            lookahead = moment + fraction * (1 - momentum) * (change - moment)
+            moments[name] = moment.astype(np.float32).astype(np.float64)
+            update = step * compute_muon_direction(lookahead) if lookahead.any() else 0
+            expected = (parent[name].astype(np.float64) + update).astype(np.float32)
+            if not np.array_equal(expected, actual[name]):
+                error = np.abs(expected - actual[name]).max()
+                yield f"version {manifest['version']}: {name} differs by up to {error:.3g}"
+        parent = actual
+        run.counts["recomputed versions"] += 1
+
+
+def check_durability(run):
+    """P3: `recover` finds each version on 3 separate disks, and without the likeliest pairs."""
+    satellites = sorted(path.name for path in run.directory.glob("nodes/satellite-*"))
+    recovered = dict(
+        zip(satellites, run.recover_versions([[name] for name in satellites]), strict=True)
+    )
+    numbers = set(range(len(run.manifests)))
+    holders = {
+        number: [name for name in satellites if number in recovered[name]] for number in numbers
+    }
+    run.counts["minimum copies"] = min(map(len, holders.values()))
+    yield from (
+        f"version {number} is only on {names}"
+        for number, names in holders.items()
+        if len(names) < 3
+    )
+    pairs = sorted({tuple(names[:2]) for names in holders.values()})
+    remaining = [[name for name in satellites if name not in pair] for pair in pairs]
+    for pair, found in zip(pairs, run.recover_versions(remaining), strict=True):
+        run.counts["removed pairs"] += 1
+        if numbers - found:
+            yield f"without {pair}, versions {sorted(numbers - found)} are not recovered"
+
+
+def check_commit_gaps(run):
+    """P4: some relay first receives a new version in every eligible interval of 3W."""
+    passes = [
+        (source, *span[:2])
+        for (source, _), spans in run.contacts.items()
+        if source.startswith("relay")
+        for span in spans
+    ]
+    window_s = run.summary["pass_window_s"]
+    median_s = np.median([end_s - start_s for _, start_s, end_s in passes])
+    if abs(median_s - window_s) > 0.15 * window_s:
+        yield f"pass_window_s is {window_s}, but the median opened pass lasts {median_s} s"
+    # contacts.csv still lists the contacts that a link_outage fault cuts, so subtract them.
+    for fault in run.summary["faults"]:
+        if fault["kind"] == "link_outage" and not run.scenario["faults"][fault["index"]].get(
+            "rate_factor"
+        ):
+            cut_start_s, cut_end_s = fault["time_s"], fault.get("end_s") or np.inf
+            passes = [
+                (name, *part)
+                for name, start_s, end_s in passes
+                for part in (
+                    [(start_s, min(end_s, cut_start_s)), (max(start_s, cut_end_s), end_s)]
+                    if name in fault["victims"]
+                    else [(start_s, end_s)]
+                )
+                if part[0] < part[1]
+            ]
+    times = sorted(
+        [
+            0,
+            *(
+                time_s
+                for number, time_s in get_first_adoption_times(run, "relay").items()
+                if number
+            ),
+        ]
+    )
+    run.counts.update({"3W (s)": 3 * window_s, "longest gap (s)": max(np.diff(times), default=0)})
+    for previous_s, next_s in pairwise(times):
+        for time_s in np.arange(previous_s, next_s - 3 * window_s, 10):
+            relays = {
+                name
+                for name, start_s, end_s in passes
+                if start_s < time_s + window_s and end_s > time_s
+            }
+            if 2 * len(relays) >= len(run.relays):
+                yield f"no new version from {previous_s} s to {next_s} s"
+                break
+
+
+def check_contribution_outcomes(run):
+    """P5: one outcome per contribution; `stale` is true; nothing is refused and merged."""
+    merged = {entry["payload_digest"] for _, entry in run.entries}
+    sent = {(row["id"], row["payload_digest"]): row for row in run.events["contribution_sent"]}
+    limit, times = run.scenario["round"]["max_staleness_versions"], get_first_adoption_times(run)
+    outcomes = Counter()
+    for row in (row for event in CONTRIBUTION_OUTCOMES for row in run.events[event]):
+        key = (row["id"], row["payload_digest"])
+        outcomes[key] += 1
+        run.counts[f"{row['event']} {row.get('reason', '')}".strip()] += 1
+        if row["event"] == "contribution_acknowledged":
+            if key[1] not in merged:
+                yield f"acknowledged payload is not merged: {row}"
+        elif not row.get("reason") or (row["event"] != "contribution_lost" and key[1] in merged):
+            yield f"no reason, or both refused and merged: {row}"
+        elif row["reason"] == "stale" and key in sent:
+            # The round that refuses can follow a version that no client has received yet.
+            newest = 1 + max(number for number, time_s in times.items() if time_s <= row["time_s"])
+            if min(newest, len(run.manifests) - 1) - sent[key]["base_version"] <= limit:
+                yield f"reason is false: {row}"
+    yield from (f"{key} has {outcomes[key]} outcomes" for key in sent if outcomes[key] != 1)
+    for version, entry in run.entries:
+        if not 0 <= version - 1 - entry["base_version"] <= limit:
+            yield f"{entry['id']} in version {version} is outside max_staleness_versions={limit}"
+
+
+def check_sensor_steps(run):
+    """P5, F3: one outcome per step; a gradient is applied once, at the current attachment."""
+    pending, applied, attachments, versions = set(), set(), {}, {}
+    moved = {row["client"] for row in run.events["sensor_moved"]}
+    for row in run.history:
+        client, event = row["client"], row["event"]
+        if event == "sensor_moved":
+            attachments[client] = (row["relay"], row["attachment"])
+        elif event == "version_adopted":
+            versions[client] = row["version"]
+        elif event.startswith("step_"):
+            tag = (client, row["relay"], row["attachment"], row["base_version"], row["step"])
+            run.counts[event] += 1
+            if event == "step_sent" and tag[2] > attachments.get(client, (None, 0))[1]:
+                # A restarted sensor can attach again without a sensor_moved event.
+                attachments[client] = tag[1:3]
+                run.counts["attachments without sensor_moved"] += 1
+            if (tag in pending) == (event == "step_sent"):
+                yield f"step is already pending, or outcome has no pending step: {row}"
+            (pending.add if event == "step_sent" else pending.discard)(tag)
+            if event == "step_applied":
+                if tag in applied:
+                    yield f"tag is applied twice: {row}"
+                if attachments.get(client, tag[1:3]) != tag[1:3] or versions.get(client) != tag[3]:
+                    yield f"gradient for an old attachment or version: {row}"
+                applied.add(tag)
+                run.counts["applied by mobile sensors"] += client in moved
+            elif event != "step_sent" and not row.get("reason"):
+                yield f"no reason: {row}"
+    yield from (f"step {tag} has no outcome" for tag in sorted(pending))
+    if moved and not run.counts["applied by mobile sensors"]:
+        yield "no mobile sensor applied a gradient"
+
+
+def check_open_links(run):
+    """F1: handoffs use crosslinks, and every transmission lies within an open contact."""
+    for row in run.links:
+        run.counts["handoff transmissions"] += row["kind"] == "handoff"
+        spans = run.contacts.get((row["source"], row["destination"]), [])
+        if not any(
+            start_s <= row["start_s"] and row["end_s"] <= end_s + 1e-5
+            for start_s, end_s, _ in spans
+        ):
+            yield f"no open contact: {row}"
+    if run.summary["handoff_count"] and not run.counts["handoff transmissions"]:
+        yield "handoff_count is positive, but no transmission has kind handoff"
+
+
+def check_rates(run):
+    """F2: no interval exceeds a link's or a satellite's rate; every relay is included."""
+    groups = defaultdict(list)
+    for row in run.links:
+        link, item = (
+            (row["source"], row["destination"]),
+            (row["end_s"], row["start_s"], row["byte_count"]),
+        )
+        if link in run.contacts:
+            groups[link, max(span[2] for span in run.contacts[link])].append(item)
+        for relay, satellite, direction in ((*link, "uplink"), (*link[::-1], "downlink")):
+            if relay.startswith("relay"):
+                groups[
+                    (satellite, direction), run.scenario["links"][f"satellite_{direction}_kbit_s"]
+                ].append(item)
+    for (name, kbit_s), items in groups.items():
+        ends, starts, sizes = np.array(sorted(items)).T
+        for start_s in np.unique(starts):
+            inside = starts >= start_s
+            # The tolerance of 0.1 ms covers the rounding of times to microseconds.
+            excess = (
+                np.cumsum(sizes[inside]) - (ends[inside] - start_s + 1e-4) * kbit_s * 125
+            ).max()
+            if excess > 1:
+                yield f"{name}: {excess:.0f} bytes above {kbit_s} kbit/s from {start_s} s"
+                break
+    for relay in run.relays:
+        versions = [version for version, entry in run.entries if entry["relay"] == relay]
+        wait = max(np.diff([0, *versions, len(run.manifests)]))
+        run.counts["longest wait (versions)"] = max(run.counts["longest wait (versions)"], wait)
+        if not versions:
+            yield f"{relay} is in no version"
+
+
+def check_summary(run):
+    """Docs: the job finished, and summary.json agrees with the clients' record."""
+    clips = {row["payload_digest"]: row["clip_count"] for row in run.events["contribution_sent"]}
+    expected = {
+        "status": "finished",
+        "version_count": len(run.manifests) - 1,
+        "final_digest": run.manifests[-1]["digest"],
+        "trained_clip_count": sum(
+            clips.get(entry["payload_digest"], 0) for _, entry in run.entries
+        ),
+    }
+    yield from (
+        f"{key} is {run.summary[key]}, expected {value}"
+        for key, value in expected.items()
+        if run.summary[key] != value
+    )
+    run.counts.update({key: len(run.summary[key]) for key in ("faults", "unplanned_faults")})
+
+
+CHECKS = [
+    check_version_order,
+    check_exactly_once,
+    check_merge_arithmetic,
+    check_durability,
+    check_commit_gaps,
+    check_contribution_outcomes,
+    check_sensor_steps,
+    check_open_links,
+    check_rates,
+    check_summary,
+]
