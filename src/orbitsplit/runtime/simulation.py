@@ -177,7 +177,7 @@ class Simulation:
             self.supervisor.end_due_faults(now_us)
         if now_us >= self._cold_start_us:
             self._cold_start_us = NEVER_US
-            if self._is_quorum_lost():
+            if self.progress.started is None or self._is_quorum_lost():
                 self._restart_fleet()
 
     def _apply_fault(self, row: FaultFired) -> None:
