@@ -23,6 +23,11 @@ MUTATIONS = {
         "if self._disk_record and record.get_position() <=",
         "if False and record.get_position() <=",
     ),
+    "replica_trusts_stored_blobs": (
+        "protocol/replica.py",
+        "read_blob(self._context.read, digest) is None",
+        "self._context.read(format_blob_key(digest)) is None",
+    ),
     "unconfirmed_version_is_served": (
         "protocol/aggregator.py",
         "        self._report_write(record)\n        context.set_timer",

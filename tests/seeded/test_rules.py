@@ -17,6 +17,7 @@ from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.satellite import Satellite
 from orbitsplit.protocol.sensor import Sensor
 from orbitsplit.protocol.steps import Invitation
+from orbitsplit.protocol.stored import format_blob_key
 from orbitsplit.protocol.trainer import TrainingResult
 from orbitsplit.records import events
 from orbitsplit.runtime.cold_start import create_first_write
@@ -124,6 +125,19 @@ def test_replica_never_stores_a_lower_record(world):
     for sequence in (2, 1):
         replica.handle_write(m.Write(replace(installed.record, sequence=sequence), installed.blobs))
     assert replica.record.sequence == 2
+
+
+def test_replica_acknowledges_no_record_whose_blob_is_corrupt_on_its_disk(world):
+    constellation = Constellation(world)
+    constellation.run_for(2)
+    key = format_blob_key(constellation.installed.record.round.state_digest)
+    expected = constellation.files.disks[0][key]
+    for node in range(len(FIRST_MEMBERS)):
+        constellation.files.disks[node][key] = b"corrupt"
+    constellation.queue.append((6, constellation.get_aggregator(), m.BootQuery(0, 7)))
+    constellation.run_for(15)
+    assert [body for _, _, body in constellation.delivered if isinstance(body, m.Replies)]
+    assert [disk.get(key) for disk in constellation.files.disks.values()].count(expected) >= 3
 
 
 def test_joint_record_needs_a_quorum_of_both_sets(world):

@@ -18,7 +18,7 @@ from orbitsplit.protocol.record import (
     encode,
     seal,
 )
-from orbitsplit.protocol.stored import format_blob_key, format_version_key, read_record
+from orbitsplit.protocol.stored import format_blob_key, format_version_key, read_blob, read_record
 
 
 class Replica:
@@ -69,12 +69,12 @@ class Replica:
             return self.get_status()
         if self._disk_record and record.get_position() <= self._disk_record.get_position():
             return self.get_status()
-        held = set(self.record.list_blob_digests()) if self.record else set()
-        new_digests = [digest for digest in record.list_blob_digests() if digest not in held]
-        if any(digest not in write.blobs for digest in new_digests):
+        # A blob that an earlier write stored is read again, because it may be corrupt by now.
+        omitted = [digest for digest in record.list_blob_digests() if digest not in write.blobs]
+        if any(read_blob(self._context.read, digest) is None for digest in omitted):
             return self.get_status(is_missing_blobs=True)
-        for digest in new_digests:
-            self._context.store(format_blob_key(digest), write.blobs[digest])
+        for digest, blob in write.blobs.items():
+            self._context.store(format_blob_key(digest), blob)
         self._delete_unused_blobs(record)
         self._context.store(RECORD_KEY, seal(encode(record)))
         self.record = self._disk_record = record
