@@ -322,10 +322,14 @@ class Aggregator:
             outcomes += [reply.outcome for reply in batch if isinstance(reply, OutcomeReply)]
         if outcomes:
             acknowledged_count = sum(outcome.version is not None for outcome in outcomes)
-            defect_count = sum(outcome.reason in DEFECTS for outcome in outcomes)
+            defects = tuple(
+                (outcome.relay, outcome.base_version)
+                for outcome in outcomes
+                if outcome.reason in DEFECTS
+            )
             self._context.report(
                 OutcomesReleased(
-                    self._context.now_us, self._context.node, acknowledged_count, defect_count
+                    self._context.now_us, self._context.node, acknowledged_count, defects
                 )
             )
 

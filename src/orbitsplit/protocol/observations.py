@@ -45,7 +45,8 @@ class VersionPublished(Row, tag=103):
 class OutcomesReleased(Row, tag=104):
     satellite: int
     acknowledged_count: int
-    defect_count: int  # refusals of non-finite or out-of-range values
+    # The relay and base version of each refusal of non-finite or out-of-range values.
+    defects: tuple[tuple[int, int], ...]
 
 
 class RelayObserved(Row, tag=105):

@@ -12,7 +12,7 @@ class Progress:
         self._successors: dict[int, int] = {}
         self.version = -1
         self.commit_us = 0
-        self.acknowledged_count = self.defect_count = 0  # since the last commit
+        self.diverged_relays: set[int] = set()  # refused for a defect, with `version` as the base
 
     def handle_observation(self, observation: o.Observation) -> None:
         match observation:
@@ -28,11 +28,12 @@ class Progress:
             case o.SuccessorChosen():
                 self._successors[observation.satellite] = observation.successor
             case o.OutcomesReleased():
-                self.acknowledged_count += observation.acknowledged_count
-                self.defect_count += observation.defect_count
+                self.diverged_relays.update(
+                    relay for relay, version in observation.defects if version == self.version
+                )
             case o.VersionPublished() if observation.version.info.number > self.version:
                 self.version, self.commit_us = observation.version.info.number, observation.time_us
-                self.acknowledged_count = self.defect_count = 0
+                self.diverged_relays.clear()
 
     def get_aggregator(self) -> int | None:
         return self.started.position[0].satellite if self.started else None

@@ -316,20 +316,21 @@ class Simulation:
     def _check_liveness(self) -> None:
         progress = self.progress
         gap_us = self.now_us - max(progress.commit_us, self._fault_end_us)
-        is_empty = not progress.acknowledged_count and not (
-            progress.confirmed and progress.confirmed.contribution_count
-        )
-        is_busy = progress.count_relays("training") or progress.count_relays("submitting")
-        timeout_us = self._timing.round_us + 3 * self._timing.pass_window_us if is_busy else 0
-        if progress.defect_count and is_empty and not self._is_stopped and gap_us > timeout_us:
+        limit_s = self._world.scenario.stop.max_commit_gap_s
+        has_timed_out = gap_us > to_microseconds(limit_s) + self._timing.round_us
+        # A relay trains once per version, so nothing can commit once every relay has diverged.
+        diverged_count = len(progress.diverged_relays)
+        if (
+            diverged_count
+            and (has_timed_out or diverged_count == self._world.names.relay_count)
+            and self._is_round_empty()
+            and not self._is_stopped
+        ):
             raise JobError(
-                f"training diverged: all {progress.defect_count} contributions after version "
+                f"training diverged: all {diverged_count} contributions after version "
                 f"{progress.version} had non-finite or out-of-range values; lower training.learning_rate"
             )
-        limit_s = self._world.scenario.stop.max_commit_gap_s
-        if gap_us > to_microseconds(limit_s) + self._timing.round_us and not (
-            self._is_stopped and self._is_round_empty()
-        ):
+        if has_timed_out and not (self._is_stopped and self._is_round_empty()):
             raise JobError(
                 f"no version committed for stop.max_commit_gap_s = {limit_s:g} s after version "
                 f"{progress.version}; the round was waiting for {self.describe_wait()}"
