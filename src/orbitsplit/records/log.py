@@ -3,6 +3,7 @@
 A log is a sequence of frames. A frame is the payload's length and CRC-32 (little-endian uint32
 each) followed by the payload, a MessagePack array of rows. A writer that is killed can leave only
 its last frame incomplete, so an invalid last frame is ignored and any other is an error.
+A corrupt length can make any frame look like the last, so the reader searches for a later one.
 """
 
 import os
@@ -37,22 +38,34 @@ def encode_frame(rows: Sequence[Row]) -> bytes:
     return _HEADER.pack(len(payload), zlib.crc32(payload)) + payload
 
 
+def _read_payload(view: memoryview, offset: int) -> memoryview | None:
+    """Return the payload of the frame at `offset`, or None if no valid frame starts there."""
+    length, checksum = _HEADER.unpack_from(view, offset)
+    payload = view[offset + _HEADER.size : offset + _HEADER.size + length]
+    return payload if 0 < length == len(payload) and zlib.crc32(payload) == checksum else None
+
+
+def _is_torn_tail(tail: memoryview) -> bool:
+    """Return whether no data follows the invalid frame at the start of `tail`."""
+    # After a power loss, the unwritten end of a file can read as zeros.
+    written_count = len(bytes(tail).rstrip(b"\0"))
+    return written_count <= _HEADER.size + _HEADER.unpack_from(tail)[0] and not any(
+        _read_payload(tail, offset) for offset in range(1, written_count - _HEADER.size)
+    )
+
+
 def _split_frames(path: Path, data: bytes) -> Iterator[tuple[memoryview, int]]:
     """Yield the payload and end offset of each valid frame, stopping at a torn tail."""
     view = memoryview(data)
     offset = 0
     while offset + _HEADER.size <= len(data):
-        length, checksum = _HEADER.unpack_from(data, offset)
-        start = offset + _HEADER.size
-        end = start + length
-        payload = view[start:end]
-        if length == 0 or end > len(data) or zlib.crc32(payload) != checksum:
-            # After a power loss, the unwritten end of a file can read as zeros.
-            if any(view[end:]):
+        payload = _read_payload(view, offset)
+        if payload is None:
+            if not _is_torn_tail(view[offset:]):
                 raise InputError(f"{path}: the frame at byte {offset} fails its CRC-32 check")
             return
-        yield payload, end
-        offset = end
+        offset += _HEADER.size + len(payload)
+        yield payload, offset
 
 
 def read_rows(path: Path) -> Iterator[Row]:
