@@ -98,34 +98,26 @@ def _export_transmissions(run: Run) -> Iterator[Entry]:
 def _trace_contribution(run: Run, contribution_id: str) -> list[Entry]:
     """Return the rows from the adoption of the base version to the version that merged it."""
     relay, base_version = parse_contribution_id(contribution_id)
-    rows: list[Row] = []
-    deliveries: list[events.RelayAdopted | events.ReaderAdopted] = []
-    for row in run.read_history():
-        if isinstance(row, events.StepRow):
-            if row.relay == relay and row.base_version == base_version:
-                rows.append(row)
-        elif isinstance(row, events.ReaderAdopted):
-            deliveries.append(row)
-        elif isinstance(row, events.RelayRow) and row.relay == relay:
-            if isinstance(row, events.RelayAdopted):
-                deliveries.append(row)
-            elif getattr(row, "base_version", None) == base_version:
-                rows.append(row)
     merges = [
         (manifest, entry)
         for manifest in run.manifests
         for entry in manifest.get("contributions", ())
         if entry["id"] == contribution_id
     ]
-    if not rows and not merges:
-        raise InputError(f"{run.path} has no contribution {contribution_id!r}")
     merged_versions = {manifest["version"] for manifest, _ in merges}
-    rows += [
-        row
-        for row in deliveries
-        if row.version in merged_versions
-        or (row.version == base_version and isinstance(row, events.RelayAdopted))
-    ]
+
+    def is_traced(row: Row) -> bool:
+        if isinstance(row, events.ReaderAdopted):
+            return row.version in merged_versions
+        if getattr(row, "relay", None) != relay:
+            return False
+        if isinstance(row, events.RelayAdopted):
+            return row.version == base_version or row.version in merged_versions
+        return getattr(row, "base_version", None) == base_version
+
+    rows = list(filter(is_traced, run.read_history()))
+    if not merges and all(isinstance(row, events.RelayAdopted) for row in rows):
+        raise InputError(f"{run.path} has no contribution {contribution_id!r}")
     times_us = [row.time_us for row in rows]
     times_us += [to_microseconds(manifest["time_s"]) for manifest, _ in merges]
     first_us, last_us = min(times_us), max(times_us)
@@ -142,7 +134,10 @@ def _trace_contribution(run: Run, contribution_id: str) -> list[Entry]:
         }
         for manifest, entry in merges
     ]
-    return sorted(entries, key=lambda entry: entry["time_s"])
+    # At equal times, the merge precedes the adoption of its version.
+    return sorted(
+        entries, key=lambda entry: (entry["time_s"], entry["event"] != "contribution_merged")
+    )
 
 
 def _convert_time(time_us: int) -> float | None:

@@ -1,0 +1,120 @@
+"""F1 and F2 on a constructed run. Relay nodes are 6 and 7; 256 kbit/s is 32,000 bytes a second."""
+
+import pytest
+from msgspec.structs import replace
+
+from orbitsplit.units import SECOND_US
+
+
+@pytest.fixture
+def late(builder):
+    """The successor's term begins 10 s after the aggregator has set."""
+    builder.events[2] = replace(builder.events[2], time_us=310 * SECOND_US)
+    return builder
+
+
+def test_f1_reports_margin(builder):
+    assert builder.assert_clean().get_check("F1").measures["min_margin_s"] == 20
+
+
+def test_f1_late_handoff(late):
+    late.assert_violation("F1", "satellite-0 set at 300 s while it held the round")
+
+
+def test_f1_no_handoff(builder):
+    del builder.events[1:3]
+    builder.assert_violation("F1", "no other term began")
+
+
+def test_f1_satellite_fault_excuses_but_relay_fault_does_not(late):
+    late.add_fault("pause", [6], 275, 290)
+    late.assert_violation("F1", "set at 300 s")
+    late.add_fault("pause", [1], 275, 290)
+    counts = late.assert_clean().get_check("F1").measures["late_handoff_counts"]
+    assert counts == {"a satellite fault intervened": 1}
+
+
+@pytest.mark.parametrize(
+    ("changes", "excuse"),
+    [({"anchor_region": -1}, "over no region"), ({"time_us": 299 * SECOND_US}, "too late")],
+)
+def test_f1_aggregator_without_a_window(late, changes, excuse):
+    late.events[0] = replace(late.events[0], **changes)
+    assert excuse in late.assert_clean().get_check("F1").detail
+
+
+def test_f1_loss_excuses_lateness_but_not_a_missing_transmission(late):
+    late.settings = {"links": {"loss_fraction": 0.1}}
+    assert "1 late: the crosslinks are unreliable" in late.assert_clean().get_check("F1").detail
+    late.transmissions[0] = replace(late.transmissions[0], destination_node=2)
+    late.assert_violation("F1", "no handoff transmission had reached it")
+
+
+def test_f1_reported_setting_time_must_match_the_contacts(late):
+    late.events[0] = replace(late.events[0], sets_at_us=320 * SECOND_US)
+    late.assert_violation("F1", "had no contact with region 0")
+
+
+@pytest.mark.parametrize(
+    "transmission", [(6, 0, 299, 300.001, 10), (6, 1, 249.9, 251, 10), (6, 2, 100, 101, 10)]
+)
+def test_f2_outside_contact(builder, transmission):
+    builder.add_transmission(*transmission)
+    builder.assert_violation("F2", "is outside every contact")
+
+
+def test_f2_contact_may_span_several_rows(builder):
+    builder.add_ground_contact(0, 2, 100, 110)
+    builder.add_ground_contact(0, 2, 110, 120)
+    builder.add_transmission(6, 2, 109, 111, 1000)
+    builder.assert_clean()
+
+
+def test_f2_back_to_back_at_the_full_rate(builder):
+    builder.add_transmission(6, 0, 100, 101, 32000)
+    builder.add_transmission(6, 0, 101, 102, 32000)
+    builder.assert_clean()
+
+
+@pytest.mark.parametrize(
+    "transmissions",
+    [[(100, 101, 32001)], [(100, 100, 1)], [(100, 101, 20000), (100.999, 101.999, 20000)]],
+)
+def test_f2_link_rate(builder, transmissions):
+    for transmission in transmissions:
+        builder.add_transmission(6, 0, *transmission)
+    builder.assert_violation("F2", "the link from relay-0 to satellite-0 exceeded 256 kbit/s")
+
+
+@pytest.mark.parametrize(
+    ("key", "links"),
+    [
+        ("satellite_uplink_kbit_s", [(6, 0), (7, 0)]),
+        ("satellite_downlink_kbit_s", [(0, 6), (0, 7)]),
+    ],
+)
+def test_f2_shared_budget(builder, key, links):
+    for link in links:
+        builder.add_transmission(*link, 100, 101, 25000)
+    builder.settings = {"links": {key: 400.0}}
+    builder.assert_clean()
+    builder.settings = {"links": {key: 399.9}}
+    builder.assert_violation("F2", f"satellite-0 exceeded links.{key} = 399.9")
+
+
+def test_f2_reduced_rate(builder):
+    builder.add_fault("link_outage", [6], 100, 110, rate_factor=0.5)
+    builder.add_transmission(6, 0, 99, 100, 32000)
+    builder.add_transmission(6, 0, 100, 101, 16000)
+    builder.assert_clean()
+    builder.add_transmission(6, 0, 109.5, 110.5, 17000)
+    builder.assert_violation("F2", "exceeded 128 kbit/s")
+
+
+def test_f2_partition_cuts_only_crosslinks_between_its_sides(builder):
+    builder.add_fault("partition", [0, 2], 100, 110)
+    builder.add_transmission(0, 2, 101, 102, 100)
+    builder.add_transmission(0, 6, 101, 102, 100)
+    builder.assert_clean()
+    builder.add_transmission(3, 2, 101, 102, 100)
+    builder.assert_violation("F2", "the partition at 100 s had cut")

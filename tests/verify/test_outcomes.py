@@ -1,0 +1,155 @@
+"""P5 and F3 on a constructed run."""
+
+import pytest
+from msgspec.structs import astuple, replace
+
+from orbitsplit.records import events
+from orbitsplit.units import SECOND_US
+
+OTHER_DIGEST = bytes(32)
+
+
+def add_refusal(builder, base_version, reason, checksums=(1, 2), clip_count=16):
+    key = (0, base_version, OTHER_DIGEST)
+    builder.history += [
+        events.ContributionSent(610 * SECOND_US, *key, clip_count, 1, checksums),
+        events.ContributionRefused(620 * SECOND_US, *key, reason),
+    ]
+
+
+def replace_acknowledgement(builder, row_type, reason):
+    row = builder.pop_row(events.ContributionAcknowledged)
+    builder.history.append(row_type(*astuple(row)[:-1], reason))
+    return row
+
+
+def replace_applied_step(builder, row_type, reason):
+    builder.history.append(row_type(*astuple(builder.pop_row(events.StepApplied)), reason))
+
+
+def test_silent_refusal(builder):
+    add_refusal(builder, 3, "stale")
+    builder.pop_row(events.ContributionRefused)
+    builder.assert_violation("P5", "relay-0.v3 was sent at 610 s and has no outcome")
+
+
+@pytest.mark.parametrize("status", [None, "failed"])
+def test_open_work_of_unfinished_job_is_reported(builder, status):
+    builder.status = status
+    builder.pop_row(events.ContributionAcknowledged)
+    builder.pop_row(events.StepApplied)
+    measures = builder.assert_clean().get_check("P5").measures
+    assert measures["contribution_counts"]["open"] == measures["step_counts"]["open"] == 1
+
+
+@pytest.mark.parametrize(
+    ("arguments", "objection"),
+    [
+        ((0, "stale"), None),
+        ((1, "stale"), "the latest version was 3"),
+        ((2, "duplicate"), None),
+        ((3, "duplicate"), "no other payload"),
+        ((3, "non_finite", (0, 0)), None),
+        ((3, "non_finite"), "without a defect"),
+        ((3, "zero_weight", (1, 2), 0), None),
+        ((3, "zero_weight"), "its clip_count is 16"),
+        ((3, "wrong_shape"), "no payload of a wrong size"),
+        ((3, "link_full"), "not a known reason"),
+    ],
+)
+def test_refusal_reason_must_be_true(builder, arguments, objection):
+    builder.settings = {"round": {"max_staleness_versions": 2}}
+    add_refusal(builder, *arguments)
+    if objection is None:
+        assert builder.verify_files().get_check("P5").violations == []
+    else:
+        builder.assert_violation("P5", objection)
+
+
+def test_refused_and_merged(builder):
+    replace_acknowledgement(builder, events.ContributionRefused, "stale")
+    builder.assert_violation("P5", "was refused, but is merged in version 3")
+
+
+def test_lost_needs_a_crash_and_may_be_merged(builder):
+    replace_acknowledgement(builder, events.ContributionLost, "crash")
+    builder.assert_violation("P5", "its relay had not crashed")
+    builder.add_fault("crash", [7], 460, 470)
+    builder.assert_clean()
+
+
+def test_repeated_outcome_needs_a_crash(builder):
+    row = builder.pop_row(events.ContributionAcknowledged)
+    builder.history += [row, replace(row, time_us=500 * SECOND_US)]
+    builder.assert_violation("P5", "two outcomes without a crash")
+    builder.add_fault("crash", [7], 470, 480)
+    builder.assert_clean()
+
+
+def test_superseded_after_rollback(builder):
+    first = next(row for row in builder.history if type(row) is events.ContributionAcknowledged)
+    key = astuple(first)[1:-1]
+    builder.history.append(events.ContributionSuperseded(500 * SECOND_US, *key, "superseded"))
+    builder.add_fault("crash", [6], 470, 480)
+    builder.assert_clean()
+
+
+def test_superseded_needs_a_later_base(builder):
+    replace_acknowledgement(builder, events.ContributionSuperseded, "superseded")
+    builder.assert_violation("P5", "no contribution with a later base")
+    builder.assert_violation("P5", "only superseded, but is merged")
+
+
+def test_step_without_outcome(builder):
+    builder.pop_row(events.StepApplied)
+    builder.assert_violation("P5", "step 0 of sensor-3 (relay-1, attachment 0, base_version 2)")
+
+
+def test_step_sent_twice(builder):
+    builder.history += [builder.pop_row(events.StepSent)] * 2
+    builder.assert_violation("P5", "was sent 2 times")
+
+
+def test_step_refused_and_used(builder):
+    replace_applied_step(builder, events.StepRefused, "late")
+    builder.assert_violation("P5", "but the relay used it")
+
+
+@pytest.mark.parametrize("reason", ["moved", "crash", "job_ended", "unlisted"])
+def test_abandonment_without_its_cause(builder, reason):
+    replace_applied_step(builder, events.StepAbandoned, reason)
+    builder.assert_violation("P5", "the record shows no such cause")
+
+
+def test_abandonment_after_move(builder):
+    replace_applied_step(builder, events.StepAbandoned, "moved")
+    builder.history.append(events.SensorMoved(425 * SECOND_US, 3, 0, 1))
+    builder.assert_clean()
+
+
+@pytest.mark.parametrize(
+    "tags", [{"base_version": 3}, {"relay": 0}, {"attachment": 1}, {"step": 1}]
+)
+def test_f3_gradient_with_other_tags(builder, tags):
+    builder.history.append(replace(builder.pop_row(events.StepApplied), **tags))
+    builder.assert_violation("F3", "the sensor sent no activations with those tags")
+
+
+def test_f3_gradient_applied_twice(builder):
+    builder.history += [builder.pop_row(events.StepApplied)] * 2
+    builder.assert_violation("F3", "it had already been applied")
+
+
+def test_f3_gradient_that_the_relay_never_sent(builder):
+    builder.pop_row(events.GradientsSent)
+    builder.assert_violation("F3", "the relay sent no gradient")
+
+
+def test_f3_stale_gradient_after_move(builder):
+    builder.history.append(events.SensorMoved(418 * SECOND_US, 3, 0, 1))
+    builder.assert_violation("F3", "the sensor had moved")
+
+
+def test_f3_activations_used_twice(builder):
+    builder.history += [builder.pop_row(events.GradientsSent)] * 2
+    builder.assert_violation("F3", "2 times")

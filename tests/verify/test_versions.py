@@ -1,0 +1,170 @@
+"""P1, P2 and P3 on a constructed run."""
+
+import hashlib
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from orbitsplit.records import events
+from orbitsplit.verify import verify_run
+
+STRATEGY_SOURCE = """
+class Average:
+    def create_state(self, parameters):
+        return {}
+
+    def update_parameters(self, parameters, changes, state, summary):
+        return {name: value + changes[name] for name, value in parameters.items()}, {}
+"""
+
+
+def test_consistent_run_is_fully_checked(builder):
+    verdict = builder.assert_clean()
+    assert [check.promise for check in verdict.checks] == [
+        *(f"P{index}" for index in range(1, 6)),
+        "F1",
+        "F2",
+        "F3",
+    ]
+    assert not any(check.omissions for check in verdict.checks)
+    assert verdict.get_check("P2").measures["recomputed_version_count"] == 3
+
+
+def test_p1_adopted_number_falls(builder):
+    first = next(row for row in builder.history if type(row) is events.SensorAdopted)
+    builder.history.append(replace(first, time_us=700_000_000))
+    builder.assert_violation("P1", "sensor-0 adopted version 0 at 700 s, after version 2")
+
+
+def test_p1_adopted_number_falls_in_time_order(builder):
+    builder.history.append(replace(builder.pop_row(events.RelayAdopted), time_us=1))
+    builder.assert_violation("P1", "relay-1 adopted version 1 at 210 s, after version 2")
+
+
+def test_p1_allows_skipping(builder):
+    builder.history = [
+        row for row in builder.history if type(row) is not events.SensorAdopted or row.version != 1
+    ]
+    builder.assert_clean()
+
+
+def test_p1_fork(builder):
+    builder.manifests[3]["parent_digest"] = builder.manifests[1]["digest"]
+    builder.assert_violation("P1", "version 3 has parent_digest")
+
+
+def test_p1_file_differs_from_digest(builder):
+    builder.version_files[2] = builder.version_files[1]
+    builder.assert_violation("P1", "the file of version 2 has SHA-256")
+
+
+def test_p1_adopted_version_without_manifest(builder):
+    builder.history.append(events.RelayAdopted(700_000_000, 0, 4, bytes(32)))
+    builder.assert_violation("P1", "version 4, which has no manifest")
+
+
+def test_p1_invalid_manifest(builder):
+    del builder.manifests[2]["digest"]
+    builder.assert_violation("P1", "versions/000002.json is invalid")
+
+
+def test_p2_dropped_contribution(builder):
+    del builder.manifests[2]["contributions"][0]
+    builder.assert_violation("P2", "relay-0.v1 was acknowledged for version 2 at 260 s")
+
+
+def test_p2_listed_twice(builder):
+    builder.manifests[2]["contributions"].append(builder.manifests[1]["contributions"][0])
+    builder.assert_violation("P2", "relay-0.v0 is merged twice")
+
+
+def test_p2_summed_twice_but_listed_once(builder):
+    builder.sums[2] = 2 * builder.sums[2]
+    builder.assert_violation("P2", "the checksums differ")
+
+
+def test_p2_wrong_weight(builder):
+    builder.manifests[1]["contributions"][0]["weight"] += 1
+    builder.assert_violation("P2", "but clip_count 16 at staleness 0 gives")
+
+
+def test_p2_entry_was_never_sent(builder):
+    builder.pop_row(events.ContributionSent)
+    builder.assert_violation("P2", "relay-1.v2 in version 3 was never sent")
+
+
+def test_p2_acknowledged_for_another_version(builder):
+    builder.history.append(replace(builder.pop_row(events.ContributionAcknowledged), version=2))
+    builder.assert_violation("P2", "for version 2, but merged in version 3")
+
+
+def test_p2_version_from_another_strategy(builder):
+    builder.settings = {"strategy": {"learning_rate": 0.123}}
+    builder.assert_violation("P2", "version 1 does not follow from its parent and sum")
+
+
+def test_p2_missing_sum(builder):
+    del builder.sums[2]
+    check = builder.verify_files().get_check("P2")
+    assert "audit/000002.safetensors cannot be read" in check.violations[0]
+    assert "versions after 1" in check.detail
+
+
+def test_p2_reports_missing_strategy_file(create_builder, tmp_path):
+    path = tmp_path / "strategy.py"
+    path.write_text(STRATEGY_SOURCE)
+    builder = create_builder(settings={"strategy": {"factory": f"{path}:Average"}})
+    assert not builder.assert_clean().get_check("P2").omissions
+    path.unlink()
+    verdict = verify_run(builder.directory)
+    assert "strategy.py" in verdict.get_check("P2").detail
+    assert verdict.format_result() == "no violation; only partly checked: P2"
+
+
+@pytest.mark.parametrize("status", [None, "failed"])
+def test_p2_open_round_of_unfinished_job_is_reported(builder, status):
+    builder.status = status
+    builder.manifests.pop()
+    assert builder.assert_clean().get_check("P2").measures["uncommitted_count"] == 2
+
+
+def test_p3_missing_copy_of_old_version(builder):
+    del builder.blobs[2][1]
+    builder.assert_violation("P3", "version 1 is intact on 2 live satellites' disks")
+
+
+def test_p3_crashed_holder_counts_as_lost_until_it_returns(builder):
+    builder.add_fault("crash", [3], 100, 200)
+    builder.assert_clean()
+    builder.add_fault("crash", [3], 500)
+    builder.assert_violation("P3", "version 0 is intact on 2")
+
+
+def test_p3_blob_with_wrong_hash(builder):
+    builder.write_files()
+    with closing(builder.open_disk(2)) as connection:
+        connection.execute("UPDATE entries SET value = x'00'")
+    assert verify_run(builder.directory).get_check("P3").violation_count == 4
+
+
+def test_p3_corrupt_database(builder):
+    (builder.write_files() / "nodes/satellite-2/node.sqlite").write_bytes(b"garbage" * 1000)
+    check = verify_run(builder.directory).get_check("P3")
+    assert check.violation_count == 4
+    assert "1 disks are damaged" in check.detail
+
+
+def test_p3_reads_write_ahead_log_and_changes_no_file(builder):
+    def hash_files():
+        paths = (path for path in builder.directory.rglob("*") if path.is_file())
+        return {path: hashlib.sha256(path.read_bytes()).digest() for path in paths}
+
+    files = builder.blobs.pop(3)
+    builder.write_files()
+    with closing(builder.open_disk(3)) as connection:
+        builder.store_blobs(connection, files)
+        digests = hash_files()
+        assert builder.directory / "nodes/satellite-3/node.sqlite-wal" in digests
+        assert verify_run(builder.directory).passed
+        assert hash_files() == digests
