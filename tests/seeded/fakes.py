@@ -2,8 +2,8 @@
 
 from collections import defaultdict
 
+from orbitsplit.protocol.contribution import PAYLOAD_KEY
 from orbitsplit.protocol.record import compute_digest
-from orbitsplit.protocol.relay import PAYLOAD_KEY
 from orbitsplit.runtime.control import Delivery
 from orbitsplit.runtime.fleet import LocalFleet
 

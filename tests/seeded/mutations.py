@@ -31,7 +31,7 @@ MUTATIONS = {
     "unconfirmed_version_is_served": (
         "protocol/aggregator.py",
         "        self._report_write(record)\n        context.set_timer",
-        "        self._report_write(record)\n        self._confirmed_blobs = self._replicator.blobs\n        self._publish_version(record, False)\n        context.set_timer",
+        "        self._report_write(record)\n        self.responder.confirmed_blobs = self._replicator.blobs\n        self.responder.publish_version(record)\n        context.set_timer",
     ),
     "joint_record_needs_one_quorum": (
         "protocol/record.py",
@@ -41,7 +41,7 @@ MUTATIONS = {
     "no_write_back": (
         "protocol/aggregator.py",
         "self._is_writing and self._replicator.has_quorum()",
-        "self._is_writing and (self._confirmed is None or self._replicator.has_quorum())",
+        "self._is_writing and (self.responder.confirmed is None or self._replicator.has_quorum())",
     ),
     "no_joint_change": (
         "protocol/aggregator.py",
@@ -64,8 +64,8 @@ MUTATIONS = {
         "        if not installed and (old := self._replica._disk_record):\n            import msgspec\n            self._replica.record = msgspec.structs.replace(old, members=tuple(type(entry)(entry[0], context.incarnation) for entry in old.members), old_members=())\n            self._election.restart_timeout()\n        if installed:\n",
     ),
     "contribution_not_on_disk": (
-        "protocol/relay.py",
-        "context.store(CONTRIBUTION_KEY, seal(encode(self.contribution)))",
+        "protocol/contribution.py",
+        "context.store(CONTRIBUTION_KEY, seal(encode(contribution)))",
         "pass",
     ),
     "lower_base_is_merged": (
@@ -81,8 +81,8 @@ MUTATIONS = {
     ),
     "nonce_needs_no_write": (
         "protocol/aggregator.py",
-        "        self._is_dirty = True\n        self._requests.append((gateway, query))",
-        "        self._release_replies({gateway: [self._ledger.answer_boot_query(query)]})",
+        "        self._is_dirty = True\n        self.responder.add_request(gateway, query)",
+        "        self.responder._release_replies({gateway: [self._ledger.answer_boot_query(query)]})",
     ),
     "sensor_accepts_unconfirmed_version": (
         "protocol/sensor.py",

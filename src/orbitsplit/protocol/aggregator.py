@@ -1,8 +1,7 @@
 """The aggregator role: it merges contributions and writes the record, one write at a time.
 
-Nothing leaves it before a quorum has stored the record that implies it. Replies are computed
-when a write begins and released when that write is confirmed; versions are served from the
-confirmed record only. So a deposed aggregator can say nothing that a later one contradicts.
+Nothing leaves it before a quorum has stored the record that implies it. `responder.py` holds
+the replies until then.
 """
 
 from collections.abc import Callable
@@ -12,40 +11,27 @@ from msgspec.structs import replace
 from orbitsplit.protocol.archive import ArchiveIndex
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.election import Campaign
-from orbitsplit.protocol.ledger import DEFECTS, Ledger
+from orbitsplit.protocol.ledger import Ledger
 from orbitsplit.protocol.membership import propose_members
 from orbitsplit.protocol.messages import (
     Announcement,
     ArchiveStatus,
     BootQuery,
-    BootReply,
-    ContributionHeader,
     Handoff,
-    OutcomeReply,
     ReplicaStatus,
-    Replies,
     Retire,
     Submission,
-    VersionQuery,
-    VersionReply,
     Write,
 )
 from orbitsplit.protocol.network import Network
-from orbitsplit.protocol.observations import (
-    CommitStarted,
-    OutcomesReleased,
-    VersionPublished,
-    WriteObserved,
-)
+from orbitsplit.protocol.observations import CommitStarted, WriteObserved
 from orbitsplit.protocol.peers import PeerMonitor
 from orbitsplit.protocol.record import Member, Record
 from orbitsplit.protocol.replication import Replicator
-from orbitsplit.protocol.stored import StoredVersion
+from orbitsplit.protocol.responder import Responder
 from orbitsplit.protocol.succession import Succession
 from orbitsplit.records.events import HandoffStarted, ReplicasChanged, TermStarted
 from orbitsplit.units import NEVER_US
-
-RepliesByGateway = dict[int, list[OutcomeReply | BootReply]]
 
 
 class Aggregator:
@@ -74,15 +60,11 @@ class Aggregator:
         self._replicator = Replicator(context, network, self._monitor, adopted, others)
         self._archive = ArchiveIndex(context, network, self._monitor, adopted)
         self._succession = Succession(context, self._monitor, campaign.handoff)
-        self._confirmed: Record | None = None
-        self._confirmed_blobs: dict[bytes, bytes] = {}
+        self.responder = Responder(context, network, self._ledger)
         self._is_writing = False
         self._is_dirty = False  # the ledger, or a nonce, needs a write
         self._has_flushed_for_handoff = False
         self._first_merge_us = 0  # in the open round, if this aggregator merged it
-        self._requests: list[tuple[int, ContributionHeader | BootQuery]] = []
-        self._unconfirmed_replies: RepliesByGateway = {}
-        self._subscribers: set[int] = set()
         # The adopted record is written back under this term before anything else.
         self._write_record(
             replace(
@@ -96,25 +78,17 @@ class Aggregator:
     def handle_submission(self, gateway: int, submission: Submission) -> None:
         was_empty = not self._ledger.manifest
         self._is_dirty |= self._ledger.apply_submission(submission)
-        self._requests.append((gateway, submission.header))
+        self.responder.add_request(gateway, submission.header)
         if was_empty and self._ledger.manifest:
             self._first_merge_us = self._context.now_us
             self._advance()
         if not self._is_dirty and not self._is_writing:
-            self._release_replies(self._answer_requests())
+            self.responder.reply_immediately()
 
     def handle_boot_query(self, gateway: int, query: BootQuery) -> None:
         # Only a write that begins now proves that this aggregator's latest version is the latest.
         self._is_dirty = True
-        self._requests.append((gateway, query))
-
-    def handle_version_query(self, gateway: int, query: VersionQuery) -> None:
-        if self._confirmed is None:
-            return
-        has_latest = query.known_version >= self._confirmed.round.versions[-1].number
-        if has_latest:
-            self._subscribers.add(gateway)
-        self._send_version(self._confirmed, [gateway], includes_file=not has_latest)
+        self.responder.add_request(gateway, query)
 
     def handle_replica_status(self, source: int, status: ReplicaStatus) -> None:
         if status.promised_term > self.term:
@@ -130,14 +104,6 @@ class Aggregator:
     def handle_archive_status(self, source: int, status: ArchiveStatus) -> None:
         self._archive.handle_status(source, status, self._ledger.get_latest().number + 1)
 
-    def get_version(self, number: int) -> StoredVersion | None:
-        """Return version `number` if the confirmed record still holds it."""
-        blobs = self._confirmed_blobs
-        for info in self._confirmed.round.versions if self._confirmed else ():
-            if info.number == number:
-                return StoredVersion(info, blobs[info.digest], blobs[info.manifest_digest])
-        return None
-
     def _handle_tick(self) -> None:
         context, record = self._context, self._replicator.record
         timeout_us = 2 * context.timing.failure_timeout_us
@@ -150,8 +116,8 @@ class Aggregator:
             context.count_branch("aggregator_lost_quorum")
             self._step_down()
             return
-        if self._confirmed:
-            self._archive.poll_holders(self._confirmed)
+        if confirmed := self.responder.confirmed:
+            self._archive.poll_holders(confirmed)
         has_new_holders = record.holders != tuple(self._archive.holders.values())
         if not self._is_writing and (self._is_dirty or has_new_holders):
             self._write_changes(record.members)
@@ -214,7 +180,8 @@ class Aggregator:
                 )
             )
             open_sum = record.round.open_sum_digest
-            write = Write(record, {open_sum: self._confirmed_blobs[open_sum]} if open_sum else {})
+            blobs = self.responder.confirmed_blobs
+            write = Write(record, {open_sum: blobs[open_sum]} if open_sum else {})
             self._network.send(
                 successor.satellite, Handoff(write, successor.region, successor.end_us), "handoff"
             )
@@ -225,7 +192,7 @@ class Aggregator:
         previous, archive = self._replicator.record, self._archive
         self._ledger.drop_versions(archive.count_archived())
         self._is_dirty = False
-        self._unconfirmed_replies = self._answer_requests()
+        self.responder.prepare_replies()
         self._write_record(
             replace(
                 previous,
@@ -246,9 +213,9 @@ class Aggregator:
         context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
 
     def _confirm_write(self) -> None:
-        context, record = self._context, self._replicator.record
-        previous, self._confirmed = self._confirmed, record
-        self._confirmed_blobs = self._replicator.blobs
+        context, record, responder = self._context, self._replicator.record, self.responder
+        previous, responder.confirmed = responder.confirmed, record
+        responder.confirmed_blobs = self._replicator.blobs
         self._is_writing = False
         self._report_write(record)
         replicas = tuple(member.satellite for member in record.members)
@@ -271,67 +238,11 @@ class Aggregator:
             retired = {member.satellite for member in previous.old_members}.difference(replicas)
             self._network.multicast(retired, Retire(record.get_position()))
         if previous is None or previous.round.versions[-1] != record.round.versions[-1]:
-            self._publish_version(record, is_new=previous is not None)
-        replies, self._unconfirmed_replies = self._unconfirmed_replies, {}
-        self._release_replies(replies)
+            version = responder.publish_version(record)
+            self._archive.poll_holders(record, version if previous else None)
+        responder.release_prepared_replies()
         if not self._is_dirty:
-            self._release_replies(self._answer_requests())
-
-    def _publish_version(self, record: Record, is_new: bool) -> None:
-        context, state, blobs = self._context, record.round, self._confirmed_blobs
-        info = state.versions[-1]
-        version = StoredVersion(info, blobs[info.digest], blobs[info.manifest_digest])
-        merged_sum = blobs.get(state.merged_sum_digest, b"")
-        context.report(
-            VersionPublished(
-                context.now_us, context.node, version, merged_sum, blobs[state.state_digest]
-            )
-        )
-        subscribers, self._subscribers = self._subscribers, set()
-        self._send_version(record, sorted(subscribers), includes_file=True)
-        self._archive.poll_holders(record, version if is_new else None)
-
-    def _send_version(self, record: Record, gateways: list[int], includes_file: bool) -> None:
-        context, info = self._context, record.round.versions[-1]
-        current_until_us = context.now_us + context.timing.round_trip_us + context.timing.tick_us
-        if (
-            context.environment.scenario.round.handoff
-            and context.now_us < info.closed_us + context.timing.round_us
-        ):
-            current_until_us = info.closed_us + context.timing.round_us
-        file = self._confirmed_blobs[info.digest] if includes_file else None
-        self._network.multicast(
-            gateways, VersionReply(info, file, current_until_us), "version" if file else "control"
-        )
-
-    def _answer_requests(self) -> RepliesByGateway:
-        replies: RepliesByGateway = {}
-        for gateway, request in dict.fromkeys(self._requests):
-            replies.setdefault(gateway, []).append(
-                self._ledger.answer_boot_query(request)
-                if isinstance(request, BootQuery)
-                else OutcomeReply(self._ledger.get_outcome(request))
-            )
-        self._requests = []
-        return replies
-
-    def _release_replies(self, replies: RepliesByGateway) -> None:
-        outcomes = []
-        for gateway, batch in replies.items():
-            self._network.send(gateway, Replies(tuple(batch)))
-            outcomes += [reply.outcome for reply in batch if isinstance(reply, OutcomeReply)]
-        if outcomes:
-            acknowledged_count = sum(outcome.version is not None for outcome in outcomes)
-            defects = tuple(
-                (outcome.relay, outcome.base_version)
-                for outcome in outcomes
-                if outcome.reason in DEFECTS
-            )
-            self._context.report(
-                OutcomesReleased(
-                    self._context.now_us, self._context.node, acknowledged_count, defects
-                )
-            )
+            responder.reply_immediately()
 
     def _report_write(self, record: Record) -> None:
         latest = record.round.versions[-1]

@@ -5,37 +5,23 @@ gateway until it has it. After a restart it cannot tell whether its disk is old,
 sends a nonce and learns the latest version from a write that began afterwards.
 """
 
-import zlib
 from collections.abc import Callable
 
-import msgspec
-
-from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.contribution import (
+    Contribution,
+    delete_contribution,
+    load_contribution,
+    store_contribution,
+)
+from orbitsplit.protocol.gateway_selection import GatewaySelector
 from orbitsplit.protocol.ledger import SUPERSEDED, UNKNOWN
 from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
-from orbitsplit.protocol.record import (
-    Outcome,
-    Value,
-    VersionInfo,
-    compute_digest,
-    encode,
-    seal,
-    unseal,
-)
+from orbitsplit.protocol.record import Outcome, VersionInfo, compute_digest
 from orbitsplit.protocol.trainer import TrainingJob, TrainingResult
 from orbitsplit.records import events
-from orbitsplit.units import NEVER_US, SECOND_US
-
-CONTRIBUTION_KEY = "contribution"
-PAYLOAD_KEY = "payload"
-
-
-class Contribution(Value, frozen=True):
-    header: m.ContributionHeader
-    checksums: tuple[int, ...]
-    base_closed_us: int
+from orbitsplit.units import SECOND_US
 
 
 class Relay:
@@ -57,11 +43,10 @@ class Relay:
         self._minimum_version = 0
         self._last_served_us = -SECOND_US
         self._gateway: int | None = None  # holds this relay's request
-        self._silent_until_us: dict[int, int] = {}
-        self._failed_gateway: int | None = None
+        self._selector = GatewaySelector(context, self._relay)
         self._partial_version, self._partial_file = -1, b""
         self._job: TrainingJob | None = None
-        self.contribution, self._payload = self._load_contribution()
+        self.contribution, self._payload = load_contribution(context)
         self._is_sent_recorded = False
         self._assembler: int | None = None
         # After a restart the upload may have been complete, so ask before sending it again.
@@ -70,7 +55,7 @@ class Relay:
         context.set_timer(self._send_request, context.now_us)
 
     def handle_message(self, sender: int, message: m.LinkMessage) -> None:
-        self._failed_gateway = None
+        self._selector.note_reply()
         match message:
             case m.VersionPart():
                 self._receive_version(message)
@@ -86,14 +71,9 @@ class Relay:
                 self._schedule_request(0)
 
     def handle_undelivered(self, destination: int, message: m.LinkMessage) -> None:
-        context = self._context
         if isinstance(message, m.CancelRequest):
             return
-        if self._failed_gateway == destination:
-            self._silent_until_us[destination] = (
-                context.now_us + context.timing.request_timeout_us // 2
-            )
-        self._failed_gateway = destination
+        self._selector.note_undelivered(destination)
         if isinstance(message, m.UploadPart):
             if self.contribution is None or message.header != self.contribution.header:
                 return
@@ -127,8 +107,7 @@ class Relay:
                 update.defect,
             )
             self.contribution = Contribution(header, update.checksums, job.info.closed_us)
-            context.store(PAYLOAD_KEY, update.payload)
-            context.store(CONTRIBUTION_KEY, seal(encode(self.contribution)))
+            store_contribution(context, self.contribution, update.payload)
             if context.environment.scenario.record.payloads:
                 context.report(
                     PayloadCreated(context.now_us, self._relay, base_version, update.payload)
@@ -136,15 +115,6 @@ class Relay:
             self._is_sent_recorded, self._assembler, self._offset = False, None, 0
             self._schedule_request(0)
         self._report_activity()
-
-    def _load_contribution(self) -> tuple[Contribution | None, bytes]:
-        data = unseal(self._context.read(CONTRIBUTION_KEY))
-        if data is None:
-            return None, b""
-        contribution = msgspec.msgpack.decode(data, type=Contribution)
-        payload = self._context.read(PAYLOAD_KEY) or b""
-        is_intact = compute_digest(payload) == contribution.header.payload_digest
-        return (contribution, payload) if is_intact else (None, b"")
 
     def _report_activity(self) -> None:
         activity = "training" if self._job else "submitting" if self.contribution else "idle"
@@ -160,7 +130,7 @@ class Relay:
         request = self._create_request()
         if request is None:
             return
-        contact, retry_us = self._choose_gateway()
+        contact, retry_us = self._selector.choose_gateway()
         if contact is None:
             self._schedule_request(retry_us)
             return
@@ -218,27 +188,6 @@ class Relay:
         if not self._context.environment.scenario.round.handoff:
             return closed_us
         return closed_us + round_count * self._context.timing.round_us
-
-    def _choose_gateway(self) -> tuple[Contact | None, int]:
-        """Return a satellite in view, or else the time at which to look again."""
-        context = self._context
-        now_us, timing = context.now_us, context.timing
-        usable, retry_us = [], NEVER_US
-        for contact in self._plan.list_relay_contacts(self._relay, now_us):
-            silent_until_us = self._silent_until_us.get(contact.destination, 0)
-            if silent_until_us > now_us:
-                retry_us = min(retry_us, silent_until_us)
-            elif contact.end_us - now_us > 3 * timing.link_timeout_us:
-                usable.append(contact)
-        if not usable:
-            return None, min(retry_us, self._plan.find_next_rise_us(self._relay, now_us))
-
-        def get_rank(contact: Contact) -> tuple[bool, int]:
-            # Rendezvous hashing spreads a region's relays over the satellites in view.
-            key = zlib.crc32(b"%d/%d" % (self._relay, contact.destination))
-            return contact.end_us - now_us > timing.tick_us, key * 2654435761 % 2**32
-
-        return max(usable, key=get_rank), NEVER_US
 
     def _receive_version(self, part: m.VersionPart) -> None:
         number = part.info.number
@@ -327,8 +276,7 @@ class Relay:
             context.count_branch(f"refused_{outcome.reason}")
             context.record(events.ContributionRefused(*key, str(outcome.reason)))
         self.contribution, self._payload = None, b""
-        context.delete(CONTRIBUTION_KEY)
-        context.delete(PAYLOAD_KEY)
+        delete_contribution(context)
         self._minimum_version = max(self._minimum_version, header.base_version + 1)
         self._report_activity()
         self._schedule_request(next_request_us)

@@ -70,7 +70,7 @@ class Satellite:
             case m.Submission() if aggregator:
                 aggregator.handle_submission(source, message)
             case m.VersionQuery() if aggregator:
-                aggregator.handle_version_query(source, message)
+                aggregator.responder.handle_version_query(source, message)
             case m.BootQuery() if aggregator:
                 aggregator.handle_boot_query(source, message)
             case m.ReplicaStatus() if aggregator:
@@ -133,7 +133,9 @@ class Satellite:
 
     def _find_version(self, number: int) -> StoredVersion | None:
         version = self._holder.read_version(number)
-        return self._aggregator.get_version(number) if self._aggregator and not version else version
+        if version is None and self._aggregator:
+            return self._aggregator.responder.get_version(number)
+        return version
 
     def _follow_term(self, is_accepted: bool) -> None:
         """React to a message from the term that the replica has promised, if it `is_accepted`."""
