@@ -11,6 +11,7 @@ from tests.seeded.trial import Trial
 
 REQUIRED_BRANCHES = (
     "aggregator_lost_quorum", "archive_repair", "cold_start", "contribution_superseded",
+    "corrupt_blob_found",
     "crash_before_history", "crash_before_send", "crash_before_store", "crash_during_send",
     "crash_inside_joint_change", "gradient_stale", "late_acknowledgement_after_restart",
     "non_member_stops_campaign", "refused_duplicate", "refused_stale", "resume",

@@ -38,6 +38,9 @@ class MemoryFiles:
         }[disk]
         states.append(self.disks[node])
 
+    def corrupt_value(self, node, key):
+        self.disks[node][key] = self.disks[node][key][::-1] + b"corrupt"
+
     def append_log(self, name, rows):
         if name.startswith("history/"):
             self.logs[name] += rows

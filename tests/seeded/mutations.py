@@ -1,10 +1,11 @@
 """Removes one safety rule at a time from a copy of the source, and expects a violation.
 
-    python -m tests.seeded.mutations [NAME]...
+    python -m tests.seeded.mutations [--seeds N] [NAME]...
 
-A mutation is caught by the directed tests in `test_rules.py` or else by the campaign.
+Each mutation meets both the directed tests in `test_rules.py` and the campaign. Either may catch it.
 """
 
+import argparse
 import os
 import shutil
 import subprocess
@@ -13,7 +14,6 @@ import tempfile
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-MAX_SEED_COUNT = 1500
 
 # Name: file in src/orbitsplit, text, replacement.
 MUTATIONS = {
@@ -25,8 +25,14 @@ MUTATIONS = {
     ),
     "replica_trusts_stored_blobs": (
         "protocol/replica.py",
-        "read_blob(self._context.read, digest) is None",
-        "self._context.read(format_blob_key(digest)) is None",
+        "len(self.read_blobs(omitted)) < len(omitted)",
+        "not all(self._context.read(format_blob_key(digest)) for digest in omitted)",
+    ),
+    "corrupt_replica_votes": ("protocol/replica.py", "self.is_corrupt = True", "pass"),
+    "replica_ignores_its_promise": (
+        "protocol/replica.py",
+        " or not self.accept_term(record.term):",
+        " or self.accept_term(record.term) is None:",
     ),
     "unconfirmed_version_is_served": (
         "protocol/aggregator.py",
@@ -74,6 +80,11 @@ MUTATIONS = {
         "header.base_version == recorded.base_version",
     ),
     "lower_base_is_refused": ("protocol/ledger.py", "reason = SUPERSEDED", "reason = DUPLICATE"),
+    "outcome_ignores_payload_digest": (
+        "protocol/ledger.py",
+        "reason = DUPLICATE",
+        "return Outcome(header.relay, header.base_version, header.payload_digest, recorded.version, recorded.reason)",
+    ),
     "no_boot_nonce": (
         "protocol/relay.py",
         "self._is_confirmed = is_provisioned",
@@ -92,8 +103,8 @@ MUTATIONS = {
 }
 
 
-def run_mutation(name):
-    """Return what caught the mutation, or None."""
+def run_mutation(name, seed_count):
+    """Return the directed tests that fail, and the campaign's first violation."""
     file, text, replacement = MUTATIONS[name]
     with tempfile.TemporaryDirectory() as directory:
         package = shutil.copytree(REPOSITORY / "src/orbitsplit", Path(directory) / "orbitsplit")
@@ -111,20 +122,22 @@ def run_mutation(name):
             ).stdout.splitlines()
 
         lines = run_python(
-            "-m", "pytest", "-q", "-x", "-p", "no:cacheprovider", "tests/seeded/test_rules.py"
+            "-m", "pytest", "-q", "-p", "no:cacheprovider", "tests/seeded/test_rules.py"
         )
-        failures = [line for line in lines if line.startswith("FAILED")]
-        if not failures:
-            lines = run_python("-m", "tests.seeded", f"--seeds={MAX_SEED_COUNT}", "--fail-fast")
-            failures = [line for line in lines if line.startswith("seed ")]
-        return failures[0] if failures else None
+        failures = [line.split("::")[1].split()[0] for line in lines if line.startswith("FAILED")]
+        lines = run_python("-m", "tests.seeded", f"--seeds={seed_count}", "--fail-fast")
+        return failures + [line[:150] for line in lines if line.startswith("seed ")]
 
 
 def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", default=list(MUTATIONS))
+    parser.add_argument("--seeds", type=int, default=1000, help="maximum for each mutation")
+    arguments = parser.parse_args()
     results = []
-    for name in sys.argv[1:] or MUTATIONS:
-        results.append(run_mutation(name))
-        print(f"{name}: {(results[-1] or 'NOT CAUGHT')[:150]}", flush=True)
+    for name in arguments.names:
+        results.append(run_mutation(name, arguments.seeds))
+        print(name, *(results[-1] or ["NOT CAUGHT"]), sep="\n  ", flush=True)
     sys.exit(0 if all(results) else 1)
 
 

@@ -140,6 +140,26 @@ def test_replica_acknowledges_no_record_whose_blob_is_corrupt_on_its_disk(world)
     assert [disk.get(key) for disk in constellation.files.disks.values()].count(expected) >= 3
 
 
+def test_takeover_skips_a_replica_whose_unconfirmed_record_is_corrupt(world):
+    constellation = Constellation(world)
+    constellation.run_for(2)
+    aggregator = constellation.get_aggregator()
+    context, satellite = constellation.nodes[aggregator]
+    others = [member.satellite for member in satellite._replica.record.members]
+    others.remove(aggregator)
+    constellation.is_blocked = lambda source, destination, body: (
+        isinstance(body, m.Write) and destination != others[0]
+    )
+    constellation.queue.append((6, aggregator, create_submission(world, 0, 0, 1)))
+    constellation.run_for(context.timing.tick_us // SECOND_US + 1)
+    digest = constellation.nodes[others[0]][1]._replica.record.round.open_sum_digest
+    assert digest
+    constellation.files.disks[others[0]][format_blob_key(digest)] = b"corrupt"
+    constellation.is_blocked = lambda source, destination, body: aggregator in (source, destination)
+    constellation.run_for(300)
+    assert constellation.get_aggregator() != aggregator
+
+
 def test_joint_record_needs_a_quorum_of_both_sets(world):
     new_members = tuple(Member(satellite, 0) for satellite in (0, 1, 2, 3, 5))
     record = replace(

@@ -17,7 +17,7 @@ from tests.seeded.scenarios import FAULT_PERIOD_S, draw_scenario
 
 from orbitsplit.errors import JobError
 from orbitsplit.fleet.mobility import Mobility
-from orbitsplit.protocol.stored import format_blob_key
+from orbitsplit.protocol.stored import format_blob_key, read_record
 from orbitsplit.records import events
 from orbitsplit.runtime.recovery import read_versions
 from orbitsplit.runtime.simulation import Simulation
@@ -123,6 +123,8 @@ class Trial:
             self._simulation.run_slot()
             victims, self._victims = self._victims, []
             for node in victims:
+                if node in self._satellites and self._corrupt_replica(node):
+                    self._loss_times_us.append(self._simulation.now_us)
                 disks = (
                     ["intact"]
                     if self.mode == "disks_survive" and node in self._satellites
@@ -137,6 +139,22 @@ class Trial:
                 self.world = build_again(self.world)
                 self._start_simulation(self._reserved_us)
         self._simulation.faults.cancel_faults()
+
+    def _corrupt_replica(self, victim):
+        """Silently corrupt one sum or strategy state on another replica. Return whether it did."""
+        replicas = [node for node in self._simulation.progress.list_replicas() if node != victim]
+        if not replicas or self._count_recent_losses() >= 2 or self._generator.random() < 0.7:
+            return False
+        node = self._generator.choice(replicas)
+        record = read_record(self._files.disks[node].get)
+        if record is None:
+            return False
+        state = record.round
+        digest = self._generator.choice([state.state_digest, state.open_sum_digest])
+        if not digest:
+            return False
+        self._files.corrupt_value(node, format_blob_key(digest))
+        return True
 
     def _run_recovery(self):
         expected_count = len(self.versions) + RECOVERY_VERSION_COUNT

@@ -20,7 +20,6 @@ from orbitsplit.protocol.messages import (
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.record import Member, Position, Record, Term
 from orbitsplit.protocol.replica import Replica
-from orbitsplit.protocol.stored import read_blob
 
 
 @dataclass
@@ -79,7 +78,7 @@ class Election:
         self, cause: str, handoff: Handoff | None = None, *, is_pre_vote: bool = False
     ) -> None:
         replica, context = self._replica, self._context
-        if replica.record is None:
+        if replica.record is None or replica.is_corrupt:
             return
         highest = max(self._highest_term, replica.promised_term)
         term = Term(highest.epoch, highest.counter + 1, *replica.member)
@@ -133,13 +132,9 @@ class Election:
             self._collect_blobs(campaign)
 
     def _collect_blobs(self, campaign: Campaign) -> None:
-        missing = []
-        for digest in campaign.record.list_blob_digests():
-            blob = read_blob(self._context.read, digest)
-            if blob is None:
-                missing.append(digest)
-            else:
-                campaign.blobs[digest] = blob
+        digests = campaign.record.list_blob_digests()
+        campaign.blobs = self._replica.read_blobs(digests)
+        missing = [digest for digest in digests if digest not in campaign.blobs]
         if not missing:
             self._finish_campaign(campaign)
             return

@@ -5,6 +5,8 @@ which counts in no quorum until a membership change readmits it. The disk matter
 start and for `recover`.
 """
 
+from collections.abc import Iterable
+
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import Prepare, Promise, ReplicaStatus, Write
 from orbitsplit.protocol.record import (
@@ -30,6 +32,9 @@ class Replica:
         # An earlier incarnation's record is never served, but nothing lower may replace it.
         self.promised_term = self._disk_record.term if self._disk_record else NO_TERM
         self.last_contact_us = context.now_us  # with an aggregator or a candidate
+        # A blob of `record` is corrupt. No candidate could adopt that record, so the replica
+        # takes part in no election until it has stored another.
+        self.is_corrupt = False
 
     def get_position(self) -> Position:
         return self.record.get_position() if self.record else NO_POSITION
@@ -38,6 +43,17 @@ class Replica:
         return ReplicaStatus(
             self.member.incarnation, self.promised_term, self.get_position(), is_missing_blobs
         )
+
+    def read_blobs(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
+        """Return those of the blobs with `digests` that are intact on this disk."""
+        blobs = {}
+        for digest in digests:
+            if (blob := read_blob(self._context.read, digest)) is not None:
+                blobs[digest] = blob
+            elif self.record and digest in self.record.list_blob_digests():
+                self._context.count_branch("corrupt_blob_found")
+                self.is_corrupt = True
+        return blobs
 
     def accept_term(self, term: Term) -> bool:
         """Promise to ignore terms below `term`, unless a higher one was promised."""
@@ -71,13 +87,14 @@ class Replica:
             return self.get_status()
         # A blob that an earlier write stored is read again, because it may be corrupt by now.
         omitted = [digest for digest in record.list_blob_digests() if digest not in write.blobs]
-        if any(read_blob(self._context.read, digest) is None for digest in omitted):
+        if len(self.read_blobs(omitted)) < len(omitted):
             return self.get_status(is_missing_blobs=True)
         for digest, blob in write.blobs.items():
             self._context.store(format_blob_key(digest), blob)
         self._delete_unused_blobs(record)
         self._context.store(RECORD_KEY, seal(encode(record)))
         self.record = self._disk_record = record
+        self.is_corrupt = False
         return self.get_status()
 
     def _delete_unused_blobs(self, record: Record) -> None:

@@ -8,7 +8,7 @@ from orbitsplit.protocol.election import Campaign, Election
 from orbitsplit.protocol.gateway import Gateway
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.replica import Replica
-from orbitsplit.protocol.stored import StoredVersion, read_blob
+from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.protocol.submitter import Submitter
 from orbitsplit.records.events import HandoffArrived
 
@@ -107,7 +107,7 @@ class Satellite:
                 self._follow_term(is_accepted)
             case m.Probe():
                 network.send(source, replica.get_status())
-            case m.Prepare():
+            case m.Prepare() if not replica.is_corrupt:
                 promise = replica.handle_prepare(message, self._aggregator is not None)
                 network.send(source, promise, "handoff" if message.is_handoff else "control")
                 self._follow_term(promise.is_granted and not message.is_pre_vote)
@@ -116,11 +116,7 @@ class Satellite:
             case m.Retire():
                 self._election.retire(message.position)
             case m.BlobQuery():
-                blobs = {
-                    digest: read_blob(self._context.read, digest) for digest in message.digests
-                }
-                found = {digest: blob for digest, blob in blobs.items() if blob is not None}
-                network.send(source, m.BlobReply(found), "record")
+                network.send(source, m.BlobReply(replica.read_blobs(message.digests)), "record")
             case m.BlobReply():
                 self._election.handle_blobs(message)
             case m.Handoff() if message.write.record.term >= replica.promised_term:
