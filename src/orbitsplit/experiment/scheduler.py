@@ -16,6 +16,7 @@ from orbitsplit.experiment.output_directory import (
     read_json,
     write_json,
 )
+from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
 
@@ -211,7 +212,7 @@ class Scheduler:
 
     def _accept_summary(self, job: Job, summary: dict[str, Any]) -> None:
         job.summary = summary
-        if (job.directory / VERDICT_FILE_NAME).exists():
+        if load_saved_verdict(job.directory) is not None:
             job.verdict = _read_verdict(job.directory)
         needs_verdict = self.verify and job.verdict is None
         job.state = (

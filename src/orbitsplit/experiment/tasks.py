@@ -10,12 +10,8 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import limit_process_count
 from orbitsplit.experiment.executor import JobSize, Task, TaskResult
 from orbitsplit.experiment.job import count_default_processes, execute_job
-from orbitsplit.experiment.output_directory import (
-    PLAN_FILE_NAME,
-    SCENARIO_FILE_NAME,
-    VERDICT_FILE_NAME,
-    write_json,
-)
+from orbitsplit.experiment.output_directory import PLAN_FILE_NAME, SCENARIO_FILE_NAME, write_json
+from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.learning import kernels
 from orbitsplit.runtime.cluster.machines import AgentGroup
 from orbitsplit.runtime.world import build_world
@@ -63,9 +59,7 @@ def _dispatch_task(task: Task) -> TaskResult:
         case "job":
             _execute_job_task(task)
         case "verify":
-            from orbitsplit.verify import verify_run
-
-            write_json(directory / VERDICT_FILE_NAME, verify_run(directory).to_dict())
+            save_verdict(directory)
         case "report":
             from orbitsplit.experiment.report import write_report
 

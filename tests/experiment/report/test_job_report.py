@@ -1,13 +1,16 @@
 import html
 import json
+import os
 from collections import Counter
 
 import pytest
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment import saved_verdict
 from orbitsplit.experiment.output_directory import lock_directory
 from orbitsplit.experiment.report import write_report
 from orbitsplit.experiment.report.world_map import plot_map
+from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records.run import load_run
 
 FIGURE_NAMES = {
@@ -69,14 +72,34 @@ def test_central_run_has_only_learning_figures(copy_job):
     assert "Central training" in path.read_text()
 
 
-def test_violation_is_shown_and_a_given_verdict_is_used(copy_job):
+def test_change_after_the_saved_verdict_is_shown_as_a_violation(copy_job):
     directory = copy_job("central")
-    verdict = json.loads((directory / "verdict.json").read_text())
-    (directory / "verdict.json").unlink()
+    assert "all kept" in write_report(directory).read_text()
     with (directory / "versions/000001.safetensors").open("ab") as stream:
         stream.write(b" ")
     assert "violated: P1" in write_report(directory).read_text()
-    assert "violated" not in write_report(directory, {directory.name: verdict}).read_text()
+
+
+def test_saved_verdict_stays_current_in_a_copy_with_a_report(job_report):
+    assert load_saved_verdict(job_report.parent)["passed"]
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    ["history/*.log", "links/*.log", "nodes/satellite-*/*", "audit/*", "*.toml", "verdict.json"],
+)
+def test_one_changed_byte_invalidates_the_saved_verdict(copy_job, pattern):
+    directory = copy_job("unreachable")
+    path = max(directory.glob(pattern), key=lambda path: path.stat().st_size)
+    stat = path.stat()
+    path.write_bytes(path.read_bytes()[:-1] + b"?")
+    os.utime(path, ns=(stat.st_atime_ns, stat.st_mtime_ns))
+    assert load_saved_verdict(directory) is None
+
+
+def test_other_checker_invalidates_the_saved_verdict(job_report, monkeypatch, tmp_path):
+    monkeypatch.setattr(saved_verdict, "_CHECKER_DIRECTORY", tmp_path)
+    assert load_saved_verdict(job_report.parent) is None
 
 
 def test_running_job_without_results_is_reported(copy_job):

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from matplotlib.artist import Artist
 from matplotlib.axes import Axes
-from matplotlib.ticker import MaxNLocator
+from matplotlib.ticker import LogLocator, MaxNLocator
 
 from orbitsplit.experiment.measures import TIER_LABELS, list_class_recalls
 from orbitsplit.experiment.report.charts import (
@@ -85,14 +85,16 @@ def plot_recall_by_bytes(bytes_by_version: Metrics, target: float) -> Chart:
         (line,) = axes.plot(megabytes, recalls, style, color=get_color(index))
         entries.append((line, label))
     if target:
-        draw_target(axes, target)
+        entries.append(draw_target(axes, target))
     axes.set_xscale("log")
     # The default formatters of a logarithmic axis need math text, which is disabled.
+    low, high = axes.get_xlim()
+    axes.xaxis.set_major_locator(LogLocator(subs=(1, 2, 5) if high < 1000 * low else (1,)))
     axes.xaxis.set_major_formatter("{x:,.10g}")
     axes.xaxis.set_minor_formatter("")
     axes.set(xlabel="Cumulative traffic (MB)", ylabel="Macro recall", ylim=(0, None))
     axes.grid()
-    add_legend(figure, entries, len(entries))
+    add_legend(figure, entries, 3)
     caption = "Traffic of the whole fleet on each tier, up to each version's commit."
     return Chart("recall_by_bytes", "Recall against bytes", caption, figure, bytes_by_version)
 

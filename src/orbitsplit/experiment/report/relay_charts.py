@@ -21,7 +21,7 @@ from orbitsplit.experiment.report.charts import (
     shorten_label,
 )
 
-MAX_SEPARATED_BAR_COUNT = 250
+MAX_SEPARATED_BAR_COUNT = 80  # The gaps between more bars alias into stripes.
 
 
 def plot_inclusion(relays: list[dict[str, Any]], region_names: list[str]) -> Chart:

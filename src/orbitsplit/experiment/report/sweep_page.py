@@ -26,19 +26,17 @@ from orbitsplit.experiment.report.verdicts import (
     Verdict,
     build_sweep_verdict_table,
     format_verdict,
-    obtain_verdict,
+    obtain_verdicts,
 )
 
 
-def build_sweep_page(directory: Path, known_verdicts: Mapping[str, Verdict]) -> Page:
+def build_sweep_page(directory: Path) -> Page:
     """Save the sweep's figures, and return its page. No job's history is read except to verify."""
     jobs = load_jobs(directory)
     groups = group_jobs(jobs)
-    verdicts = {
-        job.name: known_verdicts.get(job.name) or obtain_verdict(job.directory)
-        for job in jobs
-        if job.summary and (job.directory / "run.json").exists()
-    }
+    verdicts = obtain_verdicts(
+        [job.directory for job in jobs if job.summary and (job.directory / "run.json").exists()]
+    )
     charts = []
     if any(job.metrics for job in jobs):
         charts += [plot_bands_by_time(groups), plot_bands_by_bytes(groups)]

@@ -1,28 +1,38 @@
 """The verdict on each promise, for one job or for all jobs of a sweep."""
 
+import os
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.output_directory import VERDICT_FILE_NAME, read_json
 from orbitsplit.experiment.report.page import MISSING_TEXT, Cell, Table, format_number
+from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.verify import verify_run
 
 MAX_SHOWN_COUNT = 3
+MAX_THREAD_COUNT = 4
 
 Verdict = Mapping[str, Any]  # the result of `Verdict.to_dict`
 
 
 def obtain_verdict(run_directory: Path) -> Verdict:
-    """Return the verdict that the launcher saved when the job ended, or else verify the run."""
+    """Return the verdict that the launcher saved if it is still current, or else verify the run."""
     try:
-        if (run_directory / VERDICT_FILE_NAME).exists():
-            return read_json(run_directory / VERDICT_FILE_NAME, dict[str, Any])
-        from orbitsplit.verify import verify_run
-
-        return verify_run(run_directory).to_dict()
+        return load_saved_verdict(run_directory) or verify_run(run_directory).to_dict()
     except InputError as error:
         return {"passed": False, "checks": [], "error": str(error)}
+
+
+def obtain_verdicts(run_directories: list[Path]) -> dict[str, Verdict]:
+    """Return each run's verdict by its directory's name. The saved ones are hashed in parallel."""
+    with ThreadPoolExecutor(min(MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))) as executor:
+        saved_verdicts = list(executor.map(load_saved_verdict, run_directories))
+    return {
+        directory.name: verdict or obtain_verdict(directory)
+        for directory, verdict in zip(run_directories, saved_verdicts, strict=True)
+    }
 
 
 def format_verdict(verdict: Verdict | None) -> Cell:

@@ -6,13 +6,17 @@ import msgspec
 import numpy as np
 from matplotlib.artist import Artist
 from matplotlib.axes import Axes
-from matplotlib.colors import Normalize
+from matplotlib.colors import LinearSegmentedColormap, Normalize
 from matplotlib.figure import SubFigure
 from matplotlib.ticker import MaxNLocator
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.report.charts import (
+    BLUE,
     GRAY,
+    LIGHT_BLUE,
+    ORANGE,
+    RED,
     Chart,
     add_legend,
     create_figure,
@@ -30,6 +34,7 @@ TRACK_POINT_COUNT = 200
 MAX_LABELED_REGION_COUNT = 12
 MAX_DETAIL_COUNT = 6
 TRACK_COLOR = "#A9B8C9"
+INCLUSION_COLORS = LinearSegmentedColormap.from_list("inclusions", [RED, ORANGE, LIGHT_BLUE, BLUE])
 
 
 def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
@@ -60,7 +65,7 @@ def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
             caption += f"There are no ground tracks: {error}"
     colors = [get_color(region) for region in regions.tolist()]
     relay_markers = axes.scatter(longitudes, latitudes, 14, colors, linewidths=0, zorder=3)
-    entries.append((relay_markers, "Relays"))
+    entries.append((relay_markers, "Relays, coloured by region"))
     for region, name in enumerate(names[:MAX_LABELED_REGION_COUNT]):
         if (members := np.flatnonzero(regions == region)).size:
             top = members[latitudes[members].argmax()]
@@ -156,7 +161,9 @@ def _draw_details(
         east_deg = (east_deg - east_deg.mean()) * np.cos(np.radians(north_deg.mean()))
         points_km = np.radians([east_deg, north_deg - north_deg.mean()]) * MEAN_RADIUS_KM
         size = min(600 / is_member.sum(), 12)
-        markers = axes.scatter(*points_km, size, inclusion_counts[is_member], norm=norm, lw=0)
+        markers = axes.scatter(
+            *points_km, size, inclusion_counts[is_member], cmap=INCLUSION_COLORS, norm=norm, lw=0
+        )
         limit_km = max(1.15 * np.abs(points_km).max(), 1)
         axes.set(xlim=(-limit_km, limit_km), ylim=(-limit_km, limit_km), aspect="equal")
         axes.set_title(shorten_label(names[region], 14), fontsize=7.5, loc="center", pad=3)

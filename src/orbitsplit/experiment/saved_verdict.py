@@ -1,0 +1,71 @@
+"""A run's `verdict.json`, which is valid only while the records and the checker are unchanged."""
+
+import hashlib
+import os
+import re
+from pathlib import Path
+from typing import Any
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.output_directory import (
+    INPUTS_FILE_NAME,
+    SCENARIO_FILE_NAME,
+    VERDICT_FILE_NAME,
+    read_json,
+    write_json,
+)
+
+DIGEST_KEY = "evidence_sha256"
+
+_CHECKER_DIRECTORY = Path(__file__).parent.parent / "verify"
+# The checker reads none of these entries of a run directory, nor any hidden one.
+_IGNORED_NAMES = frozenset(
+    ("figures", "inputs", "measures.json", "report.html", INPUTS_FILE_NAME, VERDICT_FILE_NAME)
+)
+# A cluster's worker verifies a job under its own paths to the input files.
+_PATH_SETTING = re.compile(rb"^\w*(path|factory) = .*$", re.MULTILINE)
+
+
+def save_verdict(run_directory: Path) -> None:
+    """Verify the run, and write the verdict with the digest of what was judged."""
+    from orbitsplit.verify import verify_run
+
+    digest = compute_evidence_digest(run_directory)  # First: a concurrent change invalidates it.
+    verdict = verify_run(run_directory).to_dict()
+    write_json(run_directory / VERDICT_FILE_NAME, verdict | {DIGEST_KEY: digest})
+
+
+def load_saved_verdict(run_directory: Path) -> dict[str, Any] | None:
+    """Return the saved `Verdict.to_dict()`, or None if it is absent, unreadable or stale."""
+    try:
+        verdict = read_json(run_directory / VERDICT_FILE_NAME, dict[str, Any])
+        is_current = verdict.get(DIGEST_KEY) == compute_evidence_digest(run_directory)
+    except (InputError, OSError):
+        return None
+    return verdict if is_current else None
+
+
+def compute_evidence_digest(run_directory: Path) -> str:
+    """Return one SHA-256 of the checker's source and of the names and bytes of the run's records."""
+    digest = hashlib.sha256()
+    for path in sorted(_CHECKER_DIRECTORY.glob("*.py")):
+        digest.update(path.read_bytes())
+    for name in sorted(_list_record_names(run_directory)):
+        content = (run_directory / name).read_bytes()
+        if name == SCENARIO_FILE_NAME:
+            content = _PATH_SETTING.sub(b"", content)
+        digest.update(b"%b\0%d\0" % (os.fsencode(name), len(content)))
+        digest.update(content)
+    return digest.hexdigest()
+
+
+def _list_record_names(directory: Path, prefix: str = "") -> list[str]:
+    names = []
+    for entry in list(os.scandir(directory)):
+        if entry.name.startswith(".") or prefix + entry.name in _IGNORED_NAMES:
+            continue
+        if entry.is_dir():
+            names += _list_record_names(Path(entry.path), f"{prefix}{entry.name}/")
+        elif entry.is_file():
+            names.append(prefix + entry.name)
+    return names
