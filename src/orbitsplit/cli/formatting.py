@@ -13,10 +13,12 @@ def format_duration(time_s: float) -> str:
 def list_status_cells(status: Mapping[str, Any]) -> list[str]:
     """Return simulated time, version, recall, aggregator and the cause of the wait."""
     version, recall = status.get("version"), status.get("macro_recall")
+    evaluated_version = status.get("evaluated_version")
+    suffix = "" if evaluated_version in (None, version) else f" at version {evaluated_version}"
     return [
         format_duration(status.get("time_s") or 0),
         "-" if version is None else str(version),
-        "-" if recall is None else f"{recall:.3f}",
+        "-" if recall is None else f"{recall:.3f}{suffix}",
         str(status.get("aggregator") or "-"),
         str(status.get("waiting_for") or "-"),
     ]

@@ -68,7 +68,7 @@ class _Progress:
         self._refresh_time_s = 0.0
         self._ended_names: set[str] = set()
         self._restart_counts: Counter[str] = Counter()
-        self._last_lines: dict[str, tuple[object, float]] = {}  # The version and time, by job.
+        self._last_lines: dict[str, tuple[object, float]] = {}  # Evaluated version and time.
 
     def update(self, jobs: Sequence[Job]) -> None:
         self._print_events(jobs)
@@ -84,9 +84,9 @@ class _Progress:
             return
         for name, status in statuses.items():
             version, line_time_s = self._last_lines.get(name, (None, self._start_time_s))
-            is_new_version = len(jobs) == 1 and status.get("version") != version
+            is_new_version = len(jobs) == 1 and status.get("evaluated_version") != version
             if status and (is_new_version or now_s - line_time_s >= MAX_LINE_INTERVAL_S):
-                self._last_lines[name] = (status.get("version"), now_s)
+                self._last_lines[name] = (status.get("evaluated_version"), now_s)
                 self._print_line(f"{name}: {describe_status(status)}")
 
     def _print_events(self, jobs: Sequence[Job]) -> None:

@@ -197,6 +197,7 @@ class Job:
             "wall_time_s": round(self._status_s - self._started_s, 3),
             "version": max(len(self._results.versions) - 1, 0),
             "macro_recall": evaluations[-1].macro_recall if evaluations else None,
+            "evaluated_version": len(evaluations) - 1 if evaluations else None,
             "aggregator": None if aggregator is None else names.format(aggregator),
             "replicas": [names.format(node) for node in simulation.progress.list_replicas()]
             if simulation

@@ -18,6 +18,7 @@ EMPTY_STATUS: dict[str, Any] = {
     "time_s": 0.0,
     "version": None,
     "macro_recall": None,
+    "evaluated_version": None,
     "aggregator": None,
     "replicas": [],
     "waiting_for": None,

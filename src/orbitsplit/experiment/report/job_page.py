@@ -88,12 +88,12 @@ def _plot_charts(run: Run, metrics: list[dict[str, Any]], measures: dict[str, An
     charts = []
     if metrics:
         charts.append(plot_recall_by_time(metrics, target, measures["target_version"]))
+    if "relays" in measures and (end_s := get_end_time_s(run)):
+        charts.append(plot_timeline(list_timeline_entries(run, end_s), region_names, end_s))
     if metrics and list_class_recalls(metrics[-1]):
         charts.append(plot_recall_by_species(metrics, run.info["class_names"]))
     if "relays" not in measures:
         return charts
-    if end_s := get_end_time_s(run):
-        charts.append(plot_timeline(list_timeline_entries(run, end_s), region_names, end_s))
     relays = measures["relays"]
     if measures["staleness"]["counts"]:
         charts += [plot_inclusion(relays, region_names), plot_outcomes(measures)]
