@@ -1,7 +1,7 @@
 """The top level of a scenario."""
 
 import os
-from typing import Annotated, Any, get_args
+from typing import Annotated, Any
 
 import msgspec
 from msgspec import Meta
@@ -60,18 +60,3 @@ def convert_to_toml(value: object) -> Any:
     if hasattr(value, "tolist"):  # A NumPy scalar or array.
         return value.tolist()
     return value
-
-
-def _move_bounds_into_unions() -> None:
-    """Rewrite `Annotated[T | None, Meta(ge=0)]`, which msgspec rejects, to bound `T` alone."""
-    for section in Section.__subclasses__():
-        for name, annotation in section.__annotations__.items():
-            arguments = get_args(annotation)
-            if arguments and arguments[0] in (int | None, float | None):
-                union, meta = arguments
-                bounded: Any = Annotated[get_args(union)[0], meta]
-                description = Meta(description=meta.description)
-                section.__annotations__[name] = Annotated[bounded | None, description]
-
-
-_move_bounds_into_unions()

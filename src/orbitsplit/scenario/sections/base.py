@@ -1,6 +1,16 @@
 """The base class of all scenario tables."""
 
+from typing import Annotated
+
 import msgspec
+from msgspec import Meta
+
+# msgspec accepts no bound on `T | None`, so an optional field bounds `T` through an alias.
+PositiveInteger = Annotated[int, Meta(ge=1)]
+PositiveFloat = Annotated[float, Meta(gt=0)]
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+PositiveFraction = Annotated[float, Meta(gt=0, le=1)]
+LossFraction = Annotated[float, Meta(ge=0, lt=1)]
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -4,7 +4,12 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from orbitsplit.scenario.sections.base import Section
+from orbitsplit.scenario.sections.base import (
+    PositiveFloat,
+    PositiveFraction,
+    PositiveInteger,
+    Section,
+)
 
 Trigger = Literal[
     "acknowledged",
@@ -38,7 +43,7 @@ class Stop(Section):
         int, Meta(ge=1, description="Training stops when this version commits.")
     ] = 100
     max_time_s: Annotated[
-        float | None, Meta(gt=0, description="Training stops at this simulated time.")
+        PositiveFloat | None, Meta(description="Training stops at this simulated time.")
     ] = None
     max_commit_gap_s: Annotated[
         float,
@@ -108,7 +113,7 @@ class Fault(Section):
         ),
     ] = 0.0
     every_s: Annotated[
-        float | None, Meta(gt=0, description="Repeats the fault with this period.")
+        PositiveFloat | None, Meta(description="Repeats the fault with this period.")
     ] = None
     trigger: Annotated[Trigger | None, Meta(description="The event that fires the fault.")] = None
     occurrence: Annotated[
@@ -126,19 +131,20 @@ class Fault(Section):
         ),
     ] = ("aggregator",)
     count: Annotated[
-        int | None, Meta(ge=1, description="Only this many of the targets, drawn by the seed.")
+        PositiveInteger | None,
+        Meta(description="Only this many of the targets, drawn by the seed."),
     ] = None
     fraction: Annotated[
-        float | None,
-        Meta(gt=0, le=1, description="Only this fraction of the targets, drawn by the seed."),
+        PositiveFraction | None,
+        Meta(description="Only this fraction of the targets, drawn by the seed."),
     ] = None
     disk: Annotated[
         Literal["intact", "empty", "old"],
         Meta(description="The disk after a crash; `old` is as it was one round earlier."),
     ] = "intact"
-    duration_s: Annotated[float | None, Meta(gt=0, description="Absent: the fault never ends.")] = (
-        None
-    )
+    duration_s: Annotated[
+        PositiveFloat | None, Meta(description="Absent: the fault never ends.")
+    ] = None
     rate_factor: Annotated[
         float, Meta(ge=0, lt=1, description="A `link_outage` multiplies the rates by this.")
     ] = 0.0

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from orbitsplit.scenario.sections.base import Section
+from orbitsplit.scenario.sections.base import Fraction, LossFraction, PositiveFloat, Section
 
 
 class Impairment(Section):
@@ -19,10 +19,10 @@ class Impairment(Section):
         Meta(description="Only the links of this region's relays. Absent: all links of the tier."),
     ] = None
     loss_fraction: Annotated[
-        float | None, Meta(ge=0, lt=1, description="Replaces `links.loss_fraction`.")
+        LossFraction | None, Meta(description="Replaces `links.loss_fraction`.")
     ] = None
     duplicate_fraction: Annotated[
-        float | None, Meta(ge=0, le=1, description="Replaces `links.duplicate_fraction`.")
+        Fraction | None, Meta(description="Replaces `links.duplicate_fraction`.")
     ] = None
     latency_s: Annotated[float, Meta(ge=0, le=3600, description="Added to every message.")] = 0.0
     late_fraction: Annotated[
@@ -112,9 +112,8 @@ class Round(Section):
         int, Meta(ge=0, description="A contribution whose base is more versions behind is refused.")
     ] = 4
     step_timeout_s: Annotated[
-        float | None,
+        PositiveFloat | None,
         Meta(
-            gt=0,
             description="A relay waits this long for a sensor's reply. Absent: 1.25 times what its slowest sensor needs.",
         ),
     ] = None
