@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import soundfile
 
+from orbitsplit.cli.formatting import describe_status
 from orbitsplit.cli.main import get_exit_status
 
 QUICK_OPTIONS = ("--no-verify", "--no-report", "--processes", 1)
@@ -47,6 +48,21 @@ def test_history_prints_json_lines(reference_run, start_command, options, key):
     lines = start_command("history", reference_run[0], *options).expect_exit(0).stdout.splitlines()
     assert lines
     assert all(key in json.loads(line) for line in lines)
+
+
+def test_history_of_one_contribution_is_in_causal_order(reference_run, start_command):
+    command = start_command("history", reference_run[0], "--contribution", "relay-3.v1")
+    names = [json.loads(line)["event"] for line in command.expect_exit(0).stdout.splitlines()]
+    expected_names = ["version_adopted", "training_started", "step_sent", "step_applied"]
+    expected_names += ["training_finished", "contribution_sent", "upload_sent"]
+    expected_names += ["contribution_acknowledged", "contribution_merged"]
+    assert [name for name in dict.fromkeys(names) if name in expected_names] == expected_names
+
+
+def test_progress_names_the_version_of_a_lagging_recall():
+    status = {"version": 3, "macro_recall": 0.25, "evaluated_version": 2}
+    assert "version 3, recall 0.250 at version 2," in describe_status(status)
+    assert "version 3, recall 0.250," in describe_status(status | {"evaluated_version": 3})
 
 
 def test_verify_exits_with_1_on_a_violation(reference_run, start_command, tmp_path):

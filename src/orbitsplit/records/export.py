@@ -77,6 +77,8 @@ def _sort_history(rows: Iterable[Row]) -> list[Row]:
             sensor_rows.append(row)
         else:
             (relay_rows if isinstance(row, events.RelayRow) else reader_rows).append(row)
+    # A trainer that runs ahead of the clock logs a round before its relay logs the adoption.
+    relay_rows.sort(key=lambda row: not isinstance(row, events.RelayAdopted))
     relay_rows.sort(key=attrgetter("relay"))
     sensor_rows.sort(key=attrgetter("sensor"))
     return sorted(reader_rows + relay_rows + sensor_rows, key=attrgetter("time_us"))
