@@ -7,7 +7,7 @@ import pytest
 
 from orbitsplit.experiment.output_directory import lock_directory
 from orbitsplit.experiment.report import write_report
-from orbitsplit.experiment.report.sweep_charts import compute_band
+from orbitsplit.experiment.report.sweep_charts import choose_styles, compute_band
 from orbitsplit.experiment.report.sweep_jobs import JobGroup, JobResult, group_jobs
 
 
@@ -64,6 +64,12 @@ def test_median_counts_an_unreached_job_as_slowest_and_ignores_a_failed_one():
     unreached, failed = create_job("target not reached"), create_job("failed")
     assert JobGroup("", [*reached, unreached, failed]).compute_median_target_time_s() == 30
     assert JobGroup("", [*reached, unreached, unreached]).compute_median_target_time_s() is None
+
+
+def test_line_style_shows_the_last_of_two_swept_keys():
+    jobs = [create_job(variant=name, cut=cut) for name in "ab" for cut in (1, 2)]
+    assert choose_styles(group_jobs(jobs)) == [(0, 0), (0, 1), (1, 0), (1, 1)]
+    assert choose_styles(group_jobs(jobs[:2])) == [(0, 0), (1, 0)]
 
 
 def test_labels_omit_seeds_and_keep_ambiguous_keys_whole():

@@ -87,7 +87,9 @@ def _plot_charts(run: Run, metrics: list[dict[str, Any]], measures: dict[str, An
     target, region_names = run.settings["stop"]["target_macro_recall"], run.info["region_names"]
     charts = []
     if metrics:
-        charts.append(plot_recall_by_time(metrics, target, measures["target_version"]))
+        charts.append(
+            plot_recall_by_time(metrics, run.settings["stop"], measures["target_version"])
+        )
     if "relays" in measures and (end_s := get_end_time_s(run)):
         charts.append(plot_timeline(list_timeline_entries(run, end_s), region_names, end_s))
     if metrics and list_class_recalls(metrics[-1]):

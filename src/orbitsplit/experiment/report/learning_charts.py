@@ -38,7 +38,9 @@ def select_time_axis(metrics: Metrics) -> tuple[list[float], str]:
     return [row["version"] for row in metrics], "Version"
 
 
-def plot_recall_by_time(metrics: Metrics, target: float, target_version: int | None) -> Chart:
+def plot_recall_by_time(
+    metrics: Metrics, stop: dict[str, Any], target_version: int | None
+) -> Chart:
     rows: Metrics = [
         {key: row[key] for key in ("version", "time_s", "macro_recall", "accuracy")}
         | {"worst_species_recall": min(list_class_recalls(row).values(), default=None)}
@@ -58,8 +60,11 @@ def plot_recall_by_time(metrics: Metrics, target: float, target_version: int | N
         size = 3 if len(rows) <= 100 else 0
         (line,) = axes.plot(times, values, markersize=size, clip_on=False, **style)
         entries.append((line, label))
-    if target:
+    if target := stop["target_macro_recall"]:
         entries.append(draw_target(axes, target))
+    if target and (floor := stop["min_class_recall"]):
+        line = axes.axhline(floor, color=RED, linewidth=0.8, linestyle=":", zorder=1)
+        entries.append((line, f"Floor {floor:g}"))
     for time, row in zip(times, rows, strict=True):
         if row["version"] == target_version:
             (marker,) = axes.plot(
@@ -68,8 +73,10 @@ def plot_recall_by_time(metrics: Metrics, target: float, target_version: int | N
             entries.append((marker, f"Reached at version {target_version}"))
     axes.set(xlabel=time_label, ylabel="Score on the test set", xlim=(0, None), ylim=(0, None))
     axes.grid(axis="y")
-    add_legend(figure, entries, len(entries))
+    add_legend(figure, entries, len(entries) if len(entries) <= 5 else 3)
     caption = "Each version is evaluated on the whole test set."
+    if target:
+        caption += " The target must hold at two successive versions."
     return Chart("recall_by_time", "Recall against simulated time", caption, figure, rows)
 
 

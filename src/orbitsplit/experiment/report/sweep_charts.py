@@ -66,6 +66,21 @@ def compute_band(jobs: list[JobResult], column: str) -> dict[str, np.ndarray]:
     }
 
 
+def choose_styles(groups: list[JobGroup]) -> list[tuple[int, int]]:
+    """Return each group's colour index and line style index.
+
+    If the palettes suffice, the line style shows the last of several swept keys.
+    """
+    prefixes = list(dict.fromkeys(group.values[:-1] for group in groups))
+    suffixes = list(dict.fromkeys(group.values[-1:] for group in groups))
+    if 1 < len(prefixes) <= len(COLORS) and len(suffixes) <= len(LINE_STYLES):
+        return [
+            (prefixes.index(group.values[:-1]), suffixes.index(group.values[-1:]))
+            for group in groups
+        ]
+    return [(index % len(COLORS), index // len(COLORS)) for index in range(len(groups))]
+
+
 def _plot_bands(
     groups: list[JobGroup], name: str, title: str, column: str, label: str, scale: float
 ) -> Chart:
@@ -77,8 +92,9 @@ def _plot_bands(
     entries: list[tuple[Artist, str]] = []
     partial_states: set[str] = set()
     rows = []
-    for index, group in enumerate(groups):
-        color, style = get_color(index), LINE_STYLES[index // len(COLORS) % len(LINE_STYLES)]
+    for index, (color_index, style_index) in enumerate(choose_styles(groups)):
+        group = groups[index]
+        color, style = get_color(color_index), LINE_STYLES[style_index % len(LINE_STYLES)]
         jobs = [job for job in group.jobs if job.metrics]
         complete_jobs = [job for job in jobs if job.is_complete]
         band = compute_band(complete_jobs, column) if complete_jobs else {}

@@ -61,6 +61,7 @@ class JobGroup:
 
     label: str
     jobs: list[JobResult]
+    values: tuple[str, ...] = ()  # of the keys that differ between groups
 
     def compute_median_target_time_s(self) -> float | None:
         """Return the median over the complete jobs, or None unless most reached the target."""
@@ -96,11 +97,11 @@ def group_jobs(jobs: list[JobResult]) -> list[JobGroup]:
         key: "" if key == "variant" else f"{name if names.count(name) == 1 else key} = "
         for key, name in zip(keys, names, strict=True)
     }
-    groups: dict[str, JobGroup] = {}
+    groups: dict[tuple[str, ...], JobGroup] = {}
     for job in jobs:
-        values = [job.settings.get(key) for key in keys]
+        values = tuple(repr(job.settings.get(key)) for key in keys)
         parts = (prefixes[key] + format_setting(job.settings.get(key)) for key in keys)
-        group = groups.setdefault(repr(values), JobGroup(", ".join(parts) or "all jobs", []))
+        group = groups.setdefault(values, JobGroup(", ".join(parts) or "all jobs", [], values))
         group.jobs.append(job)
     return list(groups.values())
 
