@@ -58,8 +58,14 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
             f"reached the target at version {summary['target_version']}, "
             f"simulated {format_duration(summary['target_time_s'])}"
         )
+    elif summary["status"] == "finished":
+        outcome = "finished"
     else:
-        outcome = "finished" if summary["status"] == "finished" else "did not reach the target"
+        outcome = "did not reach the target"
+    if (recall := summary.get("final_macro_recall")) is not None:
+        outcome += f"; final macro recall {recall:.3f}"
+    if (recall := summary.get("final_min_class_recall")) is not None:
+        outcome += f", worst species {recall:.3f}"
     return (
         f"{outcome}; {summary['version_count']} versions in "
         f"{format_duration(summary['simulated_time_s'])} simulated, "

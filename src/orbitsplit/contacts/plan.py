@@ -67,6 +67,11 @@ class ContactPlan:
             self._select_crosslinks(0), self.satellite_count
         )
 
+    def get_end_us(self) -> int | None:
+        """Return the end of a plan file's last contact, or None if the plan has no end."""
+        source = self.blocks.source
+        return int(source.contacts["end_us"].max()) if isinstance(source, TableSource) else None
+
     def prepare(self, until_us: int) -> None:
         """Compute the plan through `until_us`, so that other processes find it in the cache."""
         while self._prepared_block_count * BLOCK_US <= until_us:

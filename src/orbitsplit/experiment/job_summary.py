@@ -104,6 +104,7 @@ def summarize_job(
         "final_digest": versions[-1]["digest"] if versions else None,
         "final_accuracy": evaluations[-1].accuracy if evaluations else None,
         "final_macro_recall": evaluations[-1].macro_recall if evaluations else None,
+        "final_min_class_recall": min(evaluations[-1].recalls) if evaluations else None,
         "simulated_time_s": to_seconds(end_us),
         "trained_clip_count": sum(version["clip_count"] for version in versions),
         "pass_window_s": to_seconds(world.timing.pass_window_us),

@@ -10,7 +10,6 @@ from orbitsplit.experiment.preview_contacts import (
     RelayCycles,
     choose_horizon_us,
     estimate_cycles,
-    get_plan_end_us,
     load_contacts,
     summarize_crosslinks,
     summarize_passes,
@@ -157,7 +156,7 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
         )
     if unheld := preview["skew"]["unheld_classes"]:
         warnings.append(f"no sensor holds {len(unheld)} of the species, first {unheld[0]!r}")
-    end_us = get_plan_end_us(world.plan)
+    end_us = world.plan.get_end_us()
     if end_us is not None and end_us < preview["costs"]["version_count"] * world.timing.round_us:
         warnings.append(
             f"the contact plan ends at {to_seconds(end_us):,.0f} s, after at most "

@@ -13,7 +13,6 @@ from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.contacts.graph import find_components
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.rows import Rows, concatenate_contacts, select_rows
-from orbitsplit.contacts.sources import TableSource
 from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.runtime.world import World
 from orbitsplit.units import SECOND_US, to_seconds
@@ -110,13 +109,7 @@ def choose_horizon_us(world: World) -> int:
     horizon_us = max(
         min(horizon_us, block_count * BLOCK_US), MIN_HORIZON_WINDOW_COUNT * plan.pass_window_us
     )
-    return min(horizon_us, MAX_HORIZON_US, get_plan_end_us(plan) or MAX_HORIZON_US)
-
-
-def get_plan_end_us(plan: ContactPlan) -> int | None:
-    """Return the end of a plan file's last contact, or None if the plan has no end."""
-    source = plan.blocks.source
-    return int(source.contacts["end_us"].max()) if isinstance(source, TableSource) else None
+    return min(horizon_us, MAX_HORIZON_US, plan.get_end_us() or MAX_HORIZON_US)
 
 
 def load_contacts(plan: ContactPlan, horizon_us: int) -> Rows:

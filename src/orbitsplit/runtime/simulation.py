@@ -331,9 +331,13 @@ class Simulation:
                 f"{progress.version} had non-finite or out-of-range values; lower training.learning_rate"
             )
         if has_timed_out and not (self._is_stopped and self._is_round_empty()):
+            cause = f"the round was waiting for {self.describe_wait()}"
+            end_us = self._world.plan.get_end_us()
+            if end_us is not None and end_us < self.now_us:
+                cause = f"the contact plan in constellation.path ends at {end_us // 10**6:,} s"
             raise JobError(
                 f"no version committed for stop.max_commit_gap_s = {limit_s:g} s after version "
-                f"{progress.version}; the round was waiting for {self.describe_wait()}"
+                f"{progress.version}; {cause}"
             )
 
     def _is_round_empty(self) -> bool:
