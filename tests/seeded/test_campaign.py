@@ -5,14 +5,21 @@ from tests.seeded.__main__ import REQUIRED_BRANCHES
 from tests.seeded.mutations import MUTATIONS, REPOSITORY
 from tests.seeded.trial import Trial
 
+MIN_SEED_COUNT = 90
+MAX_SEED_COUNT = 500
+
 
 def test_quick_campaign_keeps_the_promises_and_reaches_every_rare_branch():
+    # Any change of the protocol redraws the schedules, and the rarest branch takes about 100 seeds.
     branch_counts = Counter()
-    for seed in range(90):
+    for seed in range(MAX_SEED_COUNT):
         trial = Trial(seed)
         trial.run()
         branch_counts += trial.world.branch_counts
-    assert [name for name in REQUIRED_BRANCHES if not branch_counts[name]] == []
+        unreached = [name for name in REQUIRED_BRANCHES if not branch_counts[name]]
+        if seed + 1 >= MIN_SEED_COUNT and not unreached:
+            break
+    assert unreached == []
 
 
 def test_seed_replays():

@@ -119,6 +119,28 @@ def test_any_order_and_any_number_of_handoffs_give_the_same_bytes(world):
     assert len(versions) == 1
 
 
+def test_one_digest_of_an_id_is_merged_and_a_lower_base_is_superseded(world):
+    first = create_first_write(world)
+    ledger = Ledger(first.record.round, first.blobs, world.learner.merger, 4)
+    merged, duplicate = (create_submission(world, 0, 0, value) for value in (1, 2))
+    assert ledger.apply_submission(merged)
+    assert not ledger.apply_submission(duplicate)
+    assert ledger.get_outcome(merged.header).version == 1
+    assert ledger.get_outcome(duplicate.header).reason == "duplicate"
+    ledger.close_round(0)
+    assert ledger.apply_submission(create_submission(world, 0, 1, 3))
+    assert not ledger.apply_submission(merged)
+    assert ledger.get_outcome(merged.header).reason == "superseded"
+
+
+def test_replica_ignores_a_write_below_its_promise(world):
+    constellation = Constellation(world)
+    replica, installed = constellation.nodes[1][1]._replica, constellation.installed
+    assert replica.handle_prepare(m.Prepare(Term(0, 5, 2, 0), False, False), False).is_granted
+    status = replica.handle_write(m.Write(replace(installed.record, sequence=1), installed.blobs))
+    assert status.position == installed.record.get_position()
+
+
 def test_replica_never_stores_a_lower_record(world):
     constellation = Constellation(world)
     replica, installed = constellation.nodes[1][1]._replica, constellation.installed
