@@ -111,15 +111,18 @@ def run_mutation(name, seed_count):
         (package / file).write_text((package / file).read_text().replace(text, replacement))
 
         def run_python(*arguments):
-            environment = os.environ | {"PYTHONPATH": directory}
-            return subprocess.run(
+            search_path = os.pathsep.join([directory, os.environ.get("PYTHONPATH", "")])
+            process = subprocess.run(
                 [sys.executable, *arguments],
                 cwd=REPOSITORY,
-                env=environment,
+                env=os.environ | {"PYTHONPATH": search_path},
                 capture_output=True,
                 text=True,
                 check=False,
-            ).stdout.splitlines()
+            )
+            if process.returncode not in (0, 1) or not process.stdout:
+                sys.exit(f"{name}: {arguments} did not run:\n{process.stdout}{process.stderr}")
+            return process.stdout.splitlines()
 
         lines = run_python(
             "-m", "pytest", "-q", "-p", "no:cacheprovider", "tests/seeded/test_rules.py"
