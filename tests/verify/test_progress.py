@@ -72,6 +72,19 @@ def test_link_outage_of_all_relays(late, rate_factor, is_kept):
     assert late.verify_files().get_check("P4").passed == is_kept
 
 
+@pytest.mark.parametrize(
+    ("relays", "base_version", "is_kept"), [([0, 1], 2, True), ([0], 2, False), ([0, 1], 1, False)]
+)
+def test_gap_is_not_eligible_if_every_relay_diverged_on_the_latest_version(
+    late, relays, base_version, is_kept
+):
+    late.history += [
+        events.ContributionRefused(460_000_000, relay, base_version, b"zeros", "non_finite")
+        for relay in relays
+    ]
+    assert late.verify_files().get_check("P4").passed == is_kept
+
+
 def test_training_longer_than_the_interval_is_never_eligible(late):
     late.facts["training_duration_s"] = 300.0
     assert "no interval was eligible" in late.assert_clean().get_check("P4").detail

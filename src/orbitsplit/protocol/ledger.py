@@ -23,7 +23,6 @@ from orbitsplit.protocol.record import (
 SUPERSEDED = "superseded"
 DUPLICATE = "duplicate"
 UNKNOWN = "unknown"  # not an outcome: the aggregator has not received the payload
-DEFECTS = ("non_finite", "out_of_range")
 
 
 def create_first_round(version_file: bytes, state: bytes) -> tuple[RoundState, dict[bytes, bytes]]:

@@ -6,7 +6,7 @@ contradicts.
 """
 
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.ledger import DEFECTS, Ledger
+from orbitsplit.protocol.ledger import Ledger
 from orbitsplit.protocol.messages import (
     BootQuery,
     BootReply,
@@ -20,6 +20,7 @@ from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.observations import OutcomesReleased, VersionPublished
 from orbitsplit.protocol.record import Record, VersionInfo
 from orbitsplit.protocol.stored import StoredVersion
+from orbitsplit.records.events import DEFECTS
 
 RepliesByGateway = dict[int, list[OutcomeReply | BootReply]]
 

@@ -7,6 +7,8 @@ SHA-256 bytes. The integer tags and the field order are the stored format.
 
 import msgspec
 
+DEFECTS = ("non_finite", "out_of_range")  # the refusal reasons that mean divergence
+
 
 class Row(msgspec.Struct, array_like=True, gc=False):
     time_us: int

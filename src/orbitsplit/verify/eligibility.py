@@ -2,7 +2,8 @@
 
 An interval of 3W is eligible if at least half of the relays get contact with a live satellite
 during its first W, and one of those could fetch, train, upload and fetch again within it. "Could"
-assumes idle links, and transfers that resume in the next contact.
+assumes idle links, and transfers that resume in the next contact. A relay cannot train on a version
+on which its training diverged.
 """
 
 import bisect
@@ -11,7 +12,7 @@ import math
 from collections.abc import Iterator
 from operator import itemgetter
 
-from orbitsplit.records.events import FaultFired
+from orbitsplit.records.events import DEFECTS, ContributionRefused, FaultFired, RelayAdopted
 from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.evidence import Evidence
 from orbitsplit.verify.faults import is_disconnecting
@@ -23,6 +24,7 @@ from orbitsplit.verify.intervals import (
     merge_intervals,
 )
 from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.measures import list_commit_times
 
 Window = tuple[int, int, float]  # start_us, end_us and kbit_s of a usable part of a contact
 
@@ -81,6 +83,7 @@ class Eligibility:
             for uplink, downlink in zip(self._uplinks, self._downlinks, strict=True)
         ]
         self._covered_starts = intersect_majority(self._contact_starts)
+        self._diverged_periods = _list_diverged_periods(evidence)
         first_sensor = first_relay + names.relay_count
         self._sensor_outages = [
             fault
@@ -110,7 +113,9 @@ class Eligibility:
         min_step_us = max(1, self._window_us // _MAX_STEPS_PER_PASS_WINDOW)
         bound_us = NEVER_US
         for relay, starts in enumerate(self._contact_starts):
-            relay_bound_us = find_time_inside(starts, time_us)
+            relay_bound_us = find_time_outside(
+                self._diverged_periods[relay], find_time_inside(starts, time_us)
+            )
             if relay_bound_us == time_us:
                 # The cycle's end never falls as its start rises, so earlier starts cannot fit.
                 excess_us = self._find_cycle_end_us(relay, time_us) - time_us - 3 * self._window_us
@@ -144,6 +149,21 @@ class Eligibility:
                 if (usable_kbit_s := min(kbit_s * factor, budget_kbit_s)) > 0:
                     relay_windows.append((part_start_us, part_end_us, usable_kbit_s))
         return [_Link(relay_windows) for relay_windows in windows]
+
+
+def _list_diverged_periods(evidence: Evidence) -> list[list[Interval]]:
+    """Return, for each relay, when the latest version was the base of its defective contribution."""
+    commits = [(0, 0), *list_commit_times(evidence.get_rows(RelayAdopted))]
+    ends_us = [*(time_us for time_us, _ in commits[1:]), NEVER_US]
+    latest_periods = {
+        version: (start_us, end_us)
+        for (start_us, version), end_us in zip(commits, ends_us, strict=True)
+    }
+    periods: list[list[Interval]] = [[] for _ in range(evidence.names.relay_count)]
+    for row in evidence.get_rows(ContributionRefused):
+        if row.reason in DEFECTS and row.base_version in latest_periods:
+            periods[row.relay].append(latest_periods[row.base_version])
+    return [merge_intervals(relay_periods) for relay_periods in periods]
 
 
 def _split_contact(
