@@ -25,10 +25,14 @@ MUTATIONS = {
     ),
     "replica_trusts_stored_blobs": (
         "protocol/replica.py",
-        "len(self.read_blobs(omitted)) < len(omitted)",
-        "not all(self._context.read(format_blob_key(digest)) for digest in omitted)",
+        "read_blob(self._context.read, digest) is None",
+        "self._context.read(format_blob_key(digest)) is None",
     ),
-    "corrupt_replica_votes": ("protocol/replica.py", "self.is_corrupt = True", "pass"),
+    "corrupt_replica_keeps_running": (
+        "protocol/replica.py",
+        "context.report(CorruptionDetected(context.now_us, context.node))",
+        "pass",
+    ),
     "replica_ignores_its_promise": (
         "protocol/replica.py",
         " or not self.accept_term(record.term):",

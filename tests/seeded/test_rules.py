@@ -12,6 +12,7 @@ from tests.seeded.trial import Trial
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.ledger import Ledger
+from orbitsplit.protocol.observations import CorruptionDetected
 from orbitsplit.protocol.record import Member, Term, compute_digest
 from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.satellite import Satellite
@@ -80,6 +81,8 @@ class Constellation:
                 effects = context.take_effects()
                 self.files.commit(node, self.now_us, effects.stores, True)
                 self.observations += effects.observations
+                if any(isinstance(row, CorruptionDetected) for row in effects.observations):
+                    self.boot_node(node)
 
     def get_aggregator(self):
         return [row for row in self.observations if isinstance(row, events.TermStarted)][

@@ -78,7 +78,7 @@ class Election:
         self, cause: str, handoff: Handoff | None = None, *, is_pre_vote: bool = False
     ) -> None:
         replica, context = self._replica, self._context
-        if replica.record is None or replica.is_corrupt:
+        if replica.record is None:
             return
         highest = max(self._highest_term, replica.promised_term)
         term = Term(highest.epoch, highest.counter + 1, *replica.member)
@@ -139,11 +139,7 @@ class Election:
             self._finish_campaign(campaign)
             return
         self._context.count_branch("takeover_fetches_blobs")
-        # This replica's own copy is corrupt if it is the holder; then any voter may have one.
-        holders = {campaign.record_holder}
-        if campaign.record_holder == self._context.node:
-            holders = {member.satellite for member in campaign.voters}
-        self._network.multicast(holders, BlobQuery(tuple(missing)))
+        self._network.send(campaign.record_holder, BlobQuery(tuple(missing)))
         self._extend_campaign()
 
     def _finish_campaign(self, campaign: Campaign) -> None:

@@ -62,8 +62,14 @@ class PayloadCreated(Row, tag=106):
     payload: bytes
 
 
+class CorruptionDetected(Row, tag=107):
+    """A replica cannot supply its record, so it must restart as a new member."""
+
+    satellite: int
+
+
 Observation = (
     HandoffStarted | HandoffArrived | TermStarted | ReplicasChanged | WriteObserved
     | SuccessorChosen | CommitStarted | VersionPublished | OutcomesReleased | RelayObserved
-    | PayloadCreated
+    | PayloadCreated | CorruptionDetected
 )  # fmt: skip

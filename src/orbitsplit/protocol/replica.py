@@ -9,6 +9,7 @@ from collections.abc import Iterable
 
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import Prepare, Promise, ReplicaStatus, Write
+from orbitsplit.protocol.observations import CorruptionDetected
 from orbitsplit.protocol.record import (
     NO_POSITION,
     NO_TERM,
@@ -32,9 +33,6 @@ class Replica:
         # An earlier incarnation's record is never served, but nothing lower may replace it.
         self.promised_term = self._disk_record.term if self._disk_record else NO_TERM
         self.last_contact_us = context.now_us  # with an aggregator or a candidate
-        # A blob of `record` is corrupt. No candidate could adopt that record, so the replica
-        # takes part in no election until it has stored another.
-        self.is_corrupt = False
 
     def get_position(self) -> Position:
         return self.record.get_position() if self.record else NO_POSITION
@@ -45,14 +43,19 @@ class Replica:
         )
 
     def read_blobs(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
-        """Return those of the blobs with `digests` that are intact on this disk."""
-        blobs = {}
+        """Return the intact blobs with `digests`, for a takeover.
+
+        If a blob of this replica's record is corrupt, the satellite asks to be restarted.
+        Otherwise every candidate could adopt that record, and wait for the blob for ever.
+        """
+        context, blobs = self._context, {}
         for digest in digests:
-            if (blob := read_blob(self._context.read, digest)) is not None:
+            if (blob := read_blob(context.read, digest)) is not None:
                 blobs[digest] = blob
             elif self.record and digest in self.record.list_blob_digests():
-                self._context.count_branch("corrupt_blob_found")
-                self.is_corrupt = True
+                context.count_branch("corrupt_blob_found")
+                context.report(CorruptionDetected(context.now_us, context.node))
+                break
         return blobs
 
     def accept_term(self, term: Term) -> bool:
@@ -87,14 +90,13 @@ class Replica:
             return self.get_status()
         # A blob that an earlier write stored is read again, because it may be corrupt by now.
         omitted = [digest for digest in record.list_blob_digests() if digest not in write.blobs]
-        if len(self.read_blobs(omitted)) < len(omitted):
+        if any(read_blob(self._context.read, digest) is None for digest in omitted):
             return self.get_status(is_missing_blobs=True)
         for digest, blob in write.blobs.items():
             self._context.store(format_blob_key(digest), blob)
         self._delete_unused_blobs(record)
         self._context.store(RECORD_KEY, seal(encode(record)))
         self.record = self._disk_record = record
-        self.is_corrupt = False
         return self.get_status()
 
     def _delete_unused_blobs(self, record: Record) -> None:

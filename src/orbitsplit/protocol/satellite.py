@@ -107,7 +107,7 @@ class Satellite:
                 self._follow_term(is_accepted)
             case m.Probe():
                 network.send(source, replica.get_status())
-            case m.Prepare() if not replica.is_corrupt:
+            case m.Prepare():
                 promise = replica.handle_prepare(message, self._aggregator is not None)
                 network.send(source, promise, "handoff" if message.is_handoff else "control")
                 self._follow_term(promise.is_granted and not message.is_pre_vote)

@@ -203,6 +203,9 @@ class Simulation:
             self._experimenter.record_event(observation)
         elif isinstance(observation, o.PayloadCreated):
             self._experimenter.save_payload(observation)
+        elif isinstance(observation, o.CorruptionDetected):
+            if observation.satellite not in self.supervisor.down_until_us:
+                self.crash_unplanned([observation.satellite])
         elif isinstance(observation, o.WriteObserved):
             self._watch_quorum()
         elif isinstance(observation, o.VersionPublished):
