@@ -4,6 +4,9 @@ The launcher may have threads, or may have used PyTorch's thread pool, so it can
 It starts this module in a fresh interpreter instead, with the arguments SOCKET_DESCRIPTOR and
 LAUNCHER_PID. Each child leads its own process group, which the server kills and reaps before it
 reports the child's result: a resumed job never meets a process of the previous attempt.
+
+The exception is a job that completes and leaves its hosts idle. Its child takes the next job, unless
+the launcher first sends `KillIdle`.
 """
 
 import contextlib
@@ -13,6 +16,7 @@ import select
 import signal
 import socket
 import sys
+from dataclasses import dataclass
 from typing import NoReturn
 
 import msgspec
@@ -30,6 +34,23 @@ class TaskStarted(msgspec.Struct, tag=True):
 
 class TaskEnded(msgspec.Struct, tag=True):
     result: TaskResult
+    is_idle: bool = False  # The task's processes are still there, and wait for another job.
+
+
+class StartTask(msgspec.Struct, tag=True):
+    task: Task
+
+
+class KillIdle(msgspec.Struct, tag=True):
+    pass
+
+
+@dataclass
+class _Child:
+    channel: socket.socket
+    task: Task | None  # None while it is idle.
+    result: TaskResult | None = None
+    has_closed_channel: bool = False
 
 
 class ForkServer:
@@ -42,53 +63,77 @@ class ForkServer:
         gc.enable()
         self._tasks = tasks
         self._connection = connection
-        self._children: dict[int, tuple[Task, int]] = {}  # By pid, with the result's descriptor.
+        self._children: dict[int, _Child] = {}  # By pid.
         self._wakeup_reader, self._wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.set_wakeup_fd(self._wakeup_writer, warn_on_full_buffer=False)
 
     def serve_tasks(self) -> None:
         try:
-            while True:
-                readable = select.select([self._connection.fileno(), self._wakeup_reader], [], [])[
-                    0
-                ]
-                if self._wakeup_reader in readable:
-                    os.read(self._wakeup_reader, 65536)
-                    self._reap_children()
-                if self._connection.fileno() in readable:
-                    message = self._connection.recv(MAX_MESSAGE_BYTE_COUNT)
-                    if not message:
-                        return
-                    self._fork_task(msgspec.msgpack.decode(message, type=Task))
+            while self._handle_events():
+                pass
         except ConnectionError:
             return
         finally:
-            for pid in self._children:
-                _kill_process_group(pid)
-            for pid in self._children:
-                _reap_process_group(pid)
+            self._kill_children(list(self._children))
+
+    def _handle_events(self) -> bool:
+        """Return whether the launcher is still connected."""
+        pids = {
+            child.channel.fileno(): pid
+            for pid, child in self._children.items()
+            if not child.has_closed_channel
+        }
+        descriptors = [self._connection.fileno(), self._wakeup_reader, *pids]
+        readable = select.select(descriptors, [], [])[0]
+        for descriptor in pids.keys() & readable:
+            self._receive_result(pids[descriptor])
+        if self._wakeup_reader in readable:
+            os.read(self._wakeup_reader, 65536)
+            self._reap_children()
+        if self._connection.fileno() in readable:
+            if not (data := self._connection.recv(MAX_MESSAGE_BYTE_COUNT)):
+                return False
+            self._handle_request(msgspec.msgpack.decode(data, type=StartTask | KillIdle))
+        return True
+
+    def _handle_request(self, request: StartTask | KillIdle) -> None:
+        idle_pids = [pid for pid, child in self._children.items() if child.task is None]
+        if isinstance(request, KillIdle):
+            self._kill_children(idle_pids)
+        elif idle_pids and request.task.kind == "job":
+            child = self._children[idle_pids[0]]
+            child.task = request.task
+            with contextlib.suppress(ConnectionError):  # Reaping it reports the task as lost.
+                child.channel.send(msgspec.msgpack.encode(request.task))
+            self._send(TaskStarted(request.task, idle_pids[0]))
+        else:
+            self._fork_task(request.task)
 
     def _fork_task(self, task: Task) -> None:
         self._tasks.preload_inputs(task)
         gc.freeze()  # A collection in a child would otherwise copy every inherited page.
         sys.stdout.flush()
         server_pid = os.getpid()
-        result_descriptor = os.memfd_create("task-result")
-        try:
-            pid = os.fork()
-        except OSError as error:
-            os.close(result_descriptor)
-            self._send(TaskEnded(TaskResult(task=task, outcome="failed", reason=f"fork: {error}")))
-            return
-        if pid == 0:
-            self._run_child(task, server_pid, result_descriptor)
+        channel, child_channel = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with child_channel:
+            try:
+                pid = os.fork()
+            except OSError as error:
+                channel.close()
+                result = TaskResult(task=task, outcome="failed", reason=f"fork: {error}")
+                self._send(TaskEnded(result))
+                return
+            if pid == 0:
+                channel.close()
+                self._run_child(task, server_pid, child_channel)
         with contextlib.suppress(ProcessLookupError, PermissionError):
             os.setpgid(pid, pid)  # The child does the same; either can be first.
-        self._children[pid] = (task, result_descriptor)
+        channel.setblocking(False)
+        self._children[pid] = _Child(channel, task)
         self._send(TaskStarted(task, pid))
 
-    def _run_child(self, task: Task, server_pid: int, result_descriptor: int) -> NoReturn:
+    def _run_child(self, task: Task, server_pid: int, channel: socket.socket) -> NoReturn:
         try:
             die_with_parent(server_pid)
             os.setpgid(0, 0)
@@ -97,12 +142,29 @@ class ForkServer:
             self._connection.close()
             os.close(self._wakeup_reader)
             os.close(self._wakeup_writer)
-            for _, descriptor in self._children.values():
-                os.close(descriptor)
-            os.write(result_descriptor, msgspec.msgpack.encode(self._tasks.execute_task(task)))
-            sys.stdout.flush()
+            for child in self._children.values():
+                child.channel.close()
+            for result, is_idle in self._tasks.execute_tasks(task, lambda: _receive_task(channel)):
+                sys.stdout.flush()
+                channel.send(msgspec.msgpack.encode(TaskEnded(result, is_idle)))
         finally:
             os._exit(0)
+
+    def _receive_result(self, pid: int) -> None:
+        child = self._children[pid]
+        try:
+            data = child.channel.recv(MAX_MESSAGE_BYTE_COUNT)
+        except (BlockingIOError, ConnectionError):
+            return
+        child.has_closed_channel = not data
+        if data:
+            message = msgspec.msgpack.decode(data, type=TaskEnded)
+            if message.is_idle:
+                child.task = None
+                self._children[pid] = self._children.pop(pid)  # The launcher's order of reuse.
+                self._send(message)
+            else:
+                child.result = message.result
 
     def _reap_children(self) -> None:
         while True:
@@ -112,23 +174,35 @@ class ForkServer:
                 return
             if pid == 0:
                 return
-            if pid in self._children:
+            if child := self._children.get(pid):
                 _kill_process_group(pid)
                 _reap_process_group(pid)
-                self._send(TaskEnded(self._read_result(pid, wait_status)))
+                self._receive_result(pid)
+                self._children.pop(pid).channel.close()
+                if child.task:
+                    self._send(
+                        TaskEnded(child.result or _report_loss(child.task, pid, wait_status))
+                    )
 
-    def _read_result(self, pid: int, wait_status: int) -> TaskResult:
-        task, descriptor = self._children.pop(pid)
-        message = os.pread(descriptor, MAX_MESSAGE_BYTE_COUNT, 0)
-        os.close(descriptor)
-        if message:
-            return msgspec.msgpack.decode(message, type=TaskResult)
-        exit_code = os.waitstatus_to_exitcode(wait_status)
-        cause = f"signal {-exit_code}" if exit_code < 0 else f"exit status {exit_code}"
-        return TaskResult(task=task, outcome="lost", reason=f"process {pid} ended with {cause}")
+    def _kill_children(self, pids: list[int]) -> None:
+        for pid in pids:
+            _kill_process_group(pid)
+        for pid in pids:
+            _reap_process_group(pid)
+            self._children.pop(pid).channel.close()
 
     def _send(self, message: TaskStarted | TaskEnded) -> None:
         self._connection.send(msgspec.msgpack.encode(message))
+
+
+def _receive_task(channel: socket.socket) -> Task:
+    return msgspec.msgpack.decode(channel.recv(MAX_MESSAGE_BYTE_COUNT), type=Task)
+
+
+def _report_loss(task: Task, pid: int, wait_status: int) -> TaskResult:
+    exit_code = os.waitstatus_to_exitcode(wait_status)
+    cause = f"signal {-exit_code}" if exit_code < 0 else f"exit status {exit_code}"
+    return TaskResult(task=task, outcome="lost", reason=f"process {pid} ended with {cause}")
 
 
 def _kill_process_group(group_id: int) -> None:

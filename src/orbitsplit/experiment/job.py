@@ -1,8 +1,6 @@
 """Runs one job in the calling process, which becomes its coordinator."""
 
-import gc
 import os
-import resource
 import shutil
 import time
 from collections.abc import Iterator
@@ -21,9 +19,11 @@ from orbitsplit.protocol.stored import Reader
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.log import LogWriter, read_rows
+from orbitsplit.runtime.assignment import Assignment
 from orbitsplit.runtime.cluster.machines import MAX_CLUSTER_HOST_COUNT, AgentGroup, ClusterSpawner
 from orbitsplit.runtime.fleet import Fleet, LocalFleet
 from orbitsplit.runtime.host_files import RunFiles
+from orbitsplit.runtime.host_pool import HostPool, is_poolable
 from orbitsplit.runtime.host_process import count_free_descriptors
 from orbitsplit.runtime.placement import count_default_processes, place_nodes
 from orbitsplit.runtime.process_fleet import ProcessFleet
@@ -47,20 +47,27 @@ def execute_job(
     process_limit: int,
     resume: bool,
     cache_directory: Path | None,
+    pool: HostPool,
     agents: AgentGroup | None = None,
 ) -> dict[str, Any]:
-    """Run the job to its end and return its summary. The caller must have no other threads."""
-    started_s = time.monotonic()
-    return Job(build_world(scenario, cache_directory), run_directory.absolute(), started_s).run(
-        process_limit, resume, agents
-    )
+    """Run the job to its end and return its summary. The caller must have no other threads.
+
+    The job may take idle hosts from `pool`, and may leave its own there.
+    """
+    started = (time.monotonic(), pool.children.measure_cpu_time())
+    job = Job(build_world(scenario, cache_directory), run_directory.absolute(), pool, started)
+    return job.run(process_limit, resume, agents)
 
 
 class Job:
-    def __init__(self, world: World, run_directory: Path, started_s: float) -> None:
+    def __init__(
+        self, world: World, run_directory: Path, pool: HostPool, started: tuple[float, float]
+    ) -> None:
+        """`started` holds the wall time and the CPU time at which the job began."""
         self._world = world
         self._directory = run_directory
-        self._started_s = started_s
+        self._pool = pool
+        self._started_s, self._started_cpu_s = started
         self._status_s = 0.0
         self._state = "starting"
         self._fleet: Fleet | None = None
@@ -71,13 +78,13 @@ class Job:
         self._event_log = LogWriter(run_directory / "events.log")
         self._events = list(read_rows(self._event_log.path))
         world.prepare(0)
-        gc.freeze()  # a collection in a child would otherwise copy every inherited page
         self._results = Results(world, run_directory, self.show_progress)
 
     def run(self, process_limit: int, resume: bool, agents: AgentGroup | None) -> dict[str, Any]:
         world, failure, end_us = self._world, None, 0
         try:
             if world.scenario.training.scheme == "central":
+                self._pool.kill_hosts()
                 end_us = train_centrally(world, self._results, self.record_event)
             else:
                 self._simulate(process_limit, resume, agents)
@@ -98,13 +105,11 @@ class Job:
         except JobError as error:
             failure = failure or str(error)
         self._results.close()
+        self._event_log.close()
         shutil.rmtree(self._directory / "snapshots", ignore_errors=True)
-        usages = [
-            resource.getrusage(who) for who in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN)
-        ]
         summary = summarize_job(world, self._results, self._events, failure, end_us) | {
             "wall_time_s": round(time.monotonic() - self._started_s, 3),
-            "cpu_time_s": round(sum(usage.ru_utime + usage.ru_stime for usage in usages), 3),
+            "cpu_time_s": round(self._pool.children.measure_cpu_time() - self._started_cpu_s, 3),
             "process_count": self._process_count,
         }
         if self._cluster:
@@ -167,6 +172,7 @@ class Job:
         process_limit = min(process_limit, MAX_CLUSTER_HOST_COUNT) if agents else process_limit
         placement = place_nodes(world, process_limit)
         self._process_count = placement.host_count
+        self._pool.prepare_job(world, 0 if agents else placement.host_count)
         if agents:
             self._cluster = ClusterSpawner(world, placement, process_limit, self._directory, agents)
             self._fleet = ProcessFleet(world, placement, self._cluster, self.show_progress)
@@ -175,13 +181,14 @@ class Job:
                 world, RunFiles(world, self._directory, count_free_descriptors(1))
             )
         else:
-            self._fleet = ProcessFleet(
-                world, placement, ForkSpawner(world, placement, self._directory), self.show_progress
-            )
+            spawner = ForkSpawner(self._pool, Assignment(world, placement, self._directory))
+            self._fleet = ProcessFleet(world, placement, spawner, self.show_progress)
         self._simulation = Simulation(world, self._fleet, self)
         self._simulation.start(start_us, list(self._events))
         self._state = "running"
         self._simulation.run()
+        if isinstance(self._fleet, ProcessFleet) and not agents and is_poolable(world):
+            self._pool.idle_streams = self._fleet.release_hosts()
 
     def _write_status(self) -> None:
         self._status_s = time.monotonic()
@@ -206,6 +213,7 @@ class Job:
             "coordinator_pid": os.getpid(),
             "evaluator_pid": self._results.evaluator.pid,
             "processes": self._fleet.describe_processes() if self._fleet else [],
+            "idle_process_count": len(self._pool.idle_streams),
         }
         write_atomically(self._directory / "status.json", msgspec.json.encode(status))
 

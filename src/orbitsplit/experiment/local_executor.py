@@ -16,7 +16,13 @@ import msgspec
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import Resources, can_fit, estimate_resources, measure_machine
 from orbitsplit.experiment.executor import Task, TaskResult
-from orbitsplit.experiment.fork_server import MAX_MESSAGE_BYTE_COUNT, TaskEnded, TaskStarted
+from orbitsplit.experiment.fork_server import (
+    MAX_MESSAGE_BYTE_COUNT,
+    KillIdle,
+    StartTask,
+    TaskEnded,
+    TaskStarted,
+)
 from orbitsplit.records.run import Run
 from orbitsplit.runtime.processes import is_process_stopped
 
@@ -53,12 +59,17 @@ class LocalExecutor:
 
     def __init__(self, machine: Resources | None = None) -> None:
         self._running: dict[Task, _RunningTask] = {}
+        # Ended jobs whose processes wait for the next job, until the next `wait_for_results`.
+        self._idle_tasks: list[Task] = []
         self._selector = selectors.DefaultSelector()
         self._start_server()
         self._machine = machine or measure_machine()
         self._poll_time_s = time.monotonic()
 
     def has_capacity(self, task: Task) -> bool:
+        return not self._running or self._can_fit(task)
+
+    def _can_fit(self, task: Task) -> bool:
         demands = []
         for running_task, running in self._running.items():
             demand = estimate_resources(running_task, self._machine, running.is_finishing)
@@ -66,16 +77,20 @@ class LocalExecutor:
             # verification neither waits for a job to end nor delays the next one.
             is_same_class = (running_task.kind == "job") == (task.kind == "job")
             demands.append(demand if is_same_class else demand._replace(core_count=0))
-        return not demands or can_fit(
-            [*demands, estimate_resources(task, self._machine)], self._machine
-        )
+        for idle_task in self._idle_tasks[task.kind == "job" :]:  # A job replaces the first.
+            demands.append(estimate_resources(idle_task, self._machine)._replace(core_count=0))
+        return can_fit([*demands, estimate_resources(task, self._machine)], self._machine)
 
     def start_task(self, task: Task) -> None:
+        if not self._can_fit(task):
+            self._kill_idle_processes()
         self._running[task] = _RunningTask(status_time_ns=_read_status_time_ns(task))
-        with contextlib.suppress(ConnectionError):  # The next poll reports the task as lost.
-            self._connection.send(msgspec.msgpack.encode(task), socket.MSG_NOSIGNAL)
+        if task.kind == "job":
+            del self._idle_tasks[:1]
+        self._send_request(StartTask(task))
 
     def wait_for_results(self, timeout_s: float) -> list[TaskResult]:
+        self._kill_idle_processes()
         results: list[TaskResult] = []
         while self._selector.select(timeout_s):
             timeout_s = 0
@@ -88,7 +103,10 @@ class LocalExecutor:
             message = msgspec.msgpack.decode(data, type=TaskStarted | TaskEnded)
             if isinstance(message, TaskStarted):
                 self._running[message.task].pid = message.pid
+                self._has_started_task = True
             else:
+                if message.is_idle:
+                    self._idle_tasks.append(message.result.task)
                 reason = self._running.pop(message.result.task).kill_reason
                 results.append(
                     msgspec.structs.replace(message.result, reason=reason or message.result.reason)
@@ -102,12 +120,21 @@ class LocalExecutor:
             self._connection.shutdown(socket.SHUT_RDWR)
         self._connection.close()
         try:
-            if any(running.pid for running in self._running.values()):
+            if self._has_started_task:
                 with contextlib.suppress(subprocess.TimeoutExpired):
                     self._server.wait(SHUTDOWN_TIMEOUT_S)  # It kills and reaps its descendants.
         finally:
             self._server.kill()
             self._server.wait()
+
+    def _kill_idle_processes(self) -> None:
+        if self._idle_tasks:
+            self._idle_tasks.clear()
+            self._send_request(KillIdle())
+
+    def _send_request(self, request: StartTask | KillIdle) -> None:
+        with contextlib.suppress(ConnectionError):  # The next poll reports the tasks as lost.
+            self._connection.send(msgspec.msgpack.encode(request), socket.MSG_NOSIGNAL)
 
     def _start_server(self) -> None:
         self._connection, server_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
@@ -122,6 +149,7 @@ class LocalExecutor:
                 start_new_session=True,  # Ctrl-C reaches only the launcher.
             )
         self._server_stopped_s = 0.0
+        self._has_started_task = False
         self._selector.register(self._connection, selectors.EVENT_READ)
 
     def _restart_server(self) -> list[TaskResult]:
@@ -159,7 +187,9 @@ def _poll_task(task: Task, running: _RunningTask, pid: int, elapsed_s: float) ->
             running.status_time_ns = status_time_ns
             running.stopped_s = running.silent_s = 0.0
             status = Run(Path(task.directory)).status or {}
-            running.is_finishing = status.get("state") == "finishing"
+            running.is_finishing = status.get("state") == "finishing" and not status.get(
+                "idle_process_count"
+            )
     silence_timeout_s = max(SILENCE_TIMEOUT_FACTOR * task.hang_timeout_s, MIN_SILENCE_TIMEOUT_S)
     if running.stopped_s > task.hang_timeout_s:
         running.kill_reason = (

@@ -3,6 +3,7 @@
 import contextlib
 import importlib
 import traceback
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from orbitsplit.data.datasets import load_dataset
@@ -14,6 +15,7 @@ from orbitsplit.experiment.output_directory import PLAN_FILE_NAME, SCENARIO_FILE
 from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.learning import kernels
 from orbitsplit.runtime.cluster.machines import AgentGroup
+from orbitsplit.runtime.host_pool import HostPool
 from orbitsplit.runtime.world import build_world
 from orbitsplit.scenario import Scenario, load_scenario
 
@@ -31,10 +33,24 @@ def preload_inputs(task: Task) -> None:
             importlib.import_module("orbitsplit.learning.torch_model")
 
 
-def execute_task(task: Task) -> TaskResult:
+def execute_tasks(
+    task: Task, receive_task: Callable[[], Task]
+) -> Iterator[tuple[TaskResult, bool]]:
+    """Yield each task's result, and whether it left idle hosts. If so, receive another task."""
+    pool = HostPool()
+    while True:
+        result = _execute_task(task, pool)
+        is_idle = result.outcome == "completed" and bool(pool.idle_streams)
+        yield result, is_idle
+        if not is_idle:
+            return
+        task = receive_task()
+
+
+def _execute_task(task: Task, pool: HostPool) -> TaskResult:
     """Run `task` in this process, and convert any exception into a result."""
     try:
-        return _dispatch_task(task)
+        return _dispatch_task(task, pool)
     except InputError as error:
         return TaskResult(task=task, outcome="invalid_input", reason=str(error)[:MAX_REASON_LENGTH])
     except (JobError, OSError) as error:
@@ -45,7 +61,7 @@ def execute_task(task: Task) -> TaskResult:
         return TaskResult(task=task, outcome="failed", reason=reason[:MAX_REASON_LENGTH])
 
 
-def _dispatch_task(task: Task) -> TaskResult:
+def _dispatch_task(task: Task, pool: HostPool) -> TaskResult:
     directory = Path(task.directory)
     size = report_path = None
     # Jobs do not need the checker or Matplotlib, so only their own tasks import them.
@@ -57,7 +73,7 @@ def _dispatch_task(task: Task) -> TaskResult:
 
             write_json(directory / PLAN_FILE_NAME, preview_scenario(_load_task_scenario(task)))
         case "job":
-            _execute_job_task(task)
+            _execute_job_task(task, pool)
         case "verify":
             save_verdict(directory)
         case "report":
@@ -82,12 +98,13 @@ def _measure_job(task: Task) -> JobSize:
     )
 
 
-def _execute_job_task(task: Task) -> None:
+def _execute_job_task(task: Task, pool: HostPool) -> None:
     execute_job(
         _load_task_scenario(task),
         Path(task.directory),
         process_limit=limit_process_count(task.process_limit),
         resume=task.resume,
+        pool=pool,
         agents=AgentGroup(task.agent_addresses, task.agent_secret)
         if task.agent_addresses
         else None,

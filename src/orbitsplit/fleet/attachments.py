@@ -42,6 +42,9 @@ class AttachmentBlock:
         self._move_counts = rows["move_count"].data
         self._relay_order = rows["relay_order"].data
 
+    def __reduce__(self) -> tuple[type, tuple[Rows]]:
+        return AttachmentBlock, (self.rows,)
+
     def get_attachment(self, sensor: int, time_us: int) -> tuple[int, int, int]:
         first = bisect_left(self._sensors, sensor)
         end = bisect_right(self._sensors, sensor, first)

@@ -4,6 +4,7 @@ import datetime
 import logging
 import math
 from collections.abc import Sequence
+from functools import cached_property
 from pathlib import Path
 
 import numpy as np
@@ -38,11 +39,17 @@ class Orbits:
         self.apogee_radius_km: FloatArray = np.array(
             [(1 + propagator.alta) * wgs72.radiusearthkm for propagator in propagators]
         )
-        self._propagators = SatrecArray(propagators)
         self._julian_day, self._day_fraction = compute_julian_date(start_utc)
         self._start_angle = gstime(self._julian_day + self._day_fraction)
         self._decay_s = np.full(len(elements), np.inf)
         self._checked_day_count = 0
+
+    def __getstate__(self) -> dict[str, object]:
+        return {name: value for name, value in vars(self).items() if name != "_propagators"}
+
+    @cached_property
+    def _propagators(self) -> SatrecArray:
+        return SatrecArray([element.create_propagator() for element in self.elements])
 
     @property
     def satellite_count(self) -> int:

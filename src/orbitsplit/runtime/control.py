@@ -107,6 +107,10 @@ class Grant(Frame):
     tokens: list[int]  # the batches that must have arrived first
 
 
+class Release(Frame):
+    """The job has ended. The host reports, and then serves nothing until it gets another job."""
+
+
 class PeerChanged(Frame):
     """Host `index` has died or, with `is_alive`, has been replaced."""
 
@@ -183,5 +187,5 @@ class SensorReplies(Frame):
 
 
 PeerFrame = EnvelopeBatch | SensorBatch | SensorReplies
-HostFrame = CommandBatch | Grant | PeerChanged | PeerFrame
+HostFrame = CommandBatch | Grant | Release | PeerChanged | PeerFrame
 CoordinatorFrame = Report | HostFailure

@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import struct
+import time
 import traceback
 from collections.abc import Callable, Iterator, Sequence
 
@@ -14,6 +15,7 @@ from orbitsplit.runtime.processes import become_subreaper, die_with_parent
 
 MAX_FORKER_COUNT = 16
 CHILDREN_PER_FORKER = 8
+CPU_CLOCK_TYPE = 2  # the low bits of the ids that clock_getcpuclockid(3) returns on Linux
 ChildMain = Callable[[int, socket.socket], None]
 
 
@@ -74,6 +76,11 @@ class ChildTable:
             os.kill(pid, signal.SIGKILL)
         for pid in pids:
             os.waitpid(pid, 0)
+
+    def measure_cpu_time(self) -> float:
+        """Return the seconds of CPU that this process and its live and reaped children have used."""
+        clock_ids = [~pid << 3 | CPU_CLOCK_TYPE for pid in self.pids.values()]
+        return sum(os.times()[:4]) + sum(map(time.clock_gettime, clock_ids))
 
     def list_stopped(self) -> list[int]:
         return [index for index, pid in self.pids.items() if is_stopped(pid)]

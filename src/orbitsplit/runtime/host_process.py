@@ -36,6 +36,7 @@ class HostProcess:
         self._requests: deque[control.Grant | control.CommandBatch] = deque()
         self._received_tokens: set[int] = set()
         self._command_report: control.Report | None = None
+        self.is_released = False
 
     def run(
         self,
@@ -46,7 +47,7 @@ class HostProcess:
         create_files: Callable[[int], HostFiles],
         command_log: CommandLog,
     ) -> None:
-        """Serve the coordinator until it closes the connection, or until a disk is lost.
+        """Serve the coordinator until it closes or releases this host, or a disk is lost.
 
         The last argument of each factory is the number of descriptors that it may keep open.
         """
@@ -57,6 +58,10 @@ class HostProcess:
             self._host = Host(world, placement, index, files, self._peers.send_frame, command_log)
             self._coordinator.send_frame(control.Report(NEVER_US, [], []))
             self._serve_requests()
+            if self.is_released:
+                files.close()
+                self._coordinator.send_frame(control.Report(NEVER_US, [], []))
+                self._poller.close()
         except DiskLostError:
             return  # To the rest of the fleet, this is a crash like any other.
         except Exception as error:
@@ -68,7 +73,7 @@ class HostProcess:
 
     def _serve_requests(self) -> None:
         host, requests = self._host, self._requests
-        while not self._coordinator.is_closed:
+        while not (self._coordinator.is_closed or self.is_released):
             self._poller.dispatch_events(0 if host.exchanges.has_work() else None)
             if requests and self._try_request(requests[0]):
                 requests.popleft()
@@ -111,6 +116,8 @@ class HostProcess:
         elif isinstance(frame, control.EnvelopeBatch):
             self._received_tokens.add(frame.token)
             self._host.add_envelopes(frame.envelopes)
+        elif isinstance(frame, control.Release):
+            self.is_released = True
         elif isinstance(frame, control.PeerChanged):
             self._peers.disconnect_host(frame.index)
             if frame.is_alive:

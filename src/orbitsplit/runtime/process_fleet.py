@@ -6,6 +6,7 @@ grant tells each receiver to wait for them.
 """
 
 import heapq
+import socket
 import time
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
@@ -112,6 +113,14 @@ class ProcessFleet:
     def describe_processes(self) -> list[dict[str, Any]]:
         return self._spawner.describe_processes()
 
+    def release_hosts(self) -> list[socket.socket]:
+        """After `EndJob`, return the stream to each host, or none if a host has died."""
+        self._awaited.update(self._connections)
+        self._broadcast_frame(control.Release(), self._connections)
+        self._collect_reports()
+        hosts = [] if self._dead_hosts else sorted(self._connections)
+        return [self._connections.pop(host).detach_stream() for host in hosts]
+
     def close(self) -> None:
         for connection in self._connections.values():
             connection.close()
@@ -145,7 +154,7 @@ class ProcessFleet:
         self._awaited.update(hosts)
         self._collect_reports()
 
-    def _broadcast_frame(self, frame: control.PeerChanged, hosts: Iterable[int]) -> None:
+    def _broadcast_frame(self, frame: control.Frame, hosts: Iterable[int]) -> None:
         for host in hosts:
             if connection := self._connections.get(host):
                 connection.send_frame(frame)

@@ -9,6 +9,7 @@ import mmap
 import os
 import weakref
 from collections.abc import Iterable
+from typing import Any
 
 import numpy as np
 
@@ -31,6 +32,9 @@ class BufferArena:
         )
         byte_count = max(relay_count * self.buffers_per_relay, 1) * self.buffer_bytes
         self.memory = memoryview(mmap.mmap(-1, byte_count, flags=mmap.MAP_SHARED | MAP_NORESERVE))
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"memory": None}  # only a fork shares it
 
     def get_buffer(self, index: int, length: int) -> memoryview:
         offset = index * self.buffer_bytes

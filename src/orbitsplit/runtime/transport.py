@@ -43,6 +43,11 @@ class Poller:
         del self._handlers[descriptor]
         self.epoll.unregister(descriptor)
 
+    def close(self) -> None:
+        """Drop every handler, and so each socket that only its handler refers to."""
+        self._handlers.clear()
+        self.epoll.close()
+
     def dispatch_events(self, timeout_s: float | None) -> None:
         for descriptor, mask in self.epoll.poll(timeout_s, 64):
             if handler := self._handlers.get(descriptor):
@@ -106,10 +111,14 @@ class Connection:
 
     def close(self) -> None:
         if not self.is_closed:
-            self.is_closed = True
-            self.backlog.clear()
-            self._poller.remove_descriptor(self._stream.fileno())
-            self._stream.close()
+            self.detach_stream().close()
+
+    def detach_stream(self) -> socket.socket:
+        """Stop using the stream, and return it open."""
+        self.is_closed = True
+        self.backlog.clear()
+        self._poller.remove_descriptor(self._stream.fileno())
+        return self._stream
 
     def _handle_events(self, mask: int) -> None:
         if mask & select.EPOLLOUT:

@@ -1,6 +1,6 @@
 """Scenarios and sweeps: schema, loading, overrides and validation."""
 
-from orbitsplit.scenario.files import list_input_files, load_factory
+from orbitsplit.scenario.files import has_factory, list_input_files, load_factory
 from orbitsplit.scenario.loading import apply_overrides, format_scenario, load_scenario
 from orbitsplit.scenario.overrides import Overrides
 from orbitsplit.scenario.schema import Scenario
@@ -13,6 +13,7 @@ __all__ = [
     "SweepJob",
     "apply_overrides",
     "format_scenario",
+    "has_factory",
     "list_input_files",
     "load_factory",
     "load_scenario",

@@ -60,6 +60,11 @@ def list_input_files(scenario: Scenario) -> dict[str, Path]:
     }
 
 
+def has_factory(scenario: Scenario) -> bool:
+    """Return whether `scenario` runs any code of the user's."""
+    return any(_has_suffix(key, "factory") for key, _ in walk_values(convert_to_toml(scenario)))
+
+
 def load_factory(spec: str) -> Callable[..., Any]:
     """Import `"module:function"` or `"file.py:function"`. This executes the user's code."""
     if not _is_factory(spec):
