@@ -135,7 +135,11 @@ def test_every_kind_of_input_file_reaches_reused_hosts(runner, tmp_path):
     hosts = list_idle_hosts(runner)
     variants = (
         ["constellation.kind=tle", f"constellation.path='{tmp_path}/orbits.tle'"],
-        ["constellation.kind=contact_plan", f"constellation.path='{tmp_path}/plan.csv'"],
+        [
+            "constellation.kind=contact_plan",
+            "constellation.format=csv",
+            f"constellation.path='{tmp_path}/plan.csv'",
+        ],
         [
             f"mobility.trace_path='{tmp_path}/trace.csv'",
             f"fleet.trajectory_path='{tmp_path}/path.csv'",
