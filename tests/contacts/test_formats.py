@@ -99,11 +99,13 @@ def test_pycgr_reads_decimals_and_a_light_time(tmp_path):
 
 def test_hdtn_rates_and_missing_fields(tmp_path):
     entries = [{"rateBitsPerSec": 8000, "owlt": 2}, {"rate": 3}, {"rateBitsPerSec": 0}]
+    entries.append({"rateBitsPerSec": 0, "rate": 3})
     contacts = [{"source": 1, "dest": 2 + i, "endTime": 9, **e} for i, e in enumerate(entries)]
     assert parse_text(tmp_path, "hdtn", json.dumps({"contacts": contacts})) == [
         (1, 2, 0, 9, 8, 2),
         (1, 3, 0, 9, 3000, 0),
         (1, 4, 0, 9, 1e6, 0),
+        (1, 5, 0, 9, 1e6, 0),
     ]
 
 

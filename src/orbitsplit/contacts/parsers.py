@@ -53,7 +53,9 @@ def parse_hdtn(path: Path, text: str) -> list[Entry]:
             source, destination = (_parse_node(key, str(fields[key])) for key in ("source", "dest"))
         except ValueError as error:
             raise InputError(f"{path}, contacts[{index}]: {error}") from None
-        kbit_s = bit_s / 1000 or mbit_s * 1000 or HDTN_UNLIMITED_KBIT_S
+        # HDTN reads the deprecated `rate` only if `rateBitsPerSec` is absent, not if it is 0.
+        kbit_s = bit_s / 1000 if "rateBitsPerSec" in fields else mbit_s * 1000
+        kbit_s = kbit_s or HDTN_UNLIMITED_KBIT_S
         if start_s < end_s:
             entries.append(Entry(index, source, destination, start_s, end_s, kbit_s, delay_s))
         else:
