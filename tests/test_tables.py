@@ -162,3 +162,11 @@ def test_written_text_is_never_a_formula(tmp_path):
             ["'=1+1", "-0.5", "true", ""],
             ['a,"b"\rc', "", "", "[8, 16]"],
         ]
+
+
+def test_point_in_an_ignored_column_sets_no_decimal_separator(tmp_path, monkeypatch):
+    monkeypatch.setattr("orbitsplit.tables.BLOCK_CHARACTER_COUNT", 1)
+    path = tmp_path / "table.csv"
+    path.write_text("time_s;note\n3;0.25\n4,5;0.5\n")
+    column = read_table(path, {"time_s": float})["time_s"]
+    assert (column.dtype, column.tolist()) == (float, [3, 4.5])

@@ -149,6 +149,12 @@ class _TableParser:
                 for index, name in enumerate(self.header)
             ]
         )
+        self.integer_dtype = np.dtype(
+            [
+                (name, np.int64 if self.types.get(name) is float else self.dtype[name])
+                for name in self.dtype.names or ()
+            ]
+        )
         self.decimal_separator: str | None = None
         self.is_separator_certain = False
         self.first_decimal_cell = (0, "", "")
@@ -236,8 +242,10 @@ class _TableParser:
         """Return None unless every non-empty line is a complete, valid row."""
         kinds = self.types.values()
         has_point = self.decimal_separator == "." and self.is_separator_certain
-        if text.isspace() or (float in kinds and "." in text and not has_point):
+        if text.isspace():
             return None
+        # Until "." is known to be the decimal separator, it may occur only in other columns.
+        dtype = self.integer_dtype if "." in text and not has_point else self.dtype
         has_comma = self.decimal_separator == "," and self.is_separator_certain
         if has_comma and self.delimiter != "," and str not in kinds:
             text = text.replace(",", ".")
@@ -245,7 +253,7 @@ class _TableParser:
         line_indices = np.flatnonzero(np.fromiter(map(bool, lines), bool, len(lines)))
         try:
             rows = np.loadtxt(
-                lines, self.dtype, comments=None, delimiter=self.delimiter, quotechar='"', ndmin=1
+                lines, dtype, comments=None, delimiter=self.delimiter, quotechar='"', ndmin=1
             )
         except ValueError:
             return None
@@ -260,7 +268,7 @@ class _TableParser:
                 columns[name] = np.strings.strip(rows[name].astype(f"U{length}"))
                 is_valid = (columns[name] != "") & ~np.strings.startswith(columns[name], '"')
             else:
-                columns[name] = rows[name].copy()
+                columns[name] = rows[name].astype(_DTYPES[kind])
                 is_valid = np.isfinite(columns[name])
             if not is_valid.all():
                 return None
