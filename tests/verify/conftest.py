@@ -199,6 +199,8 @@ class RunBuilder:
                 events.TrainingFinished(get_time(40), relay, base, clip_count, 900, 900),
             ]
             node = SATELLITE_COUNT + relay
+            file_size = self.facts["version_byte_count"]
+            self.add_transmission(satellite, node, start_s + 9, start_s + 10, file_size, "version")
             self.add_transmission(node, satellite, start_s + 50, start_s + 51, 200, "upload")
             weight = merger.get_weight(clip_count, 0)
             merger.add_payload(merged_sum, update.payload, weight)

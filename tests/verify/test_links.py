@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
 
 
@@ -34,13 +35,62 @@ def test_f1_satellite_fault_excuses_but_relay_fault_does_not(late):
     assert counts == {"a satellite fault intervened": 1}
 
 
-@pytest.mark.parametrize(
-    ("changes", "excuse"),
-    [({"anchor_region": -1}, "over no region"), ({"time_us": 299 * SECOND_US}, "too late")],
-)
-def test_f1_aggregator_without_a_window(late, changes, excuse):
-    late.events[0] = replace(late.events[0], **changes)
-    assert excuse in late.assert_clean().get_check("F1").detail
+def test_f1_fault_more_than_one_window_before_setting_is_no_excuse(late):
+    late.add_fault("crash", [4], 199)
+    late.add_fault("pause", [0], 100, 110)
+    late.assert_violation("F1", "set at 300 s")
+
+
+def test_f1_aggregator_that_took_office_too_late(late):
+    late.events[0] = replace(late.events[0], time_us=299 * SECOND_US)
+    assert "too late" in late.assert_clean().get_check("F1").detail
+
+
+def test_f1_aggregator_over_no_region(late):
+    late.events[0] = events.TermStarted(20 * SECOND_US, 2, "takeover", -1, 20 * SECOND_US)
+    assert "over no region" in late.assert_clean().get_check("F1").detail
+    late.events[0] = events.TermStarted(SECOND_US, 0, "start", -1, SECOND_US)
+    late.assert_violation("F1", "over no region, but it had contact with a relay")
+
+
+@pytest.mark.parametrize("cause", ["loss", "crash"])
+def test_f1_excuse_within_the_promises_lasts_three_windows(create_builder, cause):
+    builder = create_builder(round_starts_s=(0, 200, 400, 600, 800))
+    if cause == "loss":
+        builder.settings = {"links": {"loss_fraction": 0.01}}
+    else:
+        builder.add_fault("crash", [4], 290)
+    builder.events[2].time_us = 600 * SECOND_US
+    builder.assert_clean()
+    builder.events[2].time_us += 1
+    builder.assert_violation("F1", "set at 300 s")
+    builder.add_fault("partition", [5], 500, 510)
+    builder.assert_clean()
+
+
+def test_f1_latency_is_no_excuse_if_the_term_allows_for_it(late):
+    late.settings = {"links": {"impairments": [{"tier": "crosslink", "latency_s": 0.1}]}}
+    late.assert_violation("F1", "set at 300 s")
+
+
+def test_f1_cold_start_excuses_only_if_the_fleet_stopped_before_the_setting(builder):
+    builder.events[1:3] = [events.TermStarted(400 * SECOND_US, 1, "start", 0, 3000 * SECOND_US)]
+    builder.assert_violation("F1", "set at 300 s")
+    builder.events.append(events.ColdStarted(399 * SECOND_US, "resume"))
+    assert "stopped for a cold start" in builder.assert_clean().get_check("F1").detail
+    builder.add_transmission(0, 2, 350, 351, 100)
+    builder.assert_violation("F1", "set at 300 s")
+
+
+def test_f1_no_pass_to_hand_off_to(late):
+    late.contacts = [row for row in late.contacts if row[2] != 250]
+    assert "no other satellite had a pass" in late.verify_files().get_check("F1").detail
+
+
+def test_f1_reported_setting_time_after_the_end_of_the_job(builder):
+    del builder.events[1:3]
+    builder.events[0].sets_at_us = 10_000 * SECOND_US
+    builder.assert_violation("F1", "its pass over region 0 ended at 300 s")
 
 
 def test_f1_loss_excuses_lateness_but_not_a_missing_transmission(late):
@@ -118,3 +168,11 @@ def test_f2_partition_cuts_only_crosslinks_between_its_sides(builder):
     builder.assert_clean()
     builder.add_transmission(3, 2, 101, 102, 100)
     builder.assert_violation("F2", "the partition at 100 s had cut")
+
+
+@pytest.mark.parametrize(
+    ("kind", "subject"), [("version", "adopted versions"), ("upload", "merged contributions")]
+)
+def test_f2_unpaid_transfer(builder, kind, subject):
+    builder.transmissions.remove(next(row for row in builder.transmissions if row.kind == kind))
+    builder.assert_violation("F2", f"relay-0 has 3 {subject}")

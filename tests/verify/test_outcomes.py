@@ -153,3 +153,38 @@ def test_f3_stale_gradient_after_move(builder):
 def test_f3_activations_used_twice(builder):
     builder.history += [builder.pop_row(events.GradientsSent)] * 2
     builder.assert_violation("F3", "2 times")
+
+
+def test_p5_trained_work_that_is_never_sent(builder):
+    builder.history += [
+        events.TrainingStarted(610_000_000, 0, 3, 2),
+        events.TrainingFinished(640_000_000, 0, 3, 16, 900, 900),
+    ]
+    builder.assert_clean()  # no contact begins afterwards
+    builder.add_ground_contact(0, 2, 700, 800)
+    builder.assert_violation("P5", "relay-0.v3 was trained by 640 s, but was never sent")
+    builder.add_fault("crash", [6], 650, 660)
+    builder.assert_clean()
+
+
+def test_p5_crash_in_an_earlier_round_does_not_end_a_step(builder):
+    row = builder.pop_row(events.StepApplied)
+    builder.history.append(events.StepAbandoned(*astuple(row), "crash"))
+    builder.add_fault("crash", [11], 100, 110)
+    builder.assert_violation("P5", "was abandoned as 'crash'")
+    builder.add_fault("crash", [11], 420, 430)
+    builder.assert_clean()
+
+
+@pytest.mark.parametrize(("relay", "attachment"), [(0, 7), (1, 0)])
+def test_f3_step_with_the_tags_from_before_a_move(builder, relay, attachment):
+    builder.history.append(events.SensorMoved(300_000_000, 0, relay, attachment))
+    builder.assert_violation("F3", f"had moved to relay-{relay} with attachment {attachment}")
+
+
+def test_f3_gradient_for_a_version_that_is_not_adopted(create_builder):
+    replaced, skipped = create_builder("replaced"), create_builder("skipped")
+    replaced.history.append(replace(replaced.pop_row(events.SensorAdopted), time_us=220_000_000))
+    skipped.pop_row(events.SensorAdopted)
+    for builder, version in ((replaced, 1), (skipped, 2)):
+        builder.assert_violation("F3", f"base_version {version}) was applied")

@@ -21,6 +21,7 @@ def remove_late_contacts(builder, relays):
     for relay in relays:
         builder.add_ground_contact(relay, 1, 250, 460)
         builder.add_ground_contact(relay, 1, 1200, 3000)
+    builder.events[2].sets_at_us = 460 * 10**6 if len(relays) == 2 else 3000 * 10**6
     builder.facts["training_duration_s"] = 60.0  # too long for the contact that ends at 460 s
 
 
@@ -56,7 +57,7 @@ def test_no_contact_is_not_eligible(late):
 def test_one_short_contact_does_not_fit_a_cycle_but_two_do(late):
     remove_late_contacts(late, [0, 1])
     late.add_ground_contact(0, 2, 800, 810)
-    late.assert_clean()
+    assert late.verify_files().get_check("P4").passed
     late.add_ground_contact(0, 3, 900, 910)
     late.assert_violation("P4", "from 700.000001 s was eligible")
 
@@ -114,9 +115,32 @@ def test_partition_in_the_contact_plan_excuses(late):
     late.assert_clean()
 
 
-def test_cold_starts_excuse(late):
-    late.events += [events.ColdStarted(time_s * 10**6, "resume") for time_s in (700, 950)]
+@pytest.mark.parametrize(("reason", "is_kept"), [("resume", True), ("quorum_lost", False)])
+def test_cold_start_excuses_only_after_a_fault_beyond_the_promises(late, reason, is_kept):
+    late.add_fault("crash", [4, 5], 690, 695)
+    late.events += [events.ColdStarted(time_s * 10**6, reason) for time_s in (700, 950)]
+    assert late.verify_files().get_check("P4").passed == is_kept
+
+
+def test_cold_start_after_a_third_loss_excuses(late):
+    late.add_fault("crash", [0, 4, 5], 700, 705)
+    late.assert_violation("P4", "from 705.000001 s was eligible")
+    late.events.append(events.ColdStarted(950 * 10**6, "quorum_lost"))
     late.assert_clean()
+
+
+@pytest.mark.parametrize(
+    ("start_s", "end_s", "is_kept"), [(480, 490, False), (600, 601, False), (600, 1000, True)]
+)
+def test_pause_counts_as_a_loss_only_while_it_lasts(late, start_s, end_s, is_kept):
+    late.add_fault("crash", [4, 5], 500)
+    late.add_fault("pause", [0], start_s, end_s)
+    assert late.verify_files().get_check("P4").passed == is_kept
+
+
+def test_partition_with_one_side_is_no_excuse(late):
+    late.add_fault("partition", list(range(6)), 500, 1100)
+    late.assert_violation("P4", "was eligible")
 
 
 def test_truncated_upload(builder):

@@ -5,7 +5,9 @@ from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
+from threadpoolctl import threadpool_info, threadpool_limits
 
+from orbitsplit.learning.merge import Merger
 from orbitsplit.records import events
 from orbitsplit.verify import verify_run
 
@@ -44,9 +46,14 @@ def test_p1_adopted_number_falls_in_time_order(builder):
 
 def test_p1_allows_skipping(builder):
     builder.history = [
-        row for row in builder.history if type(row) is not events.SensorAdopted or row.version != 1
+        row for row in builder.history if type(row) is not events.RelayAdopted or row.version != 1
     ]
-    builder.assert_clean()
+    assert builder.verify_files().get_check("P1").passed
+
+
+def test_p1_adoption_before_the_round_closed(builder):
+    builder.history.append(replace(builder.pop_row(events.RelayAdopted), time_us=399_000_000))
+    builder.assert_violation("P1", "version 2 at 399 s, before its round closed at 400")
 
 
 def test_p1_fork(builder):
@@ -77,6 +84,33 @@ def test_p2_dropped_contribution(builder):
 def test_p2_listed_twice(builder):
     builder.manifests[2]["contributions"].append(builder.manifests[1]["contributions"][0])
     builder.assert_violation("P2", "relay-0.v0 is merged twice")
+
+
+def test_p2_merged_without_training(builder):
+    builder.pop_row(events.TrainingFinished)
+    builder.assert_violation("P2", "relay-1.v2 is merged, but its relay finished no training")
+
+
+def test_p2_same_payload_under_a_new_id(builder):
+    digest = builder.manifests[2]["contributions"][1]["payload_digest"]
+    builder.manifests[3]["contributions"][1]["payload_digest"] = digest
+    for row_type in (events.ContributionSent, events.ContributionAcknowledged):
+        row = builder.pop_row(row_type)
+        builder.history.append(replace(row, payload_digest=bytes.fromhex(digest)))
+    builder.assert_violation("P2", "relay-1.v2 is merged with the same payload as relay-1.v1")
+
+
+def test_p2_recomputes_on_one_blas_thread(builder, monkeypatch):
+    thread_counts, commit = set(), Merger.commit
+
+    def record_thread_counts(*arguments):
+        thread_counts.update(pool["num_threads"] for pool in threadpool_info())
+        return commit(*arguments)
+
+    monkeypatch.setattr(Merger, "commit", record_thread_counts)
+    with threadpool_limits(2):
+        builder.assert_clean()
+    assert thread_counts == {1}
 
 
 def test_p2_summed_twice_but_listed_once(builder):

@@ -5,11 +5,12 @@ of a link or a satellite. The only tolerance is one microsecond at each end of a
 """
 
 import statistics
+from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
 
-from orbitsplit.records.events import FaultFired
+from orbitsplit.records.events import FaultFired, RelayAdopted
 from orbitsplit.verify.evidence import Evidence, format_time
 from orbitsplit.verify.links import BoolArray, Contacts, FloatArray, IntArray
 from orbitsplit.verify.measures import compute_inclusion_waits
@@ -54,6 +55,12 @@ def check_budgets(evidence: Evidence, check: Check) -> None:
         )
         check.notes.append(f"peak {direction} {peak_load:.0%} of a satellite's budget")
         check.measures[f"peak_{direction}_fraction"] = peak_load
+    # A process or machine that dies unplanned can take the end of its link log with it.
+    has_complete_logs = not evidence.faults.cold_starts_us and all(
+        fault.fault_index >= 0 for fault in evidence.faults.faults
+    )
+    if evidence.is_finished and has_complete_logs:
+        _check_paid_bytes(evidence, check)
     _report_inclusion_waits(evidence, check)
 
 
@@ -164,6 +171,25 @@ def _sweep_loads(
             f"of it at {format_time(int(times_us[index]))}"
         )
     return float(totals.max(initial=0)) / _LOAD_UNIT
+
+
+def _check_paid_bytes(evidence: Evidence, check: Check) -> None:
+    """Require that each relay's links carried the versions that it adopted and its merged work."""
+    links, facts, sent = evidence.transmissions, evidence.facts, evidence.sent_contributions
+    adoptions = {(row.relay, row.version) for row in evidence.get_rows(RelayAdopted)}
+    download_counts = Counter(relay for relay, _ in adoptions)
+    upload_counts = Counter(sent[key].relay for key in evidence.merged_versions if key in sent)
+    for subject, counts, nodes, byte_count in (
+        ("adopted versions", download_counts, links.destination, facts.version_byte_count),
+        ("merged contributions", upload_counts, links.source, facts.update_byte_count),
+    ):
+        totals = np.bincount(nodes, links.byte_count, facts.satellite_count + facts.relay_count)
+        for relay, count in sorted(counts.items()):
+            if (total := round(totals[facts.satellite_count + relay])) < count * byte_count:
+                check.add_violation(
+                    f"relay-{relay} has {count} {subject} of {byte_count} bytes, "
+                    f"but its links carried only {total} bytes in that direction"
+                )
 
 
 def _report_inclusion_waits(evidence: Evidence, check: Check) -> None:

@@ -21,6 +21,7 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.units import to_microseconds, to_seconds
 from orbitsplit.verify.faults import FaultTimeline
 from orbitsplit.verify.links import Contacts, Transmissions, load_contacts, load_transmissions
+from orbitsplit.verify.measures import list_commit_times
 from orbitsplit.verify.verdict import RunState
 
 RowType = TypeVar("RowType", bound=events.Row)
@@ -106,6 +107,18 @@ class Evidence:
         """The contacts that really opened, or None if `contacts.csv` is absent."""
         path = self.run.path / "contacts.csv"
         return load_contacts(path, self.names) if path.exists() else None
+
+    @cached_property
+    def commit_times_us(self) -> list[int]:
+        """The times, before training stopped, at which a relay first received a new version."""
+        commits = list_commit_times(self.get_rows(events.RelayAdopted))
+        return [time_us for time_us, _ in commits if time_us < self.stop_us]
+
+    @cached_property
+    def training_starts_us(self) -> dict[tuple[int, int], int]:
+        """By relay and base version, the first start of training."""
+        rows = self.get_rows(events.TrainingStarted)
+        return {(row.relay, row.base_version): row.time_us for row in reversed(rows)}
 
     @cached_property
     def sent_contributions(self) -> dict[PayloadKey, events.ContributionSent]:

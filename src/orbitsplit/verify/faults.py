@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from orbitsplit.records.events import ColdStarted, FaultFired
 from orbitsplit.records.names import NodeNames
+from orbitsplit.units import NEVER_US
 from orbitsplit.verify.intervals import has_time_in_range
 
 
@@ -53,6 +54,8 @@ class FaultTimeline:
         """Return each loss of a satellite within `repair_us` of the losses of two others.
 
         An item is the time of that loss and the time at which the last of the victims returns.
+        A satellite that was only paused or cut off needs no repair, so it counts only while it is
+        silent; without three crashes, the item ends when fewer than three satellites are lost.
         """
         losses = [
             fault
@@ -64,6 +67,12 @@ class FaultTimeline:
             while first_index < index and losses[first_index].time_us <= fault.time_us - repair_us:
                 first_index += 1
             recent = losses[first_index : index + 1]
-            if len({node for loss in recent for node in self.list_satellite_victims(loss)}) >= 3:
-                third_losses.append((fault.time_us, max(loss.end_us for loss in recent)))
+            ends_us: dict[int, int] = {}  # by satellite, until when it counts as lost
+            for loss in recent:
+                end_us = NEVER_US if loss.kind == "crash" else loss.end_us
+                for node in self.list_satellite_victims(loss):
+                    ends_us[node] = max(end_us, ends_us.get(node, 0))
+            if len(ends_us) >= 3 and (third_end_us := sorted(ends_us.values())[-3]) > fault.time_us:
+                return_us = max(loss.end_us for loss in recent)
+                third_losses.append((fault.time_us, min(third_end_us, return_us)))
         return third_losses

@@ -55,6 +55,9 @@ class Contacts:
         first, end = np.searchsorted(self.source, [node, node + 1]).tolist()
         return self.select_rows(slice(first, end))
 
+    def select_crosslinks(self, satellite_count: int) -> "Contacts":
+        return self.select_rows(np.maximum(self.source, self.destination) < satellite_count)
+
     def select_overlapping(self, start_us: int, end_us: int) -> "Contacts":
         """Return the contacts that are open at any time in the closed range."""
         return self.select_rows((self.start_us <= end_us) & (start_us < self.end_us))

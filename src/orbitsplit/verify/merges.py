@@ -7,6 +7,7 @@ of the version's stored sum, and the strategy must turn parent and sum into the 
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
+from threadpoolctl import threadpool_limits
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.checksums import CHECKSUM_COUNT, combine_checksums, compute_checksums
@@ -31,7 +32,29 @@ def check_merges(evidence: Evidence, check: Check) -> None:
         _check_entries(evidence, check, manifest, versions_by_id)
     acknowledged_count, open_count = _check_acknowledgements(evidence, check, versions_by_id)
 
+    _check_duplicate_work(evidence, check)
     merger = _load_merger(evidence, check) if manifests else None
+    # As in the job: the rounding of a matrix product depends on the number of BLAS threads.
+    with threadpool_limits(1):
+        audited_count, recomputed_count = _audit_versions(evidence, check, merger, manifests)
+    check.notes.append(
+        f"{acknowledged_count:,} acknowledged, {len(versions_by_id):,} merged, "
+        f"checksums of {audited_count} versions audited, {recomputed_count} recomputed"
+    )
+    if open_count:
+        check.notes.append(f"{open_count:,} acknowledged for a version that is not stored yet")
+    check.measures.update(
+        acknowledged_count=acknowledged_count,
+        merged_count=len(versions_by_id),
+        recomputed_version_count=recomputed_count,
+        uncommitted_count=open_count,
+    )
+
+
+def _audit_versions(
+    evidence: Evidence, check: Check, merger: Merger | None, manifests: list[Manifest]
+) -> tuple[int, int]:
+    """Return the numbers of versions whose checksums and whose bytes could be compared."""
     # The strategy's state is not stored, so recomputation must start at version 1.
     state = merger.initial_state if merger else None
     audited_count = recomputed_count = 0
@@ -51,18 +74,27 @@ def check_merges(evidence: Evidence, check: Check) -> None:
         check.omissions.append(
             f"the bytes of versions after {recomputed_count}, where the chain of sums breaks"
         )
-    check.notes.append(
-        f"{acknowledged_count:,} acknowledged, {len(versions_by_id):,} merged, "
-        f"checksums of {audited_count} versions audited, {recomputed_count} recomputed"
-    )
-    if open_count:
-        check.notes.append(f"{open_count:,} acknowledged for a version that is not stored yet")
-    check.measures.update(
-        acknowledged_count=acknowledged_count,
-        merged_count=len(versions_by_id),
-        recomputed_version_count=recomputed_count,
-        uncommitted_count=open_count,
-    )
+    return audited_count, recomputed_count
+
+
+def _check_duplicate_work(evidence: Evidence, check: Check) -> None:
+    """Require that each merged id has its own training, so that no work is merged under two."""
+    trainings = {
+        (row.relay, row.base_version, row.clip_count)
+        for row in evidence.get_rows(events.TrainingFinished)
+    }
+    first_ids: dict[tuple[int, bytes], str] = {}
+    for key in evidence.merged_versions:
+        if (sent := evidence.sent_contributions.get(key)) is None:
+            continue  # `_check_entries` reports this.
+        if (sent.relay, sent.base_version, sent.clip_count) not in trainings:
+            check.add_violation(
+                f"{key[0]} is merged, but its relay finished no training from base_version "
+                f"{sent.base_version} with clip_count {sent.clip_count}"
+            )
+        first_id = first_ids.setdefault((sent.relay, sent.payload_digest), key[0])
+        if first_id != key[0] and any(sent.checksums):  # Separate trainings can both yield zeros.
+            check.add_violation(f"{key[0]} is merged with the same payload as {first_id}")
 
 
 def _check_entries(

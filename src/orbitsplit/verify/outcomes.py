@@ -9,6 +9,8 @@ import itertools
 from collections import Counter, defaultdict
 
 from orbitsplit.records import events
+from orbitsplit.records.names import format_contribution_id
+from orbitsplit.units import NEVER_US
 from orbitsplit.verify.evidence import Evidence, PayloadKey, format_time, get_payload_key
 from orbitsplit.verify.steps import check_step_outcomes
 from orbitsplit.verify.verdict import Check
@@ -47,12 +49,34 @@ def check_outcomes(evidence: Evidence, check: Check) -> None:
                 check.add_violation(
                     f"{key[0]} was sent at {format_time(sent.time_us)} and has no outcome"
                 )
+    if evidence.is_finished:
+        _check_unsent_work(evidence, check)
     check.notes.append(
         f"{len(evidence.sent_contributions):,} contributions"
         + "".join(f", {count:,} {name}" for name, count in sorted(counts.items()))
     )
     check.measures.update(contribution_counts=dict(counts), refusal_counts=dict(refusal_counts))
     check_step_outcomes(evidence, check)
+
+
+def _check_unsent_work(evidence: Evidence, check: Check) -> None:
+    """Require that a relay sends each trained round, unless it crashes or stays out of contact."""
+    faults, contacts, end_us = evidence.faults, evidence.contacts, evidence.end_us
+    sent_ids = {(row.relay, row.base_version) for row in evidence.sent_contributions.values()}
+    for row in evidence.get_rows(events.TrainingFinished):
+        key, node = (row.relay, row.base_version), evidence.names.satellite_count + row.relay
+        if (
+            row.clip_count
+            and key not in sent_ids
+            and not faults.has_crashed(node, evidence.training_starts_us.get(key, 0), NEVER_US)
+            and not faults.is_silent(node, end_us, end_us)
+            and contacts is not None
+            and (contacts.select_source(node).start_us > row.time_us).any()
+        ):
+            check.add_violation(
+                f"{format_contribution_id(*key)} was trained by {format_time(row.time_us)}, "
+                "but was never sent and has no outcome"
+            )
 
 
 def _describe_outcome(row: events.ContributionRow) -> str:

@@ -4,21 +4,15 @@ A gap is the time between two such receptions. Its eligible part runs from the f
 eligible, unexcused interval to the gap's end, so the promise is that no such part exceeds 3W.
 """
 
-import bisect
 import itertools
 import statistics
-from collections.abc import Iterator
 
-from orbitsplit.records import events
-from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
+from orbitsplit.units import to_microseconds, to_seconds
 from orbitsplit.verify.eligibility import Eligibility
 from orbitsplit.verify.evidence import Evidence, format_time
+from orbitsplit.verify.excuses import list_excused_periods, sample_partitions
 from orbitsplit.verify.intervals import Interval, merge_intervals
-from orbitsplit.verify.links import Contacts
-from orbitsplit.verify.measures import list_commit_times
 from orbitsplit.verify.verdict import Check
-
-_CONNECTIVITY_SAMPLES_PER_PASS_WINDOW = 8
 
 
 def check_progress(evidence: Evidence, check: Check) -> None:
@@ -28,9 +22,7 @@ def check_progress(evidence: Evidence, check: Check) -> None:
         report_missing_contacts(evidence, check, "commit gaps")
         return
     limit_us, stop_us = 3 * evidence.pass_window_us, evidence.stop_us
-    commits = list_commit_times(evidence.get_rows(events.RelayAdopted))
-    commit_times_us = [time_us for time_us, _ in commits if time_us < stop_us]
-    excuses = _list_excuses(evidence, commit_times_us)
+    commit_times_us, excuses = evidence.commit_times_us, list_excused_periods(evidence)
     eligibility = Eligibility(evidence, contacts)
 
     def find_start_us(start_us: int, end_us: int, periods: list[Interval]) -> int | None:
@@ -45,7 +37,7 @@ def check_progress(evidence: Evidence, check: Check) -> None:
     for previous_us, end_us in gaps:
         start_us = find_start_us(previous_us, end_us, excuses)
         if is_late(start_us, end_us):
-            partitions = list(_sample_partitions(evidence, contacts, previous_us, end_us))
+            partitions = list(sample_partitions(evidence, contacts, previous_us, end_us))
             start_us = find_start_us(previous_us, end_us, excuses + partitions)
         if start_us is not None:
             eligible_gaps_us.append(end_us - start_us)
@@ -72,7 +64,7 @@ def check_progress(evidence: Evidence, check: Check) -> None:
         check.notes.append("no interval was eligible")
     if excused_count:
         check.notes.append(
-            f"{excused_count} longer gaps are excused by a partition, a cold start or a third loss"
+            f"{excused_count} longer gaps are excused by a partition, a third loss or a resume"
         )
     if ineligible_count:
         check.notes.append(f"{ineligible_count} longer gaps held no eligible interval")
@@ -108,36 +100,3 @@ def _check_uploads(evidence: Evidence, check: Check) -> None:
                 f"{key[0]} is merged in version {version}, but its relay had uploaded the byte "
                 f"ranges {ranges} of {expected_count} bytes"
             )
-
-
-def _list_excuses(evidence: Evidence, commit_times_us: list[int]) -> list[Interval]:
-    """Return the closed periods of faults beyond the promises."""
-    faults, window_us = evidence.faults, evidence.pass_window_us
-    periods = [(time_us, time_us) for time_us in faults.cold_starts_us]
-    periods += [(row.time_us, row.end_us) for row in faults.faults if row.kind == "partition"]
-    for loss_us, return_us in faults.list_third_losses(3 * window_us):
-        # A commit at least W after the loss was not already in flight, so it shows recovery.
-        index = bisect.bisect_left(commit_times_us, loss_us + window_us)
-        recovery_us = commit_times_us[index] - 1 if index < len(commit_times_us) else NEVER_US
-        periods.append((loss_us, min(return_us, recovery_us)))
-    return periods
-
-
-def _sample_partitions(
-    evidence: Evidence, contacts: Contacts, start_us: int, end_us: int
-) -> Iterator[Interval]:
-    """Yield sampled instants at which the crosslinks do not connect the live satellites."""
-    satellite_count = evidence.names.satellite_count
-    contacts = contacts.select_overlapping(start_us, end_us)
-    crosslinks = contacts.select_rows(
-        (contacts.source < satellite_count) & (contacts.destination < satellite_count)
-    )
-    step_us = max(1, evidence.pass_window_us // _CONNECTIVITY_SAMPLES_PER_PASS_WINDOW)
-    for time_us in range(start_us, end_us, step_us):
-        live = {
-            satellite
-            for satellite in range(satellite_count)
-            if not evidence.faults.is_silent(satellite, time_us, time_us)
-        }
-        if live and len(crosslinks.count_hops(min(live), time_us, live)) < len(live):
-            yield time_us, time_us

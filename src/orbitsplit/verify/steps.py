@@ -1,11 +1,12 @@
 """Sensors' steps: each has one outcome (P5), and only matching gradients are applied (F3)."""
 
+import bisect
 from collections import Counter, defaultdict
 from operator import attrgetter
 
 from orbitsplit.records import events
+from orbitsplit.units import NEVER_US
 from orbitsplit.verify.evidence import Evidence, StepKey, format_time, get_step_key
-from orbitsplit.verify.intervals import has_time_in_range
 from orbitsplit.verify.verdict import Check
 
 _OUTCOME_NAMES: dict[type[events.StepRow], str] = {
@@ -15,6 +16,7 @@ _OUTCOME_NAMES: dict[type[events.StepRow], str] = {
 }
 # Only the sensor observes these causes, so the record can neither confirm nor contradict them.
 _UNOBSERVABLE_REASONS = ("timeout", "replaced", "asleep")
+_get_time_us = attrgetter("time_us")
 
 
 def check_step_outcomes(evidence: Evidence, check: Check) -> None:
@@ -56,7 +58,7 @@ def check_gradients(evidence: Evidence, check: Check) -> None:
     sent_times_us, gradient_times_us = evidence.step_sent_times_us, evidence.gradient_times_us
     _check_used_activations(evidence, check)
     last_gradients_us = {row.relay: row.time_us for row in evidence.get_rows(events.GradientsSent)}
-    move_times_us = _index_moves(evidence)
+    moves, replaced_times_us = _index_moves(evidence), _index_replacements(evidence)
     applied_rows = evidence.get_rows(events.StepApplied)
     applied_keys: set[StepKey] = set()
     unlogged_count = 0
@@ -78,10 +80,10 @@ def check_gradients(evidence: Evidence, check: Check) -> None:
                 f"the activations were sent at {format_time(sent_us)} "
                 f"and the gradient at {format_time(gradient_us)}"
             )
-        elif row.sensor in move_times_us and has_time_in_range(
-            move_times_us[row.sensor], sent_us + 1, row.time_us - 1
-        ):
-            objection = "the sensor had moved since it sent the activations"
+        elif row.time_us > replaced_times_us.get((row.sensor, row.base_version), -1):
+            objection = "its base_version was not the version that the sensor had adopted"
+        elif row.sensor in moves:
+            objection = _find_move_objection(moves[row.sensor], sent_us, row)
         if objection:
             check.add_violation(
                 f"the gradient of {_describe_step(key)} was applied at "
@@ -90,12 +92,11 @@ def check_gradients(evidence: Evidence, check: Check) -> None:
         applied_keys.add(key)
 
     refused_count = len(evidence.get_rows(events.GradientRefused))
-    step_counts = Counter(map(attrgetter("sensor"), applied_rows))
-    moving_step_count = sum(step_counts[sensor] for sensor in move_times_us)
+    moving_step_count = sum(map(moves.__contains__, map(attrgetter("sensor"), applied_rows)))
     check.notes.append(f"{len(applied_rows):,} gradients applied, {refused_count:,} refused")
-    if move_times_us:
+    if moves:
         check.notes.append(
-            f"{len(move_times_us):,} of {evidence.names.sensor_count:,} sensors moved, "
+            f"{len(moves):,} of {evidence.names.sensor_count:,} sensors moved, "
             f"and applied {moving_step_count:,} of them"
         )
     if unlogged_count:
@@ -103,7 +104,7 @@ def check_gradients(evidence: Evidence, check: Check) -> None:
     check.measures.update(
         applied_count=len(applied_rows),
         refused_count=refused_count,
-        moving_sensor_count=len(move_times_us),
+        moving_sensor_count=len(moves),
         moving_sensor_applied_count=moving_step_count,
     )
 
@@ -129,16 +130,20 @@ def _check_step_reasons(evidence: Evidence, check: Check) -> None:
             check.add_violation(
                 f"{_describe_step(key)} was refused as {refusal.reason!r}, but the relay used it"
             )
-    move_times_us = _index_moves(evidence)
+    moves = _index_moves(evidence)
     first_sensor = evidence.names.satellite_count + evidence.names.relay_count
     for row in evidence.get_rows(events.StepAbandoned):
         key = get_step_key(row)
         sent_us = evidence.step_sent_times_us.get(key, 0)
         if row.reason == "moved":
-            is_true = has_time_in_range(move_times_us.get(row.sensor, []), sent_us, row.time_us)
+            move = _find_last_move(moves.get(row.sensor, []), row.time_us)
+            is_true = move is not None and move.time_us >= sent_us
         elif row.reason == "crash":
             # A cell runs ahead, so an unplanned crash can be dated before a step that it ended.
-            is_true = evidence.faults.has_crashed(first_sensor + row.sensor, 0, row.time_us)
+            started_us = evidence.training_starts_us.get((row.relay, row.base_version), sent_us)
+            is_true = evidence.faults.has_crashed(
+                first_sensor + row.sensor, started_us - evidence.slot_us, row.time_us
+            )
         elif row.reason == "job_ended":
             is_true = not evidence.is_finished or row.time_us >= evidence.stop_us
         else:
@@ -150,11 +155,44 @@ def _check_step_reasons(evidence: Evidence, check: Check) -> None:
             )
 
 
-def _index_moves(evidence: Evidence) -> dict[int, list[int]]:
-    move_times_us = defaultdict(list)
-    for row in evidence.get_rows(events.SensorMoved):
-        move_times_us[row.sensor].append(row.time_us)
-    return {sensor: sorted(times_us) for sensor, times_us in move_times_us.items()}
+def _index_moves(evidence: Evidence) -> dict[int, list[events.SensorMoved]]:
+    moves = defaultdict(list)
+    for row in sorted(evidence.get_rows(events.SensorMoved), key=_get_time_us):
+        moves[row.sensor].append(row)
+    return dict(moves)
+
+
+def _find_last_move(moves: list[events.SensorMoved], time_us: int) -> events.SensorMoved | None:
+    index = bisect.bisect_right(moves, time_us, key=_get_time_us)
+    return moves[index - 1] if index else None
+
+
+def _find_move_objection(
+    moves: list[events.SensorMoved], sent_us: int, row: events.StepApplied
+) -> str | None:
+    move = _find_last_move(moves, row.time_us - 1)
+    if move is None:
+        return None
+    if move.time_us > sent_us:
+        return "the sensor had moved since it sent the activations"
+    # A restart or a repeated round also attaches anew, with a higher number and without a move.
+    if row.attachment < move.attachment or (
+        row.attachment == move.attachment and row.relay != move.relay
+    ):
+        return f"the sensor had moved to relay-{move.relay} with attachment {move.attachment}"
+    return None
+
+
+def _index_replacements(evidence: Evidence) -> dict[tuple[int, int], int]:
+    """Return, by sensor and adopted version, when the sensor adopted a higher one, or NEVER_US."""
+    replaced_times_us: dict[tuple[int, int], int] = {}
+    versions: dict[int, int] = {}
+    for row in evidence.get_rows(events.SensorAdopted):
+        if (version := versions.get(row.sensor, row.version)) < row.version:
+            replaced_times_us[row.sensor, version] = row.time_us
+        replaced_times_us[row.sensor, row.version] = NEVER_US
+        versions[row.sensor] = row.version
+    return replaced_times_us
 
 
 def _describe_step(key: StepKey) -> str:

@@ -72,6 +72,7 @@ def _check_adoptions(
     adoptions: Iterable[tuple[str, Adoption]],
 ) -> int:
     """Return the number of clients. Adds versions without a manifest to `digests`."""
+    manifests = evidence.manifests
     last_rows: dict[str, Adoption] = {}
     for client, row in adoptions:
         digest = row.digest.hex()
@@ -85,6 +86,11 @@ def _check_adoptions(
             check.add_violation(
                 f"{client} adopted version {row.version} with digest {digest}, "
                 f"but its digest is {digests[row.version]}"
+            )
+        elif row.version > evidence.find_latest_version(row.time_us) and row.version in manifests:
+            check.add_violation(
+                f"{client} adopted version {row.version} at {format_time(row.time_us)}, "
+                f"before its round closed at {manifests[row.version].time_s} s"
             )
         last = last_rows.get(client, row)
         # The number must not fall in the order written, nor in the order of time.
