@@ -191,7 +191,7 @@ def format_frame(header):
     return struct.pack("<QQ", len(header), 0) + header
 
 
-VALID_FRAME = format_frame(msgspec.msgpack.encode(PeerChanged(1, True)))
+VALID_FRAME = format_frame(msgspec.msgpack.encode(PeerChanged(1, True, 0)))
 
 
 @pytest.mark.parametrize(

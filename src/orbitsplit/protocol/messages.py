@@ -212,12 +212,20 @@ class ArchiveReply(Message, frozen=True):
     versions: tuple[StoredVersion, ...]
 
 
+class DetachedBody(Message, frozen=True):
+    """The key of a body that the simulator has sent ahead of its packet. No role receives it."""
+
+    creator: int
+    created_us: int
+    counter: int
+
+
 SatelliteMessage = (
     UploadPart | Submission | BootQuery | Replies | VersionQuery | VersionReply
     | Announcement | AggregatorQuery
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Promise
     | BlobQuery | BlobReply | Handoff
-    | ArchivePoll | ArchiveStatus | ArchiveQuery | ArchiveReply
+    | ArchivePoll | ArchiveStatus | ArchiveQuery | ArchiveReply | DetachedBody
 )  # fmt: skip
 
 

@@ -4,7 +4,13 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from orbitsplit.protocol.messages import LinkMessage, TrafficKind, Write
+from orbitsplit.protocol.messages import (
+    DetachedBody,
+    LinkMessage,
+    SatelliteMessage,
+    TrafficKind,
+    Write,
+)
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.protocol.steps import FromSensor, ToSensor
 
@@ -116,6 +122,7 @@ class PeerChanged(Frame):
 
     index: int
     is_alive: bool
+    time_us: int  # of the latest slot that was granted
 
 
 # Host to coordinator.
@@ -166,6 +173,11 @@ class EnvelopeBatch(Frame):
     envelopes: list[Delivery | Undelivered | UplinkOffer]
 
 
+class PacketBody(Frame):
+    key: DetachedBody
+    body: SatelliteMessage
+
+
 class SensorBatch(Frame):
     """A cell's messages to one host's sensors: time, sensor, message, length, buffer index."""
 
@@ -186,6 +198,6 @@ class SensorReplies(Frame):
     items: list[tuple[FromSensor, int, int]]  # message, length and buffer index
 
 
-PeerFrame = EnvelopeBatch | SensorBatch | SensorReplies
+PeerFrame = EnvelopeBatch | PacketBody | SensorBatch | SensorReplies
 HostFrame = CommandBatch | Grant | Release | PeerChanged | PeerFrame
 CoordinatorFrame = Report | HostFailure

@@ -10,6 +10,7 @@ import msgspec
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.runtime import control
+from orbitsplit.runtime.detached_bodies import DetachedBodies
 from orbitsplit.runtime.host import CommandLog, Host
 from orbitsplit.runtime.host_files import HostFiles
 from orbitsplit.runtime.peers import Peers
@@ -55,7 +56,11 @@ class HostProcess:
             descriptor_count = count_free_descriptors(placement.host_count)
             self._peers = create_peers(self._poller, self._handle_frame, descriptor_count // 2)
             files = create_files(descriptor_count // 2)
-            self._host = Host(world, placement, index, files, self._peers.send_frame, command_log)
+            self._index = index
+            self._bodies = DetachedBodies(
+                world, placement, index, self._peers.send_frame, self._accept_batch
+            )
+            self._host = Host(world, placement, index, files, self._bodies.send_frame, command_log)
             self._coordinator.send_frame(control.Report(NEVER_US, [], []))
             self._serve_requests()
             if self.is_released:
@@ -107,19 +112,27 @@ class HostProcess:
         # A committed version must reach the experimenter before anything that follows from it.
         self._coordinator.flush_backlog()
         host.flush_slot()
+        self._bodies.flush_bodies()
         return True
+
+    def _accept_batch(self, batch: control.EnvelopeBatch) -> None:
+        self._received_tokens.add(batch.token)
+        self._host.add_envelopes(batch.envelopes)
 
     def _handle_frame(self, header: memoryview, payload: memoryview) -> None:
         frame = _decode(header)
         if isinstance(frame, control.Grant | control.CommandBatch):
             self._requests.append(frame)
         elif isinstance(frame, control.EnvelopeBatch):
-            self._received_tokens.add(frame.token)
-            self._host.add_envelopes(frame.envelopes)
+            self._bodies.receive_batch(frame)
+        elif isinstance(frame, control.PacketBody):
+            self._bodies.receive_body(frame)
         elif isinstance(frame, control.Release):
             self.is_released = True
         elif isinstance(frame, control.PeerChanged):
-            self._peers.disconnect_host(frame.index)
+            self._peers.handle_change(frame.index, frame.is_alive)
+            if not frame.is_alive or frame.index == self._index:
+                self._bodies.void_bodies(frame.time_us)
             if frame.is_alive:
                 self._host.exchanges.lost_hosts.discard(frame.index)
             else:

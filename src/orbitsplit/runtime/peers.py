@@ -40,6 +40,10 @@ class Peers(ABC):
             self._outgoing[host] = connection
             connection.send_frame(frame, buffers)
 
+    def handle_change(self, host: int, is_alive: bool) -> None:
+        """`host` has died or, with `is_alive`, has been replaced."""
+        self.disconnect_host(host)
+
     def disconnect_host(self, host: int) -> None:
         if connection := self._outgoing.pop(host, None):
             connection.close()

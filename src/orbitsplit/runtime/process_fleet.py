@@ -136,9 +136,9 @@ class ProcessFleet:
         self._start_hosts(hosts)
         for host in hosts:
             if host in self._connections:
-                self._broadcast_frame(control.PeerChanged(host, is_alive=True), self._connections)
+                self._announce_change(host, self._connections, is_alive=True)
         for host in self._dead_hosts:
-            self._broadcast_frame(control.PeerChanged(host, is_alive=False), hosts)
+            self._announce_change(host, hosts, is_alive=False)
         self.apply_commands(self._time_us, [])  # every host has dropped its old connections
 
     def _start_hosts(self, hosts: list[int]) -> None:
@@ -153,6 +153,9 @@ class ProcessFleet:
             )
         self._awaited.update(hosts)
         self._collect_reports()
+
+    def _announce_change(self, changed_host: int, hosts: Iterable[int], is_alive: bool) -> None:
+        self._broadcast_frame(control.PeerChanged(changed_host, is_alive, self._time_us), hosts)
 
     def _broadcast_frame(self, frame: control.Frame, hosts: Iterable[int]) -> None:
         for host in hosts:
@@ -191,7 +194,7 @@ class ProcessFleet:
         del self._connections[host]
         self._awaited.discard(host)
         self._dead_hosts.append(host)
-        self._broadcast_frame(control.PeerChanged(host, is_alive=False), self._connections)
+        self._announce_change(host, self._connections, is_alive=False)
 
     def _schedule_host(self, host: int, time_us: int) -> None:
         if time_us < self._wake_times[host]:

@@ -75,6 +75,7 @@ class Connection:
         self._prefix = b""  # the start of an incomplete prefix
         self._body: memoryview | None = None  # of a frame that is incomplete
         self._body_count = self._header_length = 0
+        self._count_pending = getattr(stream, "pending", None)  # of a TLS stream, unseen by epoll
         poller.add_descriptor(stream.fileno(), self._handle_events)
 
     def send_frame(self, header: object, buffers: Sequence[Buffer] = ()) -> None:
@@ -109,6 +110,19 @@ class Connection:
             writable.poll()
             self._handle_events(select.EPOLLOUT)
 
+    def wait_for_input(self) -> None:
+        """Block until something arrives, and handle it. No other connection is served."""
+        self.flush_backlog()
+        readable = select.poll()
+        readable.register(self._stream, select.POLLIN)
+        readable.poll()
+        self.read_input()
+
+    def read_input(self) -> None:
+        """Handle what has already arrived."""
+        if not self.is_closed:
+            self._handle_events(select.EPOLLIN)
+
     def close(self) -> None:
         if not self.is_closed:
             self.detach_stream().close()
@@ -128,6 +142,8 @@ class Connection:
         if mask & ~select.EPOLLOUT:
             try:
                 is_open = self._read_frames()
+                while is_open and self._count_pending and self._count_pending():
+                    is_open = self._read_frames()
             except BlockingIOError:
                 return
             except OSError:
