@@ -198,9 +198,10 @@ class Job:
             self._results.evaluations,
         )
         aggregator = simulation.progress.get_aggregator() if simulation else None
+        commit_s = self._results.versions[-1]["time_s"] if self._results.versions else 0.0
         status = {
             "state": self._state,
-            "time_s": to_seconds(simulation.now_us) if simulation else 0.0,
+            "time_s": to_seconds(simulation.now_us) if simulation else commit_s,
             "wall_time_s": round(self._status_s - self._started_s, 3),
             "version": max(len(self._results.versions) - 1, 0),
             "macro_recall": evaluations[-1].macro_recall if evaluations else None,

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records import events
 from orbitsplit.records.names import parse_contribution_id
 from orbitsplit.records.run import Run
@@ -32,7 +33,7 @@ def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict
     """Return the content of `measures.json`.
 
     Outcomes and commit gaps are those that the checker counted. `verdict` is the run's
-    `Verdict.to_dict()`; without it, the run is verified first.
+    `Verdict.to_dict()`; without it, the saved one is used if current, or else the run is verified.
     """
     summary, metrics = run.summary or {}, run.metrics
     measures: dict[str, Any] = {
@@ -40,7 +41,7 @@ def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict
     }
     if run.settings["training"]["scheme"] == "central":
         return measures
-    checks = (verdict or verify_run(run.path).to_dict())["checks"]
+    checks = (verdict or load_saved_verdict(run.path) or verify_run(run.path).to_dict())["checks"]
     checked = defaultdict(dict, {check["promise"]: check["measures"] for check in checks})
     rows: defaultdict[type, list[Any]] = defaultdict(list)
     for row in run.read_history():

@@ -23,7 +23,7 @@ def test_finished_sweep_has_one_band_for_each_variant(finished_sweep, read_figur
     page = finished_sweep.report_path.read_text(encoding="utf-8")
     assert html.escape(user_names["variants"][0]) in page
     assert "<b>" not in page
-    assert "6 of 6 checked" in page
+    assert ">6 of 6<" in page
 
 
 def test_sweep_shows_jobs_in_every_state(finished_sweep, read_figure_rows, tmp_path):

@@ -50,7 +50,7 @@ def build_sweep_page(directory: Path) -> Page:
     kept_count = sum(verdict["passed"] for verdict in verdicts.values())
     if verdicts:
         style = "good" if kept_count == len(verdicts) else "bad"
-        facts["No violation"] = Cell(f"{kept_count} of {len(verdicts)} checked", style=style)
+        facts["Checked, no violation"] = Cell(f"{kept_count} of {len(verdicts)}", style=style)
     return Page(
         title=f"Sweep {directory.name}",
         description=f"Swept keys: {', '.join(list_swept_keys(jobs)) or 'none'}.",
@@ -113,6 +113,7 @@ def _build_job_table(jobs: list[JobResult], verdicts: Mapping[str, Verdict]) -> 
             "Longest commit gap (s)": format_number(job.summary.get("max_commit_gap_s"), "{:,.0f}"),
             "Wall time (s)": format_number(job.summary.get("wall_time_s"), "{:,.1f}"),
             "Promises": format_verdict(verdicts.get(job.name)),
+            "Directory": Cell(job.name),
         }
         rows.append(row | ({"Reason": Cell(job.reason)} if has_reasons else {}))
     caption = "For one job's own report, run orbitsplit report on its directory under jobs/."

@@ -46,7 +46,7 @@ def plot_timeline(entries: list[TimelineEntry], region_names: list[str], end_s: 
     for entry in entries:
         by_kind[entry.kind].append(entry)
     faults = [entry for entry in entries if entry.kind.startswith("fault_")]
-    shown_regions = region_names[:MAX_REGION_COUNT]
+    shown_regions = region_names[:MAX_REGION_COUNT] if by_kind["pass"] else []
     labels = [shorten_label(name, 20) for name in shown_regions] + ["Aggregator", "Rounds"]
     labels += ["Faults"] if faults else []
     aggregator_row = len(shown_regions)
@@ -65,10 +65,8 @@ def plot_timeline(entries: list[TimelineEntry], region_names: list[str], end_s: 
         for index, entry in enumerate(by_kind["round"])
     ]
     _label_rounds(axes, by_kind["round"], aggregator_row + 1, end_s)
-    legend: list[tuple[Artist, str]] = [
-        (Patch(color=PASS_COLOR), "Pass"),
-        (Patch(color=BLUE), "Aggregator"),
-    ]
+    legend: list[tuple[Artist, str]] = [(Patch(color=PASS_COLOR), "Pass")] if shown_regions else []
+    legend.append((Patch(color=BLUE), "Aggregator"))
 
     def draw_markers(label: str, points: list[tuple[float, float]], **style: Any) -> None:
         if points:
@@ -111,7 +109,9 @@ def plot_timeline(entries: list[TimelineEntry], region_names: list[str], end_s: 
         "A grey bar is one satellite's pass over a region, and blue while that satellite "
         "aggregates with the region as its anchor. A round shows the version that it commits."
     )
-    if len(region_names) > MAX_REGION_COUNT:
+    if not shown_regions:
+        caption = "Passes are drawn once the job has ended. A round shows the version it commits."
+    elif len(region_names) > MAX_REGION_COUNT:
         caption += f" The first {MAX_REGION_COUNT} of {len(region_names)} regions are drawn."
     rows = [entry._asdict() for entry in entries]
     return Chart("timeline", "Timeline", caption, figure, rows)
@@ -157,12 +157,14 @@ def _label_rounds(axes: Axes, rounds: list[TimelineEntry], row: int, end_s: floa
     """Write the version in each round, leaving out labels that would overlap."""
     spacing_s = end_s / MAX_LABEL_COUNT
     previous_s = -math.inf
+    style: dict[str, Any] = {"ha": "center", "va": "center_baseline", "fontsize": 6}
+    if len(rounds) > MAX_LABEL_COUNT:  # A label is wider than its round, and covers commits.
+        style["bbox"] = {"facecolor": "white", "linewidth": 0, "pad": 0.5}
     for entry in rounds:
         middle_s = (entry.start_s + entry.end_s) / 2
         if middle_s - previous_s >= spacing_s:
             previous_s = middle_s
-            text = str(entry.version)
-            axes.text(middle_s / HOUR_S, row, text, ha="center", va="center_baseline", fontsize=6)
+            axes.text(middle_s / HOUR_S, row, str(entry.version), **style)
 
 
 def _draw_bars(axes: Axes, bars: list[Bar]) -> None:
