@@ -90,6 +90,21 @@ def test_baseline_runs_and_verifies(run_tiny, overrides):
     assert verify_run(run.path).passed
 
 
+def test_study_runs_and_is_summarized(repository_directory, tmp_path):
+    directory = repository_directory / "examples/study"
+    overrides = {"seed": 1, "links.satellite_uplink_kbit_s": 64, "stop.max_versions": 2}
+    overrides |= {f"fleet.regions.{index}.relay_count": 3 for index in (0, 1)}
+    orbitsplit.run_sweep(
+        directory / "sweep.toml", tmp_path, overrides=overrides, process_limit=1, report=False
+    )
+    command = [sys.executable, directory / "summarize.py", tmp_path]
+    header, _, *rows = subprocess.check_output(command, text=True).splitlines()
+    page = (repository_directory / "docs/study.md").read_text(encoding="utf-8")
+    assert header in page
+    variant_pattern = r"(?m)^\| 64 \| `(\w+)`"
+    assert re.findall(variant_pattern, "\n".join(rows)) == re.findall(variant_pattern, page)
+
+
 def test_tutorial(repository_directory, tmp_path):
     page = (repository_directory / "docs/tutorial.md").read_text(encoding="utf-8")
     script = "\n".join(re.findall(r"```sh\n(.*?)```", page, re.DOTALL))

@@ -1,0 +1,34 @@
+# Designing the study of handoff, admission and the cut
+
+## Problem
+
+In the default fleet every relay is in nearly every version, so admission has nothing to decide. The study
+needed scarce links, and a comparison in which each variant changes one thing.
+
+## What was tried
+
+Minutes to a macro recall of 0.54 on wildlife30, at a satellite uplink of 64 kbit/s.
+
+| Design | Reference | First-come | No handoff | Short rounds | Cut 2 |
+|---|---|---|---|---|---|
+| Pilot: three regions in one range, the slow one in the west; one seed | 96 | 112 | 102 | 68 (240 s) | 88 |
+| Two regions, the slow one in the west; median of 5 | 120 | 120 | 92 | 85 (300 s) | 104 |
+| The same, with the slow one in the east; median of 5 | 104 | 184 | 84 | 85 (300 s) | 96 |
+
+- **Wrong guess: slow relays lose under first-come.** In the west, the slow relays (15% of all) supplied 33% of
+  the contributions. A request is small, so the link's rate hardly matters; position does. Prograde satellites
+  rise in the west. In one job, the westernmost sixth of the fast relays had 5.9 inclusions each, the other
+  sixths 0.7 to 2.0, and 40 relays had none. Under longest-unserved, every sixth had 2.5 to 3.2.
+- The east design was chosen after seeing that. So the study keeps the west pair, whose result is null.
+- **Wrong guess: no handoff is slower.** It commits every 291 s on average instead of 480 s, and time to target
+  follows the number of versions more than their size. Hence the control with rounds of 300 s.
+- The stop rule is a time limit, because a version limit would favour long rounds.
+
+## What got in the way
+
+| Obstacle | Change |
+|---|---|
+| Fourteen curves in unrelated colours | The colour shows the variant, and the line style the last swept key |
+| `compute_measures` verified each job again: 52 s for 50 jobs on 8 cores | It uses the saved verdict: 21 s for 70 jobs on one |
+| The saved verdict could outlive a change of the records | It holds a digest of the records and of the checker |
+| A progress line showed version v with the recall of v - 1 | It names the evaluated version |
