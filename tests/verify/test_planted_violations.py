@@ -13,21 +13,17 @@ from orbitsplit.records.log import encode_frame, read_rows
 from orbitsplit.verify import verify_run
 
 
+def run_tiny_job(repository_directory, directory, *overrides):
+    scenario = repository_directory / "tests/scenarios/tiny.toml"
+    options = ["--output", directory, "--processes=1", "--no-verify", "--no-report"]
+    options += [f"--set={override}" for override in overrides]
+    subprocess.run([sys.executable, "-m", "orbitsplit", "run", scenario, *options], check=True)
+    return directory
+
+
 @pytest.fixture(scope="module")
 def clean_run(tmp_path_factory, repository_directory):
-    directory = tmp_path_factory.mktemp("clean") / "run"
-    scenario = repository_directory / "tests/scenarios/tiny.toml"
-    arguments = [
-        "run",
-        scenario,
-        "--output",
-        directory,
-        "--processes=1",
-        "--no-verify",
-        "--no-report",
-    ]
-    subprocess.run([sys.executable, "-m", "orbitsplit", *arguments], check=True)
-    return directory
+    return run_tiny_job(repository_directory, tmp_path_factory.mktemp("clean") / "run")
 
 
 @pytest.fixture
@@ -60,6 +56,13 @@ def edit_manifest(run, version, edit_contributions):
 
 def test_clean_run_has_no_violation(run):
     assert list_violated(run) == set()
+
+
+def test_handoffs_are_in_time_across_coverage_gaps(repository_directory, tmp_path):
+    overrides = ("constellation.min_elevation_deg=40", "constellation.min_pass_s=30")
+    check = verify_run(run_tiny_job(repository_directory, tmp_path, *overrides)).get_check("F1")
+    assert check.passed, check.violations
+    assert check.measures["timely_handoff_count"] >= 2
 
 
 def test_dropped_contribution(run):

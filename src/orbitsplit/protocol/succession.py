@@ -7,9 +7,10 @@ from orbitsplit.protocol.observations import SuccessorChosen
 from orbitsplit.protocol.peers import PeerMonitor
 from orbitsplit.protocol.policies import SuccessorCandidate, rank_option
 from orbitsplit.protocol.record import get_domain
-from orbitsplit.units import NEVER_US, to_seconds
+from orbitsplit.units import NEVER_US, SECOND_US, to_seconds
 
 NO_REGION = -1
+SUCCESSOR_SEARCH_US = 4 * 3600 * SECOND_US  # within the blocks that a contact plan retains
 
 
 def rank_passes(environment: Environment, time_us: int) -> list[RegionPass]:
@@ -64,11 +65,7 @@ class Succession:
         self.successor = self._offered_us = None
         if self.sets_at_us - now_us > 3 * timing.pass_window_us:
             return
-        candidates = [
-            entry
-            for entry in rank_passes(context.environment, max(self.sets_at_us, now_us))
-            if entry.satellite != context.node and not self._monitor.is_suspected(entry.satellite)
-        ]
+        candidates = self._list_candidates(max(self.sets_at_us, now_us))
         # Both are replicas during the handoff, and a replica set takes one from each domain.
         candidates.sort(key=lambda entry: get_domain(entry.satellite) == get_domain(context.node))
         if candidates:
@@ -83,6 +80,21 @@ class Succession:
 
     def note_offer(self) -> None:
         self._offered_us = self._context.now_us
+
+    def _list_candidates(self, time_us: int) -> list[RegionPass]:
+        """Return the usable passes of the first pass window from `time_us` on that has any."""
+        context = self._context
+        for start_us in range(
+            time_us, time_us + SUCCESSOR_SEARCH_US, context.timing.pass_window_us
+        ):
+            if candidates := [
+                entry
+                for entry in rank_passes(context.environment, start_us)
+                if entry.satellite != context.node
+                and not self._monitor.is_suspected(entry.satellite)
+            ]:
+                return candidates
+        return []
 
     def _get_offer_expiry_us(self) -> int:
         if self._offered_us is None:
