@@ -140,6 +140,9 @@ def test_bad_element_set_is_named(tmp_path, index, edit_line, expected):
         ({"ECCENTRICITY": 1.5}, "ECCENTRICITY = 1.5"),
         ({"INCLINATION": math.nan}, "INCLINATION = nan"),
         ({"EPOCH": "01/02/2027"}, "EPOCH = '01/02/2027'"),
+        ({"MEAN_ELEMENT_THEORY": "SGP4-XP"}, "MEAN_ELEMENT_THEORY = 'SGP4-XP'"),
+        ({"REF_FRAME": "EME2000"}, "REF_FRAME = 'EME2000'"),
+        ({"TIME_SYSTEM": "TAI"}, "TIME_SYSTEM = 'TAI'"),
         ({"NORAD_CAT_ID": 1}, "repeats catalog number 1"),
     ],
 )

@@ -33,6 +33,12 @@ _NUMERIC_FIELDS = {
     "MEAN_ANOMALY": ("mean_anomaly_deg", 0, 360),
     "BSTAR": ("drag_term", -100, 100),
 }
+# OMM key: the values under which the elements are SGP4's. CelesTrak's JSON and CSV omit these keys.
+_METADATA_VALUES = {
+    "MEAN_ELEMENT_THEORY": ("SGP4", "SGP/SGP4", "SDP4", "TLE"),
+    "REF_FRAME": ("TEME",),
+    "TIME_SYSTEM": ("UTC",),
+}
 _ANGLE = r" *[0-9]+\.[0-9]+"
 # OMM key: (line number in the pair, first column, last column, pattern). Columns count from 1.
 _TLE_FIELDS = {
@@ -126,6 +132,9 @@ def _convert_fields(location: str, fields: Mapping[str, object]) -> Elements:
             raise InputError(f"{origin} has no {key}")
     if str(fields.get("EPHEMERIS_TYPE", "")).strip() == "4":
         raise InputError(f"{origin} has EPHEMERIS_TYPE = 4 (SGP4-XP), which SGP4 cannot propagate")
+    for key, values in _METADATA_VALUES.items():
+        if str(fields.get(key) or values[0]).strip().upper() not in values:
+            raise InputError(f"{origin} has {key} = {fields[key]!r}; SGP4 needs {values[0]}")
 
     def parse_number(key: str, low: float, high: float) -> float:
         try:
@@ -179,7 +188,8 @@ def _parse_xml(path: Path, text: str) -> _Records:
 
 def _parse_csv(path: Path) -> _Records:
     required = {"norad_cat_id": int, "epoch": str} | {key.lower(): float for key in _NUMERIC_FIELDS}
-    table = read_table(path, required, {"object_name": str, "ephemeris_type": str})
+    optional = {key.lower(): str for key in ("OBJECT_NAME", "EPHEMERIS_TYPE", *_METADATA_VALUES)}
+    table = read_table(path, required, optional)
     columns = {name.upper(): values.tolist() for name, values in table.columns.items()}
     for row in range(table.row_count):
         yield f"line {table.get_line(row)}", {key: values[row] for key, values in columns.items()}
