@@ -2,8 +2,16 @@ import shutil
 
 import pytest
 
+from orbitsplit.errors import InputError, JobError
 from orbitsplit.runtime.shared_buffers import BufferArena, BufferPool
-from orbitsplit.runtime.storage import DATABASE_NAME, Database, DiskLostError, open_for_reading
+from orbitsplit.runtime.storage import (
+    DATABASE_NAME,
+    MAX_PATH_BYTE_COUNT,
+    Database,
+    DiskLostError,
+    check_path_length,
+    open_for_reading,
+)
 
 
 def test_commit_is_visible_after_reopening(tmp_path):
@@ -52,3 +60,22 @@ def test_shared_buffer_is_not_reused_while_a_view_of_it_exists():
     assert pool.lease_buffer() is None
     del view
     assert pool.lease_buffer()[0] == index
+
+
+@pytest.mark.parametrize(("value", "error_type"), [(object(), JobError), (2**64, OverflowError)])
+def test_failed_commit_is_rolled_back_and_erases_nothing(tmp_path, value, error_type):
+    database = Database(tmp_path)
+    database.commit({"record": b"1"}, needs_sync=True)
+    with pytest.raises(error_type):
+        database.commit({"record": b"2", "unbindable": value}, needs_sync=True)
+    database.compact()
+    assert database.read("record") == b"1"
+
+
+def test_longest_accepted_directory_can_hold_a_database(tmp_path):
+    parent = tmp_path.resolve() / ("a" * 200)
+    padding_length = MAX_PATH_BYTE_COUNT - len(bytes(parent / "b" / DATABASE_NAME)) + 1
+    check_path_length(parent / ("b" * padding_length))
+    Database(parent / ("b" * padding_length)).commit({"record": b"1"}, needs_sync=True)
+    with pytest.raises(InputError, match="SQLite accepts at most 504"):
+        check_path_length(parent / ("b" * (padding_length + 1)))

@@ -17,7 +17,7 @@ from orbitsplit.protocol.context import SafetyError
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader
 from orbitsplit.records.events import Row
-from orbitsplit.records.files import write_atomically
+from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.log import LogWriter, read_rows
 from orbitsplit.runtime.assignment import Assignment
 from orbitsplit.runtime.cluster.machines import MAX_CLUSTER_HOST_COUNT, AgentGroup, ClusterSpawner
@@ -30,6 +30,7 @@ from orbitsplit.runtime.process_fleet import ProcessFleet
 from orbitsplit.runtime.recovery import list_satellite_disks
 from orbitsplit.runtime.simulation import Simulation
 from orbitsplit.runtime.spawner import ForkSpawner
+from orbitsplit.runtime.storage import check_path_length
 from orbitsplit.runtime.world import World, build_world
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import to_seconds
@@ -155,9 +156,12 @@ class Job:
             f"nodes/{names.format(node)}"
             for node in range(names.satellite_count + names.relay_count)
         ]
+        check_path_length(self._directory / max(nodes, key=len))
         payloads = ["payloads/by-digest"] if self._world.scenario.record.payloads else []
         for name in ("versions", "audit", "history", "links", *nodes, *payloads):
             (self._directory / name).mkdir(parents=True, exist_ok=True)
+        for directory in (self._directory / "nodes", self._directory.parent):
+            sync_directory(directory)
         (self._directory / "summary.json").unlink(missing_ok=True)
         if not (self._directory / "run.json").exists():
             self._write_json("run.json", describe_run(self._world))

@@ -50,6 +50,7 @@ def create_user_module(
             f"model.factory = {specification!r} failed when called with {input_shape} and "
             f"{class_count}: {type(error).__name__}: {error}"
         ) from error
+    torch.set_num_threads(1)  # The factory may have raised it.
     if not isinstance(model, nn.Sequential) or type(model).forward is not nn.Sequential.forward:
         raise InputError(
             f"model.factory = {specification!r} returned a {type(model).__name__}, "

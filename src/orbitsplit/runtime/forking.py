@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import os
+import resource
 import signal
 import socket
 import struct
@@ -25,6 +26,7 @@ def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, so
     A fork copies the page tables, which takes milliseconds. So short-lived forkers do it in
     parallel, and this process adopts their children.
     """
+    _check_descriptor_limit(len(indices))
     become_subreaper()
     parent_pid = os.getpid()
     forker_count = min(
@@ -94,6 +96,17 @@ def kill_child(pid: int) -> None:
 def is_stopped(pid: int) -> bool:
     """Return whether the child `pid` is stopped by a signal."""
     return os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
+
+
+def _check_descriptor_limit(child_count: int) -> None:
+    """At the limit, `recv_fds` drops a descriptor without an error, so check beforehand."""
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    required_count = len(os.listdir("/proc/self/fd")) + child_count + MAX_FORKER_COUNT
+    if 0 <= limit < required_count:
+        raise JobError(
+            f"{child_count} processes need {required_count} file descriptors, but ulimit -n is "
+            f"{limit}; raise it, or lower --processes"
+        )
 
 
 def _fork_child(index: int, main: ChildMain, channel: socket.socket, parent_pid: int) -> None:

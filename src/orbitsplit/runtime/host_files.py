@@ -1,13 +1,15 @@
 """A host's files: its nodes' disks and its logs, with a bounded number of them open."""
 
+import contextlib
 import shutil
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Protocol
 
+from orbitsplit.errors import JobError
 from orbitsplit.records.events import Row
 from orbitsplit.records.log import LogWriter, decode_rows
-from orbitsplit.runtime.storage import DATABASE_NAME, Database, erase_disk
+from orbitsplit.runtime.storage import DATABASE_NAME, Database, DiskLostError, erase_disk
 from orbitsplit.runtime.world import World
 
 DESCRIPTORS_PER_DATABASE = 3
@@ -118,7 +120,8 @@ class RunFiles:
         self._connected.clear()
         while self._databases:
             _, database = self._databases.popitem()
-            database.compact()
+            with contextlib.suppress(DiskLostError, JobError):  # It would mask an earlier error.
+                database.compact()
             database.release_descriptors()
         self._logs.close()
 

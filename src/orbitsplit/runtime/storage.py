@@ -7,12 +7,13 @@ import sqlite3
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
-from orbitsplit.errors import JobError
+from orbitsplit.errors import InputError, JobError
 from orbitsplit.protocol.stored import Reader
-from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.records.files import FORMAT_VERSION, sync_directory
 
 DATABASE_NAME = "node.sqlite"
 CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+MAX_PATH_BYTE_COUNT = 504  # SQLite's MAX_PATHNAME, less the suffix "-journal"
 PAGE_BYTES = 16384
 CHECKPOINT_PAGE_COUNT = 128
 
@@ -60,13 +61,17 @@ class Database:
             if needs_sync != self._is_synchronous:
                 self._is_synchronous = needs_sync
                 connection.execute(f"PRAGMA synchronous = {'FULL' if needs_sync else 'NORMAL'}")
-            connection.execute("BEGIN IMMEDIATE")
-            for key, value in stores.items():
-                if value is None:
-                    connection.execute("DELETE FROM entries WHERE key = ?", (key,))
-                else:
-                    connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
-            connection.execute("COMMIT")
+            # An error can leave the transaction open. The next statement would then fail with
+            # SQLITE_ERROR, which counts as corruption, so `with` rolls back.
+            with connection:
+                connection.execute("BEGIN IMMEDIATE")
+                for key, value in stores.items():
+                    if value is None:
+                        connection.execute("DELETE FROM entries WHERE key = ?", (key,))
+                    else:
+                        connection.execute(
+                            "INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value)
+                        )
         previous, self._fingerprint = self._fingerprint, self._read_fingerprint()
         before, after = previous[0], self._fingerprint[0]
         if after is None or (before and before[0] != after[0]):
@@ -101,7 +106,7 @@ class Database:
 
     def _connect(self) -> sqlite3.Connection:
         if self._connection is None:
-            self._directory.mkdir(parents=True, exist_ok=True)
+            _create_directory(self._directory)
             self._connection = sqlite3.connect(self._path, isolation_level=None)
             self._is_synchronous = True
             self._connection.executescript(
@@ -149,9 +154,26 @@ class Database:
             raise DiskLostError(f"{self._path}: {error}") from error
 
 
+def check_path_length(directory: Path) -> None:
+    """Raise InputError if SQLite cannot open a disk in `directory`. It resolves symbolic links."""
+    path = directory.resolve() / DATABASE_NAME
+    if len(bytes(path)) > MAX_PATH_BYTE_COUNT:
+        raise InputError(
+            f"the path {path} has {len(bytes(path))} bytes, but SQLite accepts at most "
+            f"{MAX_PATH_BYTE_COUNT}; use a shorter output directory"
+        )
+
+
 def erase_disk(directory: Path) -> None:
     shutil.rmtree(directory, ignore_errors=True)
-    directory.mkdir(parents=True, exist_ok=True)
+    _create_directory(directory)
+
+
+def _create_directory(directory: Path) -> None:
+    """SQLite syncs the directory of a database, but not that directory's entry in its parent."""
+    if not directory.is_dir():
+        directory.mkdir(parents=True, exist_ok=True)
+        sync_directory(directory.parent)
 
 
 @contextlib.contextmanager

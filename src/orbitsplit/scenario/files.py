@@ -77,6 +77,9 @@ def load_factory(spec: str) -> Callable[..., Any]:
         raise InputError(
             f"factory {spec!r}: importing {source} raised {type(error).__name__}: {error}"
         ) from error
+    # The module may have raised the thread count, and OpenMP's threads do not survive a fork.
+    if torch := sys.modules.get("torch"):
+        torch.set_num_threads(1)
     factory: Callable[..., Any] | None = getattr(module, name, None)
     if not callable(factory):
         raise InputError(f"factory {spec!r}: {source} defines no function or class {name!r}")
