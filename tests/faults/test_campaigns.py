@@ -80,6 +80,12 @@ def test_aggregator_is_replaced_within_half_a_pass_window(run_campaign):
     assert total["max_takeover_s"] < jobs[0]["pass_window_s"] / 2
 
 
+def test_takeover_survives_the_loss_of_its_candidate_within_half_a_pass_window(run_campaign):
+    *seeds, total = run_campaign("takeovers", "--seeds=2", "--processes=2")
+    assert total["failure_count"] == 0
+    assert all(seed["two_losses_s"] > seed["one_loss_s"] > 0 for seed in seeds)
+
+
 def test_moving_sensors_take_part(run_campaign):
     jobs = run_campaign("mobility", "--versions=10", "--mean-dwell-s=60", "--processes=4")
     assert [job["variant"] for job in jobs] == ["notified", "untold"]

@@ -62,7 +62,7 @@ class Election:
                 return
             self._context.count_branch("takeover_during_takeover")
         self._campaign = None
-        self._set_timeout(replica.last_contact_us + self._context.timing.failure_timeout_us)
+        self._set_timeout(replica.last_contact_us + replica.silence_timeout_us)
 
     def stop_timeout(self) -> None:
         self._campaign = None
@@ -150,7 +150,7 @@ class Election:
 
     def _extend_campaign(self) -> None:
         context = self._context
-        context.set_timer(self._handle_timeout, context.now_us + 2 * context.timing.round_trip_us)
+        context.set_timer(self._handle_timeout, context.now_us + context.timing.campaign_timeout_us)
 
     def _abandon_campaign(self) -> None:
         self._campaign = None
@@ -161,9 +161,9 @@ class Election:
         if record is None or (self._retired_at and self._retired_at > record.get_position()):
             self._context.cancel_timers(self._handle_timeout)
             return
-        others = [
-            member for member in record.list_voters() if member.satellite != record.term.satellite
-        ]
+        # The silent aggregator and the last candidate go last, because either may be dead.
+        silent = (record.term.satellite, self._replica.promised_term.satellite)
+        others = [member for member in record.list_voters() if member.satellite not in silent]
         member = self._replica.member
         rank = others.index(member) if member in others else len(others)
         self._context.set_timer(

@@ -33,6 +33,7 @@ class Replica:
         # An earlier incarnation's record is never served, but nothing lower may replace it.
         self.promised_term = self._disk_record.term if self._disk_record else NO_TERM
         self.last_contact_us = context.now_us  # with an aggregator or a candidate
+        self.silence_timeout_us = context.timing.failure_timeout_us  # counted from that contact
 
     def get_position(self) -> Position:
         return self.record.get_position() if self.record else NO_POSITION
@@ -64,15 +65,21 @@ class Replica:
             return False
         self.promised_term = term
         self.last_contact_us = self._context.now_us
+        self.silence_timeout_us = self._context.timing.failure_timeout_us
         return True
 
     def handle_prepare(self, prepare: Prepare, is_aggregator: bool) -> Promise:
         if prepare.is_pre_vote:
             silence_us = self._context.now_us - self.last_contact_us
-            timeout_us = self._context.timing.failure_timeout_us * 3 // 4
+            timeout_us = self.silence_timeout_us * 3 // 4
             is_granted = not is_aggregator and (self.record is None or silence_us >= timeout_us)
         else:
+            is_new_term = prepare.term > self.promised_term
             is_granted = self.accept_term(prepare.term)
+            if is_new_term:  # a candidate writes as soon as it is elected, not at a tick
+                self.silence_timeout_us = min(
+                    self.silence_timeout_us, self._context.timing.campaign_timeout_us
+                )
         return Promise(
             prepare.term,
             prepare.is_pre_vote,

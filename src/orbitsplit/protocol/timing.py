@@ -24,6 +24,7 @@ class Timing:
     tick_us: int  # between an aggregator's writes or heartbeats
     round_trip_us: int  # across the constellation, carrying a whole record one way
     failure_timeout_us: int  # of silence, before a replica campaigns or is replaced
+    campaign_timeout_us: int  # for each phase of a takeover
     rank_delay_us: int  # between the campaigns of successive replicas
     handoff_lead_us: int  # from the start of a handoff until the aggregator sets
     outcome_timeout_us: int
@@ -118,6 +119,7 @@ def derive_timing(
         tick_us=tick_us,
         round_trip_us=round_trip_us,
         failure_timeout_us=failure_timeout_us,
+        campaign_timeout_us=2 * round_trip_us,
         rank_delay_us=rank_delay_us,
         handoff_lead_us=min(4 * round_trip_us, window_us // 2),
         outcome_timeout_us=2 * tick_us + 2 * round_trip_us,
