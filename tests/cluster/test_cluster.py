@@ -166,6 +166,26 @@ def test_job_resumes_after_the_launcher_dies(cluster, scenario_path, tmp_path):
     assert read_json(tmp_path / "run/summary.json")["cold_start_count"] == 1
 
 
+def test_sweep_sends_its_inputs_again_to_a_worker_restarted_at_its_address(
+    cluster, scenario_path, repository_directory, tmp_path
+):
+    victim, *others = cluster.workers
+    for worker in others:
+        kill_tree(worker.pid)
+    wait_until(lambda: len(cluster.scheduler.scheduler.workers) == 1)
+    port = next(iter(cluster.scheduler.scheduler.workers)).rpartition(":")[2]
+    (tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\n[grid]\nseed = [1]\n')
+    launcher = cluster.start_command(
+        *("sweep", tmp_path / "sweep.toml", "--output", tmp_path / "sweep", "--processes=1"),
+        f"--set=strategy.factory={repository_directory}/examples/strategy.py:FedAdagrad",
+    )
+    wait_until(psutil.Process(victim.pid).children)
+    kill_tree(victim.pid)
+    victim.wait()
+    cluster.workers.append(subprocess.Popen([*victim.args, f"--worker-port={port}"]))
+    assert launcher.wait(WAIT_TIMEOUT_S) == 0
+
+
 def test_sweep_reruns_the_jobs_of_a_lost_machine(cluster, scenario_path, tmp_path):
     (tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\n[grid]\nseed = [1, 2, 3, 4]\n')
     launcher = cluster.start_command(

@@ -140,7 +140,7 @@ class ClusterExecutor:
                 tomli_w.dumps({"": str(value)})[5:-2] for value in (path, name)
             )
             text = text.replace(quoted_path, quoted_name)
-            if (worker, path) not in self._scattered:
+            if getattr(self._scattered.get((worker, path)), "status", None) != "finished":
                 [self._scattered[worker, path]] = self._client.scatter(
                     [path.read_bytes()], workers=[worker], hash=False
                 )
