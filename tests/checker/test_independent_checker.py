@@ -1,0 +1,156 @@
+"""`checker/` passes a job with faults, and each of its checks fails on a planted violation."""
+
+import copy
+import importlib
+import json
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+import orbitsplit
+
+
+@pytest.fixture(scope="module")
+def run_directory(tmp_path_factory, repository_directory):
+    scenario_path = repository_directory / "tests/scenarios/checker.toml"
+    directory = tmp_path_factory.mktemp("checker") / "run"
+    run = orbitsplit.run_job(scenario_path, directory, process_limit=4, report=False)
+    assert run.verdict.passed, run.verdict.format_text()
+    assert {fault["index"] for fault in run.summary["faults"]} == {0, 1, 2}
+    return directory
+
+
+@pytest.fixture(scope="module")
+def checker(repository_directory):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.syspath_prepend(repository_directory / "checker")
+        return importlib.import_module("check_promises")
+
+
+@pytest.fixture(scope="module")
+def records(checker, run_directory):
+    return checker.RunRecords(run_directory)
+
+
+def run_checker(checker, directory):
+    """Return the exit status, and the headings of the checks that failed."""
+    command = [sys.executable, checker.__file__, "--run", directory]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert not result.stderr
+    lines = result.stdout.splitlines()
+    assert sum(line.startswith(("pass", "FAIL")) for line in lines) == len(checker.CHECKS)
+    return result.returncode, [line.partition(":")[0] for line in lines if line.startswith("FAIL")]
+
+
+def test_job_with_faults_passes(checker, run_directory):
+    assert run_checker(checker, run_directory) == (0, [])
+
+
+def test_dropped_contribution_and_lost_disks_fail(checker, run_directory, tmp_path):
+    directory = shutil.copytree(run_directory, tmp_path / "run")
+    manifest = json.loads((directory / "versions/000002.json").read_text())
+    del manifest["contributions"][0]
+    (directory / "versions/000002.json").write_text(json.dumps(manifest))
+    for path in sorted(directory.glob("nodes/satellite-*"))[2:]:
+        shutil.rmtree(path)
+    exit_status, failures = run_checker(checker, directory)
+    assert exit_status == 1
+    assert {"FAIL P2", "FAIL P2, P4, docs", "FAIL P3", "FAIL P5"} <= set(failures)
+
+
+def readopt_first_version(run):
+    run.events["version_adopted"].append(run.events["version_adopted"][0])
+
+
+def fork_chain(run):
+    run.manifests[3]["parent_digest"] = run.manifests[1]["digest"]
+
+
+def merge_twice(run):
+    run.entries.append((run.entries[0][0] + 1, run.entries[0][1]))
+
+
+def change_weight(run):
+    run.manifests[1]["contributions"][0]["weight"] += 1
+
+
+def delay_last_version(run):
+    rows = [row for row in run.events["version_adopted"] if row["client"].startswith("relay")]
+    last_version = max(row["version"] for row in rows)
+    for row in rows:
+        if row["version"] == last_version:
+            row["time_s"] += 3 * run.summary["pass_window_s"]
+
+
+def drop_outcome(run):
+    run.events["contribution_acknowledged"].pop()
+
+
+def refuse_merged_contribution(run):
+    row = run.events["contribution_acknowledged"].pop()
+    run.events["contribution_refused"].append(
+        row | {"event": "contribution_refused", "reason": "stale"}
+    )
+
+
+def drop_step_outcome(run):
+    run.history.remove(run.events["step_applied"][-1])
+
+
+def apply_gradient_twice(run):
+    run.history.append(run.events["step_applied"][-1])
+
+
+def apply_gradient_of_other_attachment(run):
+    run.events["step_applied"][-1]["attachment"] += 1
+
+
+def transmit_on_closed_link(run):
+    run.links[-1]["end_s"] += 10**6
+
+
+def drop_handoff_transmissions(run):
+    run.links[:] = [row for row in run.links if row["kind"] != "handoff"]
+
+
+def exceed_link_rate(run):
+    next(row for row in run.links if row["kind"] == "upload")["byte_count"] *= 10
+
+
+def misreport_digest(run):
+    run.summary["final_digest"] = run.manifests[0]["digest"]
+
+
+@pytest.mark.parametrize(
+    ("plant_violation", "check_name", "expected"),
+    [
+        (readopt_first_version, "check_version_order", "decreasing version"),
+        (fork_chain, "check_version_order", "parent_digest"),
+        (merge_twice, "check_exactly_once", "is merged 2 times"),
+        (change_weight, "check_merge_arithmetic", "differs by up to"),
+        (delay_last_version, "check_commit_gaps", "no new version"),
+        (drop_outcome, "check_contribution_outcomes", "has 0 outcomes"),
+        (refuse_merged_contribution, "check_contribution_outcomes", "both refused and merged"),
+        (drop_step_outcome, "check_sensor_steps", "has no outcome"),
+        (apply_gradient_twice, "check_sensor_steps", "applied twice"),
+        (apply_gradient_of_other_attachment, "check_sensor_steps", "no pending step"),
+        (transmit_on_closed_link, "check_open_links", "no open contact"),
+        (drop_handoff_transmissions, "check_open_links", "no transmission has kind handoff"),
+        (exceed_link_rate, "check_rates", "bytes above"),
+        (misreport_digest, "check_summary", "final_digest"),
+    ],
+)
+def test_planted_violation(checker, records, plant_violation, check_name, expected):
+    run = copy.deepcopy(records)
+    plant_violation(run)
+    check = next(check for check in checker.CHECKS if check.__name__ == check_name)
+    assert any(expected in message for message in check(run))
+
+
+def test_checker_imports_nothing_from_the_product(repository_directory):
+    for path in repository_directory.glob("checker/*.py"):
+        imports = [line for line in path.read_text().splitlines() if "import " in line]
+        assert imports
+        assert not [line for line in imports if "orbitsplit" in line]
