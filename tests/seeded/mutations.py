@@ -41,7 +41,7 @@ MUTATIONS = {
     "unconfirmed_version_is_served": (
         "protocol/aggregator.py",
         "        self._report_write(record)\n        context.set_timer",
-        "        self._report_write(record)\n        self.responder.confirmed_blobs = self._replicator.blobs\n        self.responder.publish_version(record)\n        context.set_timer",
+        "        self._report_write(record)\n        self.responder.confirmed_blobs = self.responder.confirmed_blobs | self._replicator.blobs\n        self.responder.publish_version(record)\n        context.set_timer",
     ),
     "joint_record_needs_one_quorum": (
         "protocol/record.py",
