@@ -236,6 +236,16 @@ def test_three_restarted_replicas_form_no_quorum(world, is_wiped):
     assert not [row for row in constellation.observations if isinstance(row, events.TermStarted)]
 
 
+def test_deposed_aggregator_steps_down_at_a_contribution_to_a_later_version(world):
+    constellation = Constellation(world)
+    constellation.run_for(2)
+    deposed = constellation.get_aggregator()
+    constellation.is_blocked = lambda source, destination, body: source == deposed
+    constellation.queue.append((6, deposed, create_submission(world, 0, 1, 1)))
+    constellation.run_for(1)
+    assert constellation.nodes[deposed][1]._aggregator is None
+
+
 def test_aggregator_without_a_quorum_answers_no_nonce(world):
     constellation = Constellation(world)
     constellation.run_for(2)

@@ -13,7 +13,6 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.job_central import train_centrally
 from orbitsplit.experiment.job_results import Results
 from orbitsplit.experiment.job_summary import describe_run, summarize_job
-from orbitsplit.protocol.context import SafetyError
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader
 from orbitsplit.records.events import Row
@@ -89,7 +88,7 @@ class Job:
                 end_us = train_centrally(world, self._results, self.record_event)
             else:
                 self._simulate(process_limit, resume, agents)
-        except (JobError, InputError, SafetyError, OSError) as error:
+        except (JobError, InputError, OSError) as error:
             failure = str(error)
         finally:
             if self._fleet:

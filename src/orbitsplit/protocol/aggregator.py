@@ -76,6 +76,11 @@ class Aggregator:
         self._context.cancel_timers(self._handle_tick, self._advance)
 
     def handle_submission(self, gateway: int, submission: Submission) -> None:
+        if submission.header.base_version > self._ledger.get_latest().number:
+            # Only a later term can have committed that version.
+            self._context.count_branch("deposed_aggregator_sees_later_base")
+            self._step_down()
+            return
         was_empty = not self._ledger.manifest
         self._is_dirty |= self._ledger.apply_submission(submission)
         self.responder.add_request(gateway, submission.header)

@@ -26,10 +26,6 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.units import NEVER_US
 
 
-class SafetyError(RuntimeError):
-    """A node found a state that the protocol must never reach."""
-
-
 @dataclass(frozen=True)
 class Environment:
     """What every node knows before the run. It holds nothing about faults."""

@@ -7,7 +7,6 @@ relay decides every request: an equal base repeats it, and a lower base is super
 import numpy as np
 
 from orbitsplit.learning.merge import Merger
-from orbitsplit.protocol.context import SafetyError
 from orbitsplit.protocol.messages import BootQuery, BootReply, ContributionHeader, Submission
 from orbitsplit.protocol.record import (
     ManifestEntry,
@@ -54,17 +53,16 @@ class Ledger:
         return self.versions[-1]
 
     def apply_submission(self, submission: Submission) -> bool:
-        """Merge or refuse a new contribution. Return whether the round's state changed."""
+        """Merge or refuse a new contribution. Return whether the round's state changed.
+
+        Its base version must not be after the latest one.
+        """
         header, payload = submission.header, submission.payload
         recorded = self._outcomes.get(header.relay)
         if recorded and header.base_version <= recorded.base_version:
             return False
         latest = self.get_latest().number
         staleness = latest - header.base_version
-        if staleness < 0:
-            raise SafetyError(
-                f"base_version={header.base_version} is after the latest version {latest}"
-            )
         reason = header.defect or ("stale" if staleness > self._max_staleness else None)
         if reason is None:
             if payload is None or compute_digest(payload) != header.payload_digest:
