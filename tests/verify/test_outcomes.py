@@ -164,6 +164,9 @@ def test_p5_trained_work_that_is_never_sent(builder):
     builder.add_ground_contact(0, 2, 700, 800)
     builder.assert_violation("P5", "relay-0.v3 was trained by 640 s, but was never sent")
     builder.add_fault("crash", [6], 650, 660)
+    builder.add_transmission(0, 1, 900, 901, 100)  # the job goes on after the restart
+    builder.assert_violation("P5", "was never sent")
+    builder.history.append(events.ContributionLost(660_000_000, 0, 3, b"", "crash"))
     builder.assert_clean()
 
 

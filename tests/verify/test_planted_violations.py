@@ -65,6 +65,16 @@ def test_handoffs_are_in_time_across_coverage_gaps(repository_directory, tmp_pat
     assert check.measures["timely_handoff_count"] >= 2
 
 
+def test_work_destroyed_before_it_is_sent_is_lost(repository_directory, clean_run, tmp_path):
+    rows = read_rows(clean_run / "history/relay-0.log")
+    crash_s = next(row.time_us for row in rows if type(row) is events.TrainingFinished) / 10**6 + 1
+    fault = f'{{kind="crash", at_s={crash_s}, targets=["relay-0"], duration_s=600, disk="empty"}}'
+    run_tiny_job(repository_directory, tmp_path, f"faults=[{fault}]")
+    rows = read_rows(tmp_path / "history/relay-0.log")
+    assert [row.payload_digest for row in rows if type(row) is events.ContributionLost] == [b""]
+    assert list_violated(tmp_path) == set()
+
+
 def test_dropped_contribution(run):
     edit_manifest(run, 2, lambda entries: entries[1:])
     assert "P2" in list_violated(run)

@@ -2,7 +2,7 @@
 
 from orbitsplit.protocol.messages import ContributionHeader
 from orbitsplit.records import events
-from orbitsplit.records.events import ContributionRow, Row, StepRow
+from orbitsplit.records.events import Row, StepRow
 from orbitsplit.runtime.host_files import HostFiles
 
 STEP_OUTCOMES = (events.StepApplied, events.StepRefused, events.StepAbandoned)
@@ -21,22 +21,27 @@ def close_contributions(
     reason: str,
     retained: ContributionHeader | None = None,
 ) -> None:
-    """Record as lost each contribution without an outcome, except the one still on disk."""
-    open_rows: dict[tuple[int, bytes], ContributionRow] = {}
+    """Record as lost each contribution without an outcome, except the one still on disk.
+
+    The history has no digest of work that was trained but never sent, so that digest is empty.
+    """
+    open_relays: dict[tuple[int, bytes], int] = {}  # by base version and payload digest
     for row in files.read_log(name):
-        if isinstance(row, events.ContributionSent):
-            open_rows[row.base_version, row.payload_digest] = row
+        if isinstance(row, events.TrainingFinished) and row.clip_count and reason == "crash":
+            open_relays[row.base_version, b""] = row.relay
+        elif isinstance(row, events.ContributionSent):
+            open_relays.pop((row.base_version, b""), None)
+            open_relays[row.base_version, row.payload_digest] = row.relay
         elif isinstance(row, CONTRIBUTION_OUTCOMES):
-            open_rows.pop((row.base_version, row.payload_digest), None)
+            open_relays.pop((row.base_version, row.payload_digest), None)
     if retained:
-        open_rows.pop((retained.base_version, retained.payload_digest), None)
+        for digest in (retained.payload_digest, b""):
+            open_relays.pop((retained.base_version, digest), None)
     files.append_log(
         name,
         [
-            events.ContributionLost(
-                time_us, row.relay, row.base_version, row.payload_digest, reason
-            )
-            for row in open_rows.values()
+            events.ContributionLost(time_us, relay, base_version, digest, reason)
+            for (base_version, digest), relay in open_relays.items()
         ],
     )
 

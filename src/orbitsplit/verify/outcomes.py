@@ -10,7 +10,6 @@ from collections import Counter, defaultdict
 
 from orbitsplit.records import events
 from orbitsplit.records.names import format_contribution_id
-from orbitsplit.units import NEVER_US
 from orbitsplit.verify.evidence import Evidence, PayloadKey, format_time, get_payload_key
 from orbitsplit.verify.steps import check_step_outcomes
 from orbitsplit.verify.verdict import Check
@@ -60,15 +59,15 @@ def check_outcomes(evidence: Evidence, check: Check) -> None:
 
 
 def _check_unsent_work(evidence: Evidence, check: Check) -> None:
-    """Require that a relay sends each trained round, unless it crashes or stays out of contact."""
+    """Require that each trained round is sent or lost, unless its relay stays out of contact."""
     faults, contacts, end_us = evidence.faults, evidence.contacts, evidence.end_us
-    sent_ids = {(row.relay, row.base_version) for row in evidence.sent_contributions.values()}
+    rows = [*evidence.sent_contributions.values(), *evidence.get_rows(events.ContributionLost)]
+    recorded_ids = {(row.relay, row.base_version) for row in rows}
     for row in evidence.get_rows(events.TrainingFinished):
         key, node = (row.relay, row.base_version), evidence.names.satellite_count + row.relay
         if (
             row.clip_count
-            and key not in sent_ids
-            and not faults.has_crashed(node, evidence.training_starts_us.get(key, 0), NEVER_US)
+            and key not in recorded_ids
             and not faults.is_silent(node, end_us, end_us)
             and contacts is not None
             and (contacts.select_source(node).start_us > row.time_us).any()
