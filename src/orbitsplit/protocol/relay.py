@@ -51,6 +51,7 @@ class Relay:
         self._assembler: int | None = None
         # After a restart the upload may have been complete, so ask before sending it again.
         self._offset = len(self._payload)
+        self._report_payload()  # the experimenter may have died before it saved the first report
         self._report_activity()
         context.set_timer(self._send_request, context.now_us)
 
@@ -108,13 +109,16 @@ class Relay:
             )
             self.contribution = Contribution(header, update.checksums, job.info.closed_us)
             store_contribution(context, self.contribution, update.payload)
-            if context.environment.scenario.record.payloads:
-                context.report(
-                    PayloadCreated(context.now_us, self._relay, base_version, update.payload)
-                )
+            self._report_payload()
             self._is_sent_recorded, self._assembler, self._offset = False, None, 0
             self._schedule_request(0)
         self._report_activity()
+
+    def _report_payload(self) -> None:
+        context = self._context
+        if self.contribution and context.environment.scenario.record.payloads:
+            base_version = self.contribution.header.base_version
+            context.report(PayloadCreated(context.now_us, self._relay, base_version, self._payload))
 
     def _report_activity(self) -> None:
         activity = "training" if self._job else "submitting" if self.contribution else "idle"
