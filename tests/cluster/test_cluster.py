@@ -1,119 +1,54 @@
 """Jobs and sweeps on a local Dask cluster of three workers, on loopback."""
 
-import contextlib
-import json
+import os
 import signal
 import socket
-import struct
+import ssl
 import subprocess
 import sys
-import time
-from concurrent.futures import ThreadPoolExecutor
 
-import msgspec
-import psutil
 import pytest
 
 import orbitsplit
-from orbitsplit.runtime.cluster import wire
-from orbitsplit.runtime.cluster.remote_host import TcpPeers
-from orbitsplit.runtime.control import HostFrame, PeerChanged
-from orbitsplit.runtime.transport import Poller
 
-distributed = pytest.importorskip("distributed")
+pytest.importorskip("distributed")
 
-WAIT_TIMEOUT_S = 240
+import psutil
+from tests.cluster.loopback import (
+    WAIT_TIMEOUT_S,
+    Cluster,
+    kill_tree,
+    read_json,
+    wait_for_version,
+    wait_until,
+)
+
 LONG_JOB = ["--set=stop.max_versions=25", "--set=runtime.hang_timeout_s=8", "--processes=12"]
-
-
-def wait_until(condition):
-    deadline_s = time.monotonic() + WAIT_TIMEOUT_S
-    while not (result := condition()):
-        assert time.monotonic() < deadline_s, "timeout"
-        time.sleep(0.02)
-    return result
-
-
-def kill_tree(pid, signal_number=signal.SIGKILL):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        for process in [psutil.Process(pid), *psutil.Process(pid).children(recursive=True)]:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.send_signal(signal_number)
-
-
-class Cluster:
-    def __init__(self, directory):
-        self.scheduler = distributed.LocalCluster(
-            n_workers=0,
-            host="127.0.0.1",
-            dashboard_address=None,
-            scheduler_port=0,
-            scheduler_kwargs={"dashboard": False, "dashboard_address": "127.0.0.1:0"},
-        )
-        self.address = self.scheduler.scheduler_address
-        command = [
-            sys.executable,
-            "-m",
-            "dask",
-            "worker",
-            self.address,
-            "--host=127.0.0.1",
-            "--no-nanny",
-            "--no-dashboard",
-            "--dashboard-address=127.0.0.1:0",
-            "--nthreads=1",
-        ]
-        self.workers = [
-            subprocess.Popen(
-                [*command, f"--local-directory={directory}/{index}"], stderr=subprocess.DEVNULL
-            )
-            for index in range(3)
-        ]
-        wait_until(lambda: len(self.scheduler.scheduler.workers) == 3)
-        self.launchers = []
-
-    def start_command(self, *arguments):
-        command = [
-            sys.executable,
-            "-m",
-            "orbitsplit",
-            *map(str, arguments),
-            "--no-report",
-            f"--cluster={self.address}",
-        ]
-        self.launchers.append(subprocess.Popen(command))
-        return self.launchers[-1]
-
-    def find_worker(self, pid):
-        ancestors = {process.pid for process in psutil.Process(pid).parents()}
-        return next(worker for worker in self.workers if worker.pid in ancestors)
+LARGE_MODEL = "--set=model.hidden_units=[96]"  # its packets' bodies are detached
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    cluster = Cluster(tmp_path / "workers")
-    yield cluster
-    for process in cluster.launchers + cluster.workers:
-        kill_tree(process.pid)
-        process.wait()
-    cluster.scheduler.close()
+def start_cluster(tmp_path):
+    clusters = []
+
+    def create_cluster(**options):
+        clusters.append(Cluster(tmp_path / "workers", **options))
+        return clusters[-1]
+
+    yield create_cluster
+    for cluster in clusters:
+        cluster.close()
 
 
 @pytest.fixture
-def scenario_path(repository_directory):
-    return repository_directory / "tests/scenarios/tiny.toml"
+def cluster(start_cluster):
+    return start_cluster()
 
 
-def read_json(path):
-    return json.loads(path.read_text()) if path.exists() else {}
-
-
-def wait_for_version(run_directory, version):
-    def read_status():
-        status = read_json(run_directory / "status.json")
-        return status if status.get("version", 0) >= version else None
-
-    return wait_until(read_status)
+def find_aggregator_pid(status):
+    return next(
+        entry["pid"] for entry in status["processes"] if status["aggregator"] in entry["nodes"]
+    )
 
 
 def test_spanning_job_has_the_digest_of_one_machine(
@@ -140,20 +75,22 @@ def test_spanning_job_has_the_digest_of_one_machine(
     assert summary["final_digest"] == local.summary["final_digest"]
     assert summary["unplanned_faults"] == []
     assert summary["digests_may_differ"] is False
+    assert summary["machine_count"] == 3
+    assert not list(cluster.directory.glob("**/orbitsplit/*/*/*"))
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["lost", "paused"])
 def test_job_survives_the_aggregators_machine(cluster, scenario_path, tmp_path, signal_number):
-    launcher = cluster.start_command("run", scenario_path, "--output", tmp_path / "run", *LONG_JOB)
-    status = wait_for_version(tmp_path / "run", 2)
-    pid = next(
-        entry["pid"] for entry in status["processes"] if status["aggregator"] in entry["nodes"]
+    launcher = cluster.start_command(
+        "run", scenario_path, "--output", tmp_path / "run", *LONG_JOB, LARGE_MODEL
     )
-    kill_tree(cluster.find_worker(pid).pid, signal_number)
+    status = wait_for_version(tmp_path / "run", 2)
+    kill_tree(cluster.find_worker(find_aggregator_pid(status)).pid, signal_number)
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     summary = read_json(tmp_path / "run/summary.json")
     assert summary["unplanned_faults"]
     assert summary["cold_start_count"] == 0
+    assert summary["lost_machine_count"] == 1
 
 
 def test_job_resumes_after_the_launcher_dies(cluster, scenario_path, tmp_path):
@@ -204,61 +141,98 @@ def test_sweep_reruns_the_jobs_of_a_lost_machine(cluster, scenario_path, tmp_pat
     assert summaries[0]["final_digest"] == local.summary["final_digest"]
 
 
-TICKET = b"t" * wire.TOKEN_BYTES
+def test_job_resumes_with_a_fenced_machine_and_a_root_that_lagged(
+    cluster, scenario_path, repository_directory, tmp_path
+):
+    run = tmp_path / "run"
+    arguments = ["run", scenario_path, "--output", run, *LONG_JOB, "--set=record.payloads=true"]
+    launcher = cluster.start_command(*arguments)
+    fenced = cluster.find_worker(find_aggregator_pid(wait_for_version(run, 2)))
+    kill_tree(fenced.pid, signal.SIGSTOP)
+    status = wait_for_version(run, read_json(run / "status.json")["version"] + 3)
+    os.kill(status["coordinator_pid"], signal.SIGSTOP)  # what the hosts send now is never read
+    kill_tree(fenced.pid, signal.SIGCONT)
+    wait_until(lambda: not psutil.Process(fenced.pid).children())
+    launcher.kill()
+    assert cluster.start_command(*arguments, "--resume").wait(WAIT_TIMEOUT_S) == 0
+    assert read_json(run / "summary.json")["machine_count"] == 3
+    checker_path = repository_directory / "checker/check_promises.py"
+    subprocess.run([sys.executable, checker_path, "--run", run], check=True, timeout=WAIT_TIMEOUT_S)
 
 
-def format_frame(header):
-    return struct.pack("<QQ", len(header), 0) + header
+def test_tls_covers_the_connections_between_nodes(
+    start_cluster, create_certificate, scenario_path, tmp_path
+):
+    certificate, key = create_certificate("cluster")
+    prefix = "DASK_DISTRIBUTED__COMM__"
+    environment = {f"{prefix}REQUIRE_ENCRYPTION": "True", f"{prefix}TLS__CA_FILE": certificate}
+    for role in ("SCHEDULER", "WORKER", "CLIENT"):
+        environment |= {f"{prefix}TLS__{role}__CERT": certificate, f"{prefix}TLS__{role}__KEY": key}
+    cluster, run = start_cluster(environment=environment), tmp_path / "run"
+    arguments = ["run", scenario_path, "--output", run, LARGE_MODEL, "--set=stop.max_versions=12"]
+    without_certificate = os.environ | {f"{prefix}TIMEOUTS__CONNECT": "2s"}
+    assert cluster.start_command(*arguments, env=without_certificate).wait(WAIT_TIMEOUT_S) == 2
+    launcher = cluster.start_command(*arguments, "--processes=12")
+    host = psutil.Process(find_aggregator_pid(wait_for_version(run, 1)))
+    [address] = [entry.laddr for entry in host.net_connections() if entry.status == "LISTEN"]
+    assert address.ip == "127.0.0.1"
+    context = ssl.create_default_context(cafile=certificate)
+    context.check_hostname = False
+    context.load_cert_chain(certificate, key)
+    with context.wrap_socket(socket.create_connection(address, WAIT_TIMEOUT_S)) as stream:
+        assert stream.version().startswith("TLS")
+    overrides = ["model.hidden_units=[96]", "stop.max_versions=12"]
+    local = orbitsplit.run_job(
+        scenario_path, tmp_path / "local", overrides=overrides, process_limit=1, report=False
+    )
+    assert launcher.wait(WAIT_TIMEOUT_S) == 0
+    assert read_json(run / "summary.json")["final_digest"] == local.summary["final_digest"]
 
 
-VALID_FRAME = format_frame(msgspec.msgpack.encode(PeerChanged(1, True, 0)))
+def test_summary_warns_of_mixed_cpu_types(start_cluster, scenario_path, tmp_path):
+    (tmp_path / "patch").mkdir()
+    (tmp_path / "patch/sitecustomize.py").write_text(
+        "import orbitsplit.runtime.processes as processes\n"
+        "processes.read_cpu_name = lambda: 'other CPU'\n"
+    )
+    module_path = os.pathsep.join([str(tmp_path / "patch"), *filter(None, sys.path)])
+    cluster = start_cluster(first_environment={"PYTHONPATH": module_path})
+    launcher = cluster.start_command(
+        "run", scenario_path, "--output", tmp_path / "run", "--processes=3", stdout=subprocess.PIPE
+    )
+    assert b"digests may differ" in launcher.communicate(timeout=WAIT_TIMEOUT_S)[0]
+    summary = read_json(tmp_path / "run/summary.json")
+    assert summary["digests_may_differ"] is True
+    assert len(summary["cpu_types"]) == 2
+    assert "other CPU" in summary["cpu_types"]
 
 
-@pytest.mark.parametrize(
-    ("data", "is_admitted"),
-    [
-        (TICKET + VALID_FRAME, True),
-        (b"x" * wire.TOKEN_BYTES + VALID_FRAME, False),
-        (TICKET + struct.pack("<QQ", 2**40, 0) + VALID_FRAME, False),
-        (TICKET + format_frame(b"\xc1") + VALID_FRAME, False),
-    ],
-    ids=["valid", "wrong ticket", "oversized", "malformed"],
-)
-def test_host_listener_admits_only_valid_frames(data, is_admitted):
-    frames, poller = [], Poller()
-    with (
-        wire.create_listener("127.0.0.1") as listener,
-        socket.create_connection(listener.getsockname()) as client,
-    ):
-        TcpPeers(
-            listener,
-            TICKET,
-            None,
-            poller,
-            lambda header, _: frames.append(msgspec.msgpack.decode(header, type=HostFrame)),
-            4,
-        )
-        client.sendall(data)
-        client.setblocking(False)
-
-        def is_settled():
-            poller.dispatch_events(0)
-            try:
-                return bool(frames) or client.recv(1) == b""
-            except BlockingIOError:
-                return False
-            except ConnectionError:
-                return True
-
-        wait_until(is_settled)
-    assert bool(frames) == is_admitted
+@pytest.mark.parametrize("source", ["selector.py", "selector"])
+def test_factory_travels_with_its_modules(
+    cluster, scenario_path, repository_directory, tmp_path, source
+):
+    code = tmp_path / "code"
+    (code / "library").mkdir(parents=True)
+    (code / "library/rules.py").write_bytes(
+        (repository_directory / "examples/policies.py").read_bytes()
+    )
+    (code / "sibling.py").write_text("from library.rules import LargeSensorsFirst\n")
+    (code / "selector.py").write_text("from sibling import LargeSensorsFirst\n")
+    setting = f"--set=training.selector_factory={source}:LargeSensorsFirst"
+    launcher = cluster.start_command(
+        "run", scenario_path, "--output", tmp_path / "run", "--processes=3", setting, cwd=code
+    )
+    assert launcher.wait(WAIT_TIMEOUT_S) == 0
 
 
-def test_agent_listener_refuses_a_wrong_secret():
-    with wire.create_listener("127.0.0.1") as listener, ThreadPoolExecutor(1) as pool:
-        accepted = pool.submit(wire.accept_root, listener, b"secret")
-        stranger = wire.connect_agent(*listener.getsockname(), b"other", WAIT_TIMEOUT_S)
-        assert stranger.stream.recv(1) == b""
-        root = wire.connect_agent(*listener.getsockname(), b"secret", WAIT_TIMEOUT_S)
-        root.send(7)
-        assert accepted.result(WAIT_TIMEOUT_S).receive(int) == 7
+def test_remote_job_shows_its_progress(cluster, scenario_path, tmp_path):
+    (tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\n[grid]\nseed = [1]\n')
+    sweep = tmp_path / "sweep"
+    options = ["--processes=1", "--set=stop.max_versions=10000"]
+    cluster.start_command("sweep", tmp_path / "sweep.toml", "--output", sweep, *options)
+    [job] = wait_until(lambda: list(sweep.glob("jobs/*")))
+    wait_for_version(job, 1)
+    status = orbitsplit.read_status(sweep)["jobs"][job.name]
+    assert status["state"] == "running"
+    assert status["version"] >= 1
+    wait_until((job / "metrics.csv").exists)

@@ -66,6 +66,8 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
         outcome += f"; final macro recall {recall:.3f}"
     if (recall := summary.get("final_min_class_recall")) is not None:
         outcome += f", worst species {recall:.3f}"
+    if summary.get("digests_may_differ"):
+        outcome += "; the machines' CPU types are mixed, so digests may differ from one machine's"
     return (
         f"{outcome}; {summary['version_count']} versions in "
         f"{format_duration(summary['simulated_time_s'])} simulated, "

@@ -3,65 +3,83 @@
 Checks, verification of a spanning job and reports run on the launcher's machine.
 """
 
-import hashlib
 import os
 import tempfile
 import threading
 import time
 import uuid
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 import distributed
 import msgspec
-import tomli_w
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment import cluster_tasks
 from orbitsplit.experiment.capacity import Resources, can_fit, estimate_resources
+from orbitsplit.experiment.cluster_inputs import relocate_inputs
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import CLUSTER_ID_FILE_NAME, SCENARIO_FILE_NAME
+from orbitsplit.records.files import write_atomically
 from orbitsplit.runtime.cluster import wire
-from orbitsplit.scenario import format_scenario, list_input_files, load_scenario
+from orbitsplit.runtime.cluster.agent_pool import AgentGroup
+from orbitsplit.runtime.cluster.archive import Archive, unpack_files
+from orbitsplit.scenario import load_scenario
 
 WORKER_TIMEOUT_S = 600.0  # a batch system may take a while to start the first one
 WORKER_POLL_INTERVAL_S = 1.0
-MAX_TRANSFER_THREAD_COUNT = 256
+RESULT_POLL_INTERVAL_S = 0.05
+MAX_TRANSFER_THREAD_COUNT = 1024
+
+
+@dataclass
+class _Attempt:
+    task: Task
+    worker: str
+    attempt_id: str = field(default_factory=lambda: uuid.uuid4().hex)
+    is_computed: bool = False  # only its verification and transfer are left
+    unwritten_files: dict[str, bytes] = field(default_factory=dict)
 
 
 class ClusterExecutor:
     def __init__(self, address: str, spans_machines: bool, verify: bool) -> None:
         try:  # The client takes its TLS settings from Dask's configuration.
             self._client = distributed.Client(address, set_as_default=False, direct_to_workers=True)
-        except (OSError, ValueError, TypeError) as error:
+        except (OSError, ValueError, TypeError, RuntimeError) as error:
             raise InputError(
                 f"--cluster {address}: cannot connect to a Dask scheduler: {error}"
             ) from error
         self._spans_machines = spans_machines
         self._verify = verify
+        self._session_id = uuid.uuid4().hex
         self._local = LocalExecutor()
         self._local_tasks: dict[Task, Task] = {}  # as started, to as requested
         self._pool = ThreadPoolExecutor(MAX_TRANSFER_THREAD_COUNT)
-        self._remote: dict[Task, tuple[str, Future[TaskResult]]] = {}
+        self._attempts: dict[str, _Attempt] = {}
+        self._futures: dict[str, Future[TaskResult]] = {}
         self._machines: dict[str, Resources] = {}  # by worker address
         self._polled_s = 0.0
         self._scattered: dict[tuple[str, Path], Any] = {}
-        self._computed: set[Task] = set()  # their results are on the way
+        self._scatter_locks: dict[str, threading.Lock] = {}
+        self._unpack_lock = threading.Lock()  # threads that compete for the GIL are slower
         self._is_closed = threading.Event()
+        self._client.subscribe_topic(cluster_tasks.PROGRESS_TOPIC, self._receive_progress)
 
     def has_capacity(self, task: Task) -> bool:
         if task.kind != "job" or self._spans_machines:
             return self._local.has_capacity(task)
-        if not self._remote:
+        if not self._attempts:
             self._wait_for_workers()
         return self._choose_worker(task) is not None
 
     def start_task(self, task: Task) -> None:
         if task.kind == "job" and not self._spans_machines:
-            worker = self._choose_worker(task) or self._wait_for_workers()[0]
-            self._remote[task] = (worker, self._pool.submit(self._run_remotely, task, worker))
+            attempt = _Attempt(task, self._choose_worker(task) or self._wait_for_workers()[0])
+            self._attempts[attempt.attempt_id] = attempt
+            self._futures[attempt.attempt_id] = self._pool.submit(self._run_remotely, attempt)
             return
         started = self._start_agents(task) if task.kind == "job" else task
         self._local_tasks[started] = task
@@ -72,12 +90,11 @@ class ClusterExecutor:
             msgspec.structs.replace(result, task=self._local_tasks.pop(result.task))
             for result in self._local.wait_for_results(timeout_s)
         ]
-        if self._remote and time.monotonic() - self._polled_s > WORKER_POLL_INTERVAL_S:
+        if self._attempts and time.monotonic() - self._polled_s > WORKER_POLL_INTERVAL_S:
             self._update_machines()
-        for task, (_, future) in list(self._remote.items()):
+        for attempt_id, future in list(self._futures.items()):
             if future.done():
-                del self._remote[task]
-                self._computed.discard(task)
+                del self._futures[attempt_id], self._attempts[attempt_id]
                 results.append(future.result())
         return results
 
@@ -115,87 +132,88 @@ class ClusterExecutor:
         return list(self._machines)
 
     def _choose_worker(self, task: Task) -> str | None:
-        """Return the least busy worker that has room for `task`."""
+        """Return the least busy worker that has room for `task`.
+
+        The last jobs wait for the first machines that become free, instead of sharing busy ones.
+        """
+        tasks: dict[str, list[Task]] = {worker: [] for worker in self._machines}
+        for attempt in self._attempts.values():
+            if attempt.worker in tasks and not attempt.is_computed:
+                tasks[attempt.worker].append(attempt.task)
         options = []
         for worker, machine in self._machines.items():
-            tasks = [
-                other
-                for other, (address, _) in self._remote.items()
-                if address == worker and other not in self._computed
-            ]
-            if not tasks or can_fit(
-                [estimate_resources(other, machine) for other in (*tasks, task)], machine
-            ):
-                options.append((len(tasks), worker))
+            demands = [estimate_resources(other, machine) for other in (task, *tasks[worker])]
+            is_busy = sum(demand.core_count for demand in demands[1:]) > machine.core_count / 2
+            if is_busy and task.pending_count < len(self._machines):
+                continue
+            if not tasks[worker] or can_fit(demands, machine):
+                options.append((len(tasks[worker]), worker))
         return min(options)[1] if options else None
+
+    def _receive_progress(self, event: tuple[float, dict[str, Any]]) -> None:
+        if attempt := self._attempts.get(event[1]["attempt_id"]):
+            attempt.unwritten_files = dict(event[1]["files"])
+            attempt.is_computed |= event[1]["is_computed"]
 
     def _pack_inputs(self, task: Task, worker: str) -> tuple[str, dict[str, Any]]:
         """Return the scenario with relative paths, and its files as data on `worker`."""
-        scenario = load_scenario(Path(task.directory) / SCENARIO_FILE_NAME)
-        text, inputs = format_scenario(scenario), {}
-        for path in set(list_input_files(scenario).values()):
-            name = f"inputs/{hashlib.sha256(bytes(path.parent)).hexdigest()[:16]}/{path.name}"
-            # Both are quoted as TOML strings; a factory's continues with its function's name.
-            quoted_path, quoted_name = (
-                tomli_w.dumps({"": str(value)})[5:-2] for value in (path, name)
-            )
-            text = text.replace(quoted_path, quoted_name)
-            if getattr(self._scattered.get((worker, path)), "status", None) != "finished":
-                [self._scattered[worker, path]] = self._client.scatter(
-                    [path.read_bytes()], workers=[worker], hash=False
-                )
-            inputs[name] = self._scattered[worker, path]
-        return text, inputs
+        text, paths = relocate_inputs(load_scenario(Path(task.directory) / SCENARIO_FILE_NAME))
+        with self._scatter_locks.setdefault(worker, threading.Lock()):
+            for path in paths.values():
+                if getattr(self._scattered.get((worker, path)), "status", None) != "finished":
+                    [self._scattered[worker, path]] = self._client.scatter(
+                        [path.read_bytes()], workers=[worker], hash=False
+                    )
+        return text, {name: self._scattered[worker, path] for name, path in paths.items()}
 
-    def _call_worker(self, task: Task, worker: str, function: Any, *arguments: object) -> Any:
-        """Return the result of `function` on `worker`. Raise OSError if that worker is lost."""
-        future = self._client.submit(
-            function, *self._pack_inputs(task, worker), *arguments, workers=[worker], pure=False
-        )
-        while not future.done():
-            if self._is_closed.wait(0.05) or worker not in self._machines:
-                future.cancel()
-                raise OSError(f"worker {worker} has left the cluster")
-        if task in self._remote:
-            self._computed.add(task)
+    def _call_worker(self, attempt: _Attempt, function: Any, *arguments: object) -> Any:
+        """Return the result of `function` on the attempt's worker. Raise OSError if it is lost."""
+        task, worker = attempt.task, attempt.worker
         try:
+            future = self._client.submit(
+                function, *self._pack_inputs(task, worker), *arguments, workers=[worker], pure=False
+            )
+            while not future.done():
+                if self._is_closed.wait(RESULT_POLL_INTERVAL_S) or worker not in self._machines:
+                    future.cancel()
+                    raise OSError(f"worker {worker} has left the cluster")
+                files, attempt.unwritten_files = attempt.unwritten_files, {}
+                for name in files.keys() & cluster_tasks.PROGRESS_FILE_NAMES:
+                    write_atomically(Path(task.directory) / name, files[name])
+            attempt.is_computed = True
             return future.result(timeout=WORKER_TIMEOUT_S)
-        except (CancelledError, distributed.KilledWorker) as error:
+        except (CancelledError, distributed.KilledWorker, KeyError) as error:
             raise OSError(f"worker {worker} was lost: {error!r}") from error
 
-    def _run_remotely(self, task: Task, worker: str) -> TaskResult:
+    def _run_remotely(self, attempt: _Attempt) -> TaskResult:
+        task = attempt.task
         try:
-            encoded, archive = self._call_worker(
-                task,
-                worker,
+            encoded = self._call_worker(
+                attempt,
                 cluster_tasks.run_remote_job,
                 msgspec.msgpack.encode(task),
                 self._verify,
+                self._session_id,
+                attempt.attempt_id,
             )
         except OSError as error:
             return TaskResult(task=task, outcome="lost", reason=str(error))
-        with tempfile.TemporaryDirectory(dir=task.directory) as staging:
-            wire.unpack_files(Path(staging), archive)
+        with self._unpack_lock, tempfile.TemporaryDirectory(dir=task.directory) as staging:
+            result: TaskResult
+            result, archive = msgspec.msgpack.decode(encoded, type=tuple[TaskResult, Archive])
+            unpack_files(Path(staging), archive)
             # summary.json marks a job as complete, so it moves last.
-            for path in sorted(
-                Path(staging).iterdir(), key=lambda path: path.name == "summary.json"
-            ):
-                path.rename(Path(task.directory) / path.name)
-        return msgspec.msgpack.decode(encoded, type=TaskResult)
+            for name in sorted(os.listdir(staging), key=lambda name: name == "summary.json"):
+                os.rename(f"{staging}/{name}", f"{task.directory}/{name}")
+        return result
 
     def _start_agents(self, task: Task) -> Task:
         id_path, secret = Path(task.directory) / CLUSTER_ID_FILE_NAME, os.urandom(wire.TOKEN_BYTES)
         if not id_path.exists():
-            id_path.write_text(uuid.uuid4().hex)
+            write_atomically(id_path, uuid.uuid4().hex.encode(), sync=True)
+        arguments = (cluster_tasks.start_agent, id_path.read_text(), uuid.uuid4().hex, secret)
         futures = [
-            self._pool.submit(
-                self._call_worker,
-                task,
-                worker,
-                cluster_tasks.start_agent,
-                id_path.read_text(),
-                secret,
-            )
+            self._pool.submit(self._call_worker, _Attempt(task, worker), *arguments)
             for worker in self._wait_for_workers()
         ]
         while wait(futures, WORKER_POLL_INTERVAL_S).not_done:
@@ -203,4 +221,7 @@ class ClusterExecutor:
         addresses = tuple(tuple(future.result()) for future in futures if not future.exception())
         if not addresses:
             raise JobError(f"no worker could start an agent: {futures[0].exception()!r}")
-        return msgspec.structs.replace(task, agent_addresses=addresses, agent_secret=secret)
+        client: Any = self._client
+        tls = cluster_tasks.read_tls_settings(client.security, "client", client.scheduler.address)
+        agents = AgentGroup(addresses, wire.Credentials(secret, tls))
+        return msgspec.structs.replace(task, encoded_agents=msgspec.msgpack.encode(agents))

@@ -6,20 +6,31 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
+import uuid
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import distributed
 import msgspec
 
 from orbitsplit.experiment.capacity import measure_machine
+from orbitsplit.experiment.cluster_session import Session, join_session
 from orbitsplit.experiment.executor import Task, TaskResult
-from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT, LocalExecutor
+from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
 from orbitsplit.experiment.output_directory import SCENARIO_FILE_NAME
 from orbitsplit.experiment.scheduler import POLL_INTERVAL_S
 from orbitsplit.records.files import write_atomically
 from orbitsplit.runtime.cluster import wire
+from orbitsplit.runtime.cluster.archive import pack_files
+from orbitsplit.runtime.cluster.tls import TlsSettings
 
 SCRATCH_NAME = "orbitsplit"
+PROGRESS_TOPIC = "orbitsplit-progress"
+PROGRESS_INTERVAL_S = 2.0
+PROGRESS_FILE_NAMES = ("status.json", "metrics.csv")
 
 
 def measure_worker() -> tuple[int, float, int]:
@@ -27,40 +38,63 @@ def measure_worker() -> tuple[int, float, int]:
     return process_count, core_count, memory_byte_count
 
 
+def read_tls_settings(security: Any, role: str, address: str) -> TlsSettings | None:
+    """Return the settings with which `role` connects to the scheduler at `address`, if it uses TLS."""
+    if not address.startswith(("tls://", "wss://")):
+        return None
+    settings, max_version = security.get_tls_config_for_role(role), security.tls_max_version
+    return TlsSettings(
+        settings["ca_file"],
+        settings["cert"],
+        settings["key"],
+        settings["ciphers"],
+        int(security.tls_min_version),
+        None if max_version is None else int(max_version),
+    )
+
+
 def run_remote_job(
-    scenario_text: str, inputs: dict[str, bytes], encoded_task: bytes, verify: bool
-) -> tuple[bytes, bytes]:
-    """Run a whole job on this worker. Return its encoded result and its run directory's archive."""
+    scenario_text: str,
+    inputs: dict[str, bytes],
+    encoded_task: bytes,
+    verify: bool,
+    session_id: str,
+    attempt_id: str,
+) -> bytes:
+    """Run a whole job on this worker. Return its result and its run directory's archive, encoded."""
     distributed.secede()  # the launcher limits the jobs on a machine, not the worker's threads
     task = msgspec.msgpack.decode(encoded_task, type=Task)
     with (
-        contextlib.closing(LocalExecutor()) as executor,
-        tempfile.TemporaryDirectory(dir=_get_scratch_directory()) as parent,
+        join_session(session_id, _get_scratch_directory()) as session,
+        tempfile.TemporaryDirectory(dir=session.directory) as name,
     ):
-        directory = Path(parent) / "run"
-        _write_inputs(directory, scenario_text, inputs)
-        local_task = msgspec.structs.replace(task, directory=str(directory), cache_directory=parent)
-        result = _run_task(executor, local_task)
+        directory = Path(name)
+        with session.lock:
+            _write_inputs(directory, scenario_text, inputs)
+        local_task = msgspec.structs.replace(
+            task, directory=name, cache_directory=str(session.directory)
+        )
+        publish_progress = partial(_publish_progress, attempt_id, directory)
+        result = _run_task(session, local_task, partial(publish_progress, is_computed=False))
+        publish_progress(is_computed=True)
         if verify and result.outcome == "completed":
-            _run_task(executor, msgspec.structs.replace(local_task, kind="verify"))
-        paths = [
-            path
-            for path in directory.iterdir()
-            if path.name not in (SCENARIO_FILE_NAME, "inputs", "sockets")
-        ]
-        archive = wire.pack_files(directory, paths if result.outcome != "lost" else [])
-    return msgspec.msgpack.encode(msgspec.structs.replace(result, task=task)), archive
+            _run_task(session, msgspec.structs.replace(local_task, kind="verify"), lambda: None)
+        names = set(os.listdir(directory)) - {SCENARIO_FILE_NAME, "sockets"}
+        archive = pack_files(directory, names if result.outcome != "lost" else [])
+    return msgspec.msgpack.encode((msgspec.structs.replace(result, task=task), archive))
 
 
 def start_agent(
-    scenario_text: str, inputs: dict[str, bytes], run_id: str, secret: bytes
+    scenario_text: str, inputs: dict[str, bytes], run_id: str, attempt_id: str, secret: bytes
 ) -> tuple[str, int]:
     """Start this machine's agent, listening on the worker's own address only."""
     from orbitsplit.runtime.cluster.agent import AgentSettings
 
-    directory = _get_scratch_directory() / run_id
-    _write_inputs(directory, scenario_text, inputs)
-    with wire.create_listener(distributed.get_worker().ip) as listener:
+    worker = distributed.get_worker()
+    directory = _get_scratch_directory() / run_id / attempt_id / uuid.uuid4().hex
+    _write_inputs(directory / "scenario", scenario_text, inputs)
+    tls = read_tls_settings(worker.security, "worker", worker.scheduler.address)
+    with wire.create_listener(worker.ip) as listener:
         process = subprocess.Popen(
             [sys.executable, "-P", "-m", "orbitsplit.runtime.cluster.agent"],
             stdin=subprocess.PIPE,
@@ -69,22 +103,45 @@ def start_agent(
             | SERVER_ENVIRONMENT
             | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path))},
         )
-        settings = msgspec.msgpack.encode(AgentSettings(str(directory), listener.fileno(), secret))
-        threading.Thread(target=process.communicate, args=(settings,), daemon=True).start()
+        settings = AgentSettings(
+            str(directory),
+            str(directory / "scenario" / SCENARIO_FILE_NAME),
+            listener.fileno(),
+            wire.Credentials(secret, tls),
+        )
+        threading.Thread(
+            target=process.communicate, args=(msgspec.msgpack.encode(settings),), daemon=True
+        ).start()
         address, port = listener.getsockname()[:2]
     return address, port
 
 
-def _run_task(executor: LocalExecutor, task: Task) -> TaskResult:
+def _run_task(session: Session, task: Task, publish_progress: Callable[[], None]) -> TaskResult:
     """Run `task`, unless the launcher gives it up first."""
-    worker = distributed.get_worker()
+    worker, published_s = distributed.get_worker(), time.monotonic()
     key = worker.get_current_task()
-    executor.start_task(task)
-    while not (results := executor.wait_for_results(POLL_INTERVAL_S)):
-        state = worker.state.tasks.get(key)
-        if state is None or state.state == "cancelled":
-            return TaskResult(task=task, outcome="lost", reason="the launcher has gone")
+    with contextlib.ExitStack() as stack:
+        executor = stack.enter_context(contextlib.closing(session.take_executor(task.kind)))
+        executor.start_task(task)
+        while not (results := executor.wait_for_results(POLL_INTERVAL_S)):
+            state = worker.state.tasks.get(key)
+            if state is None or state.state == "cancelled":
+                return TaskResult(task=task, outcome="lost", reason="the launcher has gone")
+            if time.monotonic() - published_s > PROGRESS_INTERVAL_S:
+                published_s = time.monotonic()
+                publish_progress()
+        if results[0].outcome == "completed":
+            stack.pop_all()
+            session.return_executor(task.kind, executor)
     return results[0]
+
+
+def _publish_progress(attempt_id: str, directory: Path, is_computed: bool) -> None:
+    """`is_computed` tells the launcher that the machine has room for the next job."""
+    paths = [directory / name for name in PROGRESS_FILE_NAMES]
+    files = {path.name: path.read_bytes() for path in paths if path.exists()}
+    message = {"attempt_id": attempt_id, "files": files, "is_computed": is_computed}
+    distributed.get_worker().log_event(PROGRESS_TOPIC, message)
 
 
 def _get_scratch_directory() -> Path:
@@ -97,5 +154,7 @@ def _get_scratch_directory() -> Path:
 def _write_inputs(directory: Path, scenario_text: str, inputs: dict[str, bytes]) -> None:
     """`inputs` has the files by the relative paths that `scenario_text` names."""
     for name, content in {**inputs, SCENARIO_FILE_NAME: scenario_text.encode()}.items():
-        (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        write_atomically(directory / name, content)
+        path = Path(os.path.normpath(directory / name))
+        if not path.exists():  # jobs share an input, so that a fork server loads it once
+            path.parent.mkdir(parents=True, exist_ok=True)
+            write_atomically(path, content)

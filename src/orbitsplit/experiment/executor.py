@@ -35,8 +35,8 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     hang_timeout_s: float
     resume: bool = False
     process_limit: int | None = None
-    agent_addresses: tuple[tuple[str, int], ...] = ()  # The machines that a job spans.
-    agent_secret: bytes = b""
+    encoded_agents: bytes = b""  # The `AgentGroup` of a job that spans machines.
+    pending_count: int = 0  # The jobs that have yet to start, this one included.
     size: JobSize | None = None
 
 

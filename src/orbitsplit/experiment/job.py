@@ -19,7 +19,8 @@ from orbitsplit.records.events import Row
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.log import LogWriter, read_rows
 from orbitsplit.runtime.assignment import Assignment
-from orbitsplit.runtime.cluster.machines import MAX_CLUSTER_HOST_COUNT, AgentGroup, ClusterSpawner
+from orbitsplit.runtime.cluster.agent_pool import AgentGroup
+from orbitsplit.runtime.cluster.machines import ClusterSpawner
 from orbitsplit.runtime.fleet import Fleet, LocalFleet
 from orbitsplit.runtime.host_files import RunFiles
 from orbitsplit.runtime.host_pool import HostPool, is_poolable
@@ -113,8 +114,7 @@ class Job:
             "process_count": self._process_count,
         }
         if self._cluster:
-            summary["cpu_types"] = self._cluster.cpu_names
-            summary["digests_may_differ"] = len(self._cluster.cpu_names) > 1
+            summary |= self._cluster.summarize_machines()
         self._state = str(summary["status"])
         self._write_status()
         self._write_json("summary.json", summary)
@@ -139,6 +139,8 @@ class Job:
         if time.monotonic() - self._status_s >= STATUS_INTERVAL_S:
             self._results.evaluator.collect_results()
             self._write_status()
+            if self._cluster:
+                self._cluster.probe_machines()
 
     def list_disks(self) -> list[Reader]:
         if self._cluster:
@@ -172,12 +174,12 @@ class Job:
             if resume and clock_path.exists()
             else 0
         )
-        process_limit = min(process_limit, MAX_CLUSTER_HOST_COUNT) if agents else process_limit
-        placement = place_nodes(world, process_limit)
+        if agents:
+            self._cluster = ClusterSpawner(world, process_limit, self._directory, agents)
+        placement = self._cluster.placement if self._cluster else place_nodes(world, process_limit)
         self._process_count = placement.host_count
         self._pool.prepare_job(world, 0 if agents else placement.host_count)
-        if agents:
-            self._cluster = ClusterSpawner(world, placement, process_limit, self._directory, agents)
+        if self._cluster:
             self._fleet = ProcessFleet(world, placement, self._cluster, self.show_progress)
         elif placement.host_count == 1:
             self._fleet = LocalFleet(

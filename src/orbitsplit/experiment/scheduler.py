@@ -140,6 +140,7 @@ class Scheduler:
             hang_timeout_s=job.scenario.runtime.hang_timeout_s,
             resume=is_job and not self.is_sweep and (directory / "run.json").exists(),
             process_limit=self.process_limit if is_job else None,
+            pending_count=sum(other.state == "pending" for other in self.jobs) if is_job else 0,
             size=job.size if is_job else None,
         )
 

@@ -6,6 +6,8 @@ import traceback
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import msgspec
+
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import limit_process_count
@@ -14,7 +16,7 @@ from orbitsplit.experiment.job import count_default_processes, execute_job
 from orbitsplit.experiment.output_directory import PLAN_FILE_NAME, SCENARIO_FILE_NAME, write_json
 from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.learning import kernels
-from orbitsplit.runtime.cluster.machines import AgentGroup
+from orbitsplit.runtime.cluster.agent_pool import AgentGroup
 from orbitsplit.runtime.host_pool import HostPool
 from orbitsplit.runtime.world import build_world
 from orbitsplit.scenario import Scenario, load_scenario
@@ -105,8 +107,8 @@ def _execute_job_task(task: Task, pool: HostPool) -> None:
         process_limit=limit_process_count(task.process_limit),
         resume=task.resume,
         pool=pool,
-        agents=AgentGroup(task.agent_addresses, task.agent_secret)
-        if task.agent_addresses
+        agents=msgspec.msgpack.decode(task.encoded_agents, type=AgentGroup)
+        if task.encoded_agents
         else None,
         cache_directory=Path(task.cache_directory),
     )

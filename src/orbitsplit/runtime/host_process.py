@@ -31,8 +31,8 @@ def count_free_descriptors(host_count: int) -> int:
 
 
 class HostProcess:
-    def __init__(self, stream: socket.socket) -> None:
-        self._poller = Poller()
+    def __init__(self, stream: socket.socket, poller: Poller | None = None) -> None:
+        self._poller = poller or Poller()
         self._coordinator = Connection(stream, self._poller, self._handle_frame)
         self._requests: deque[control.Grant | control.CommandBatch] = deque()
         self._received_tokens: set[int] = set()

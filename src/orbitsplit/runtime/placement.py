@@ -96,9 +96,9 @@ def place_nodes(world: World, process_limit: int) -> Placement:
     node_hosts = assign_satellites(satellite_count, satellite_host_count)
     node_hosts += [first_ground_host + host for host in relay_hosts]
     group_hosts = [first_ground_host + host for host in group_hosts]
-    return Placement(
-        max(node_hosts + group_hosts) + 1,
-        node_hosts,
-        group_hosts,
-        world.sensors.home_relay % group_count,
-    )
+    return create_placement(world, node_hosts, group_hosts)
+
+
+def create_placement(world: World, node_hosts: list[int], group_hosts: list[int]) -> Placement:
+    sensor_groups = world.sensors.home_relay % len(group_hosts)
+    return Placement(max(node_hosts + group_hosts) + 1, node_hosts, group_hosts, sensor_groups)

@@ -1,10 +1,7 @@
-"""The root's view of the machines: where each host runs, and what happens when one is lost."""
+"""The root's view of a job's machines: it starts hosts there, and keeps their logs."""
 
 import contextlib
-import shutil
 import socket
-import tempfile
-from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -13,249 +10,174 @@ from typing import Any
 import msgspec
 
 from orbitsplit.errors import JobError
-from orbitsplit.protocol.record import DOMAIN_COUNT
-from orbitsplit.runtime.cluster import wire
+from orbitsplit.runtime.cluster import frames, wire
+from orbitsplit.runtime.cluster.agent_pool import MAX_THREAD_COUNT, AgentGroup, AgentPool
+from orbitsplit.runtime.cluster.disks import ClusterDisks
+from orbitsplit.runtime.cluster.machine_placement import MachinePlacement, place_on_machines
 from orbitsplit.runtime.fleet import describe_process
 from orbitsplit.runtime.host import CommandLog
 from orbitsplit.runtime.host_files import LogFiles
-from orbitsplit.runtime.placement import Placement, assign_satellites
+from orbitsplit.runtime.processes import read_cpu_name
 from orbitsplit.runtime.transport import Connection, Poller
 from orbitsplit.runtime.world import World
 
-MAX_CLUSTER_HOST_COUNT = 450  # the root has two connections to each, within 1,024 descriptors
-START_TIMEOUT_S = 300.0
-OPEN_LOG_COUNT = 64
-_decode_request = msgspec.msgpack.Decoder(wire.RootRequest).decode
-
-
-class AgentGroup(msgspec.Struct, frozen=True):
-    addresses: tuple[tuple[str, int], ...]
-    secret: bytes
-
-
-def assign_machines(world: World, placement: Placement, machine_count: int) -> list[int]:
-    """Return a machine for each host. A relay shares one with its home sensors."""
-    satellite_count, group_count = world.names.satellite_count, len(placement.group_hosts)
-    is_spread = world.scenario.runtime.satellite_placement == "spread"
-    satellite_machines = assign_satellites(satellite_count, machine_count if is_spread else 1)
-    machines = []
-    for host in range(placement.host_count):
-        nodes = placement.list_nodes(host)
-        if nodes and nodes[0] < satellite_count:
-            has_two_domains = (
-                len({node % DOMAIN_COUNT for node in nodes if node < satellite_count}) > 1
-            )
-            machines.append(
-                host % machine_count
-                if has_two_domains and is_spread
-                else satellite_machines[nodes[0]]
-            )
-        else:
-            group = (
-                (nodes[0] - satellite_count) % group_count
-                if nodes
-                else placement.list_groups(host)[0]
-            )
-            machines.append(group * machine_count // group_count)
-    return machines
+OPEN_LOG_COUNT = 48
+_decode_request = msgspec.msgpack.Decoder(frames.RootRequest).decode
 
 
 class ClusterSpawner:
-    """A machine that does not answer is dropped for good. Its hosts restart on the others."""
+    """The hosts of a lost machine restart on the others, with empty disks."""
 
     def __init__(
-        self,
-        world: World,
-        placement: Placement,
-        process_limit: int,
-        run_directory: Path,
-        agents: AgentGroup,
+        self, world: World, process_limit: int, run_directory: Path, group: AgentGroup
     ) -> None:
         self._world = world
-        self._placement = placement
-        self._process_limit = process_limit
-        self._directory = run_directory
-        self._group = agents
+        self._credentials = group.credentials
         self._timeout_s = world.scenario.runtime.hang_timeout_s
         self.poller = Poller()
         self._logs = LogFiles(run_directory, OPEN_LOG_COUNT)
-        self._agents: dict[int, wire.RequestStream] = {}
-        for machine, (address, port) in enumerate(agents.addresses):
-            with contextlib.suppress(OSError):
-                self._agents[machine] = wire.connect_agent(
-                    address, port, agents.secret, START_TIMEOUT_S
-                )
-        self.cpu_names = sorted(
-            set(self._call_agents(dict.fromkeys(self._agents, wire.DescribeCpu()), str).values())
-        )
-        live = self._list_live_machines()
-        self._machines = [live[index] for index in assign_machines(world, placement, len(live))]
-        self._endpoints: dict[int, wire.Endpoint] = {}
-        self._connections: dict[int, tuple[socket.socket, Connection]] = {}
+        self._endpoints: dict[int, frames.Endpoint] = {}
+        self._connections: dict[int, tuple[socket.socket, Connection]] = {}  # control and logs
         self._descriptions: dict[int, dict[str, Any]] = {}
-        self.collect_disks()
-        self._distribute_disks()
+        self._agents = agents = AgentPool(group, self._timeout_s, self._fence_machine)
+        self._disks = ClusterDisks(run_directory, agents)
+        self._disks.collect_inherited()
+        machines = {index: agents.descriptions[index] for index in agents.list_live_machines()}
+        core_counts = {index: machine.core_count for index, machine in machines.items()}
+        self.placement = place_on_machines(world, process_limit, list(core_counts.values()))
+        self._machine_placement = MachinePlacement(world, self.placement, core_counts)
+        self._machines = self._machine_placement.machines
+        self._disks.distribute_disks(self._map_nodes())
 
     def start_hosts(self, hosts: list[int], command_log: CommandLog) -> list[socket.socket]:
-        while missing := [host for host in hosts if host not in self._connections]:
-            hosts_by_machine: dict[int, list[int]] = {}
-            for host in missing:
-                hosts_by_machine.setdefault(self._choose_machine(host), []).append(host)
-            requests = {
-                machine: wire.StartHosts(self._process_limit, group, command_log)
-                for machine, group in hosts_by_machine.items()
-            }
-            replies = self._call_agents(requests, list[tuple[wire.Endpoint, int]])
-            started: list[tuple[int, wire.Endpoint, int]] = [
-                (host, entry[0], entry[1])
-                for machine, entries in replies.items()
-                for host, entry in zip(hosts_by_machine[machine], entries, strict=True)
-            ]
-            with ThreadPoolExecutor(32) as pool:
-                streams = list(
-                    pool.map(lambda entry: self._connect_host(entry[1].address, entry[2]), started)
-                )
-            for (host, endpoint, _), pair in zip(started, streams, strict=True):
-                if pair:
-                    self._register_host(host, endpoint, *pair)
-                else:
-                    self._drop_machine(self._machines[host])
+        while missing := [host for host in hosts if not self._is_reachable(host)]:
+            self.kill_hosts(missing)
+            self._disks.record_owners()
+            self._start_missing_hosts(missing, command_log)
+        started = frames.EndpointsChanged({host: self._endpoints[host] for host in hosts})
+        for host, (_, logs) in self._connections.items():
+            is_new = host in started.endpoints
+            logs.send_frame(frames.EndpointsChanged(self._endpoints) if is_new else started)
         return [self._connections[host][0] for host in hosts]
 
     def kill_hosts(self, hosts: list[int]) -> None:
-        requests: dict[int, wire.KillHosts] = {}
-        for host in hosts:
-            requests.setdefault(self._machines[host], wire.KillHosts([])).hosts.append(host)
-        self._call_agents(requests, None, self._timeout_s)
-        for host in hosts:
-            self._endpoints.pop(host, None)
-            if connections := self._connections.pop(host, None):
-                with contextlib.suppress(OSError):
-                    connections[0].shutdown(socket.SHUT_RDWR)  # the coordinator sees it as dead
-                connections[1].close()
+        running = [host for host in hosts if host in self._connections]
+        requests = {
+            machine: frames.KillHosts(group)
+            for machine, group in self._group_hosts(running).items()
+        }
+        self._agents.call_agents(requests, None, self._timeout_s)
+        for host in running:
+            self._fence_host(host)
+            del self._endpoints[host], self._connections[host]
 
     def list_stopped_hosts(self) -> list[int]:
-        replies = self._call_agents(
-            dict.fromkeys(self._agents, wire.ListStopped()), list[int], self._timeout_s
-        )
-        lost = [host for host in self._connections if self._machines[host] not in self._agents]
+        replies = self._agents.call_all(frames.ListStopped(), list[int], self._timeout_s)
+        lost = [host for host in self._connections if not self._is_reachable(host)]
         return lost + [host for hosts in replies.values() for host in hosts]
 
     def describe_processes(self) -> list[dict[str, Any]]:
         return [self._descriptions[host] for host in sorted(self._connections)]
 
+    def summarize_machines(self) -> dict[str, Any]:
+        """Return the keys of summary.json. The root's CPU counts, because it evaluates."""
+        machines = self._agents.descriptions
+        cpu_names = sorted({read_cpu_name(), *(entry.cpu_name for entry in machines.values())})
+        return {
+            "machine_count": len(machines),
+            "lost_machine_count": self._agents.lost_count,
+            "cpu_types": cpu_names,
+            "digests_may_differ": len(cpu_names) > 1,
+        }
+
+    def probe_machines(self) -> None:
+        self._agents.probe_machines()
+
     def prepare_world(self, time_us: int) -> None:
-        for agent in self._agents.values():
-            with contextlib.suppress(OSError):  # the next call finds the machine lost
-                agent.send(wire.PrepareWorld(time_us))
+        self._agents.notify_all(frames.PrepareWorld(time_us))
 
     def collect_disks(self) -> None:
-        """Copy the nodes' disks into the run directory. Of two copies, the later written stays."""
-        archives = self._call_agents(dict.fromkeys(self._agents, wire.ReadDisks()), bytes)
-        for archive in archives.values():
-            with tempfile.TemporaryDirectory(dir=self._directory) as staging:
-                wire.unpack_files(Path(staging), archive)
-                for source in Path(staging).glob("nodes/*"):
-                    target = self._directory / "nodes" / source.name
-                    if _get_write_time(source) >= _get_write_time(target):
-                        shutil.rmtree(target, ignore_errors=True)
-                        source.rename(target)
+        """Copy the nodes' disks into the run directory. No node is running."""
+        self._disks.collect_current(self._map_nodes())
 
     def close(self) -> None:
         self.kill_hosts(list(self._connections))
-        self.collect_disks()
-        self._call_agents(dict.fromkeys(self._agents, wire.RemoveFiles()), None)
-        for machine in list(self._agents):
-            self._drop_machine(machine)
+        self._disks.release_machines(self._map_nodes())
+        self._agents.close()
         self._logs.close()
 
-    def _distribute_disks(self) -> None:
-        directories: dict[int, list[Path]] = {machine: [] for machine in self._agents}
-        for node, host in enumerate(self._placement.node_hosts):
-            directory = self._directory / "nodes" / self._world.names.format(node)
-            if _get_write_time(directory):
-                directories[self._choose_machine(host)].append(directory)
-        self._call_agents(
-            {
-                machine: wire.ReplaceDisks(wire.pack_files(self._directory, paths))
-                for machine, paths in directories.items()
-            },
-            None,
-        )
+    def _map_nodes(self) -> dict[str, int]:
+        return {
+            self._world.names.format(node): self._machines[host]
+            for node, host in enumerate(self.placement.node_hosts)
+        }
 
-    def _list_live_machines(self) -> list[int]:
-        if not self._agents:
-            raise JobError(
-                f"none of the machines {[address for address, _ in self._group.addresses]} answers"
+    def _group_hosts(self, hosts: list[int]) -> dict[int, list[int]]:
+        hosts_by_machine: dict[int, list[int]] = {}
+        for host in hosts:
+            hosts_by_machine.setdefault(self._machines[host], []).append(host)
+        return hosts_by_machine
+
+    def _is_reachable(self, host: int) -> bool:
+        return host in self._connections and self._agents.is_live(self._machines[host])
+
+    def _start_missing_hosts(self, hosts: list[int], command_log: CommandLog) -> None:
+        for host in hosts:
+            if not self._agents.is_live(self._machines[host]):
+                self._machine_placement.move_host(host, self._agents.list_live_machines())
+        placement, hosts_by_machine = self.placement, self._group_hosts(hosts)
+        requests = {
+            machine: frames.StartHosts(
+                placement.node_hosts, placement.group_hosts, group, command_log
             )
-        return sorted(self._agents)
-
-    def _choose_machine(self, host: int) -> int:
-        if self._machines[host] not in self._agents:
-            live = self._list_live_machines()
-            self._machines[host] = live[
-                assign_machines(self._world, self._placement, len(live))[host]
+            for machine, group in hosts_by_machine.items()
+        }
+        replies = self._agents.call_agents(requests, list[tuple[frames.Endpoint, int]])
+        with ThreadPoolExecutor(MAX_THREAD_COUNT) as pool:
+            started = [
+                (host, endpoint, pool.submit(self._connect_host, endpoint.address, port))
+                for machine, entries in replies.items()
+                for host, (endpoint, port) in zip(hosts_by_machine[machine], entries, strict=True)
             ]
-        return self._machines[host]
+        for host, endpoint, future in started:
+            try:
+                control, logs = future.result()
+            except OSError as error:
+                self._agents.drop_machine(self._machines[host], error)
+                continue
+            self._endpoints[host] = endpoint
+            connection = Connection(logs, self.poller, partial(self._serve_request, host))
+            self._connections[host] = (control, connection)
+            description = describe_process(self._world, placement, host, endpoint.pid)
+            self._descriptions[host] = description | {"host": endpoint.address}
 
-    def _connect_host(self, address: str, port: int) -> tuple[socket.socket, socket.socket] | None:
-        try:
-            control, requests = (
-                wire.connect_agent(address, port, self._group.secret, self._timeout_s).stream
-                for _ in range(2)
-            )
-        except OSError:
-            return None
-        return control, requests
+    def _connect_host(self, address: str, port: int) -> list[socket.socket]:
+        return [
+            wire.connect_listener(address, port, self._credentials, self._timeout_s).stream
+            for _ in range(2)
+        ]
 
-    def _register_host(
-        self, host: int, endpoint: wire.Endpoint, control: socket.socket, requests: socket.socket
-    ) -> None:
-        self._endpoints[host] = endpoint
-        self._connections[host] = (
-            control,
-            Connection(requests, self.poller, partial(self._serve_request, host)),
-        )
-        self._descriptions[host] = describe_process(
-            self._world, self._placement, host, endpoint.pid
-        ) | {"host": endpoint.address}
+    def _fence_machine(self, machine: int) -> None:
+        for host in self._connections:
+            if self._machines[host] == machine:
+                self._fence_host(host)
+
+    def _fence_host(self, host: int) -> None:
+        """Accept no more rows from `host`, and let the coordinator see it as dead."""
+        control, logs = self._connections[host]
+        with contextlib.suppress(OSError):
+            control.shutdown(socket.SHUT_RDWR)
+        logs.close()
 
     def _serve_request(self, host: int, header: memoryview, payload: memoryview) -> None:
         request, connection = _decode_request(header), self._connections[host][1]
-        if isinstance(request, wire.FindHost):
-            connection.send_frame(self._endpoints.get(request.host))
-        elif isinstance(request, wire.ReadLog):
-            connection.send_frame(self._logs.read_bytes(request.name))
-        else:
-            try:
-                self._logs.get_writer(request.name).write_frames(request.frame)
-            except OSError as error:  # not to be mistaken for a failure of the connection
-                raise JobError(f"{request.name}: {error}") from error
-            if request.needs_reply:
-                connection.send_frame(None)
-
-    def _call_agents(
-        self, requests: Mapping[int, object], reply_type: Any, timeout_s: float = START_TIMEOUT_S
-    ) -> dict[int, Any]:
-        """Send all `requests`, then return the reply of each machine that is still there."""
-        replies = {}
-        for is_reply in (False, True):
-            for machine, request in requests.items():
-                if agent := self._agents.get(machine):
-                    try:
-                        agent.stream.settimeout(timeout_s)
-                        if is_reply:
-                            replies[machine] = agent.receive(reply_type)
-                        else:
-                            agent.send(request)
-                    except OSError:
-                        self._drop_machine(machine)
-        return replies
-
-    def _drop_machine(self, machine: int) -> None:
-        if agent := self._agents.pop(machine, None):
-            agent.stream.close()
-
-
-def _get_write_time(directory: Path) -> float:
-    return max((path.stat().st_mtime for path in directory.glob("*")), default=0.0)
+        try:
+            if isinstance(request, frames.ReadLog):
+                connection.send_frame(frames.LogContent(self._logs.read_bytes(request.name)))
+                return
+            for name, frame in request.frames.items():
+                self._logs.get_writer(name).write_frames(frame)
+        except OSError as error:  # not to be mistaken for a failure of the connection
+            raise JobError(f"the log of host {host}: {error}") from error
+        if request.sequence:
+            connection.send_frame(frames.LogsAppended(request.sequence))

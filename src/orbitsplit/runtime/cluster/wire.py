@@ -1,18 +1,14 @@
-"""Blocking requests between the root, the agents and the hosts, and who may make them."""
+"""Blocking connections from the root to the agents and the hosts, and who may open them."""
 
 import hmac
-import io
 import os
 import socket
 import struct
-import tarfile
-from collections.abc import Iterable
-from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from orbitsplit.runtime.control import Command, Frame
+from orbitsplit.runtime.cluster.tls import TlsSettings, wrap_stream
 from orbitsplit.runtime.transport import MAX_FRAME_BYTES
 
 TOKEN_BYTES = 32
@@ -20,72 +16,9 @@ HANDSHAKE_TIMEOUT_S = 5.0
 _LENGTH = struct.Struct("<Q")
 
 
-class Endpoint(Frame):
-    """A host's listener. It admits whoever presents `ticket`, which only the root hands out."""
-
-    address: str
-    port: int
-    ticket: bytes
-    pid: int
-
-
-class StartHosts(Frame):
-    process_limit: int
-    hosts: list[int]
-    command_log: list[tuple[int, Command]]
-
-
-class KillHosts(Frame):
-    hosts: list[int]
-
-
-class ListStopped(Frame):
-    pass
-
-
-class DescribeCpu(Frame):
-    pass
-
-
-class PrepareWorld(Frame):
-    """The only request without a reply."""
-
-    time_us: int
-
-
-class ReadDisks(Frame):
-    pass
-
-
-class ReplaceDisks(Frame):
-    archive: bytes
-
-
-class RemoveFiles(Frame):
-    pass
-
-
-AgentRequest = (
-    StartHosts | KillHosts | ListStopped | DescribeCpu | PrepareWorld | ReadDisks | ReplaceDisks
-    | RemoveFiles
-)  # fmt: skip
-
-
-class AppendLog(Frame):
-    name: str
-    frame: bytes
-    needs_reply: bool
-
-
-class ReadLog(Frame):
-    name: str
-
-
-class FindHost(Frame):
-    host: int
-
-
-RootRequest = AppendLog | ReadLog | FindHost
+class Credentials(msgspec.Struct, frozen=True):
+    secret: bytes
+    tls: TlsSettings | None = None
 
 
 class RequestStream:
@@ -138,38 +71,33 @@ def create_listener(address: str) -> socket.socket:
     return socket.create_server((address, 0), family=get_family(address), backlog=4096)
 
 
-def accept_root(listener: socket.socket, secret: bytes) -> RequestStream:
-    """Return the first connection that answers a challenge with `secret`."""
+def accept_root(listener: socket.socket, credentials: Credentials) -> RequestStream:
+    """Return the first connection that answers a challenge with the secret."""
     while True:
         stream, challenge = listener.accept()[0], os.urandom(TOKEN_BYTES)
         try:
             stream.settimeout(HANDSHAKE_TIMEOUT_S)
+            stream = wrap_stream(configure_stream(stream), credentials.tls, is_server=True)
             stream.sendall(challenge)
-            if hmac.compare_digest(
-                receive_exactly(stream, TOKEN_BYTES), hmac.digest(secret, challenge, "sha256")
-            ):
+            expected = hmac.digest(credentials.secret, challenge, "sha256")
+            if hmac.compare_digest(receive_exactly(stream, TOKEN_BYTES), expected):
                 stream.settimeout(None)
-                return RequestStream(configure_stream(stream))
+                return RequestStream(stream)
         except OSError:
             pass
         stream.close()
 
 
-def connect_agent(address: str, port: int, secret: bytes, timeout_s: float) -> RequestStream:
+def connect_listener(
+    address: str, port: int, credentials: Credentials, timeout_s: float
+) -> RequestStream:
+    """Connect as the root, to a listener in `accept_root`."""
     stream = configure_stream(socket.create_connection((address, port), timeout_s))
-    stream.sendall(hmac.digest(secret, bytes(receive_exactly(stream, TOKEN_BYTES)), "sha256"))
+    stream = wrap_stream(stream, credentials.tls, is_server=False)
+    try:
+        challenge = bytes(receive_exactly(stream, TOKEN_BYTES))
+        stream.sendall(hmac.digest(credentials.secret, challenge, "sha256"))
+    except OSError:
+        stream.close()
+        raise
     return RequestStream(stream)
-
-
-def pack_files(directory: Path, paths: Iterable[Path]) -> bytes:
-    """Return a tar archive of `paths`, named relative to `directory`."""
-    buffer = io.BytesIO()
-    with tarfile.open(fileobj=buffer, mode="w") as archive:
-        for path in paths:
-            archive.add(path, str(path.relative_to(directory)))
-    return buffer.getvalue()
-
-
-def unpack_files(directory: Path, data: bytes) -> None:
-    with tarfile.open(fileobj=io.BytesIO(data)) as archive:
-        archive.extractall(directory, filter="data")

@@ -1,0 +1,132 @@
+"""Time a sweep or one job on each Dask cluster in turn, and print a JSON line for each run.
+
+    python benchmarks/cluster_benchmark.py sweep sweep.toml tcp://head:8701 tcp://head:8716
+    python benchmarks/cluster_benchmark.py job tenfold.toml local tcp://head:8708 --set stop.max_versions=4
+
+The address `local` means this machine, without Dask. A sweep's seeds are replaced by
+`--seeds-per-machine` for each worker, so that every cluster is equally full. All times are seconds
+since the call of `run_sweep` or `run_job`.
+"""
+
+import argparse
+import json
+import shutil
+import tempfile
+import time
+import tomllib
+from pathlib import Path
+
+import distributed
+import tomli_w
+
+import orbitsplit
+from orbitsplit.records.run import Run
+
+
+def count_machines(address):
+    if address is None:
+        return 1
+    with distributed.Client(address, set_as_default=False) as client:
+        return len(client.nthreads())
+
+
+def measure_sweep(arguments, address, directory):
+    table = tomllib.loads(arguments.path.read_text())
+    table["base"] = str(arguments.path.absolute().parent / table["base"])
+    seed_count = arguments.seeds_per_machine * count_machines(address)
+    table["grid"] = {"seed": list(range(1, seed_count + 1))} | {
+        key: values for key, values in table["grid"].items() if key != "seed"
+    }
+    (directory / "sweep.toml").write_text(tomli_w.dumps(table))
+    start_times_s, end_times_s = {}, {}
+
+    def record_progress(jobs):
+        for job in jobs:
+            if job.state != "pending":
+                start_times_s.setdefault(job.name, time.monotonic() - started_s)
+            if job.state == "ended":
+                end_times_s.setdefault(job.name, time.monotonic() - started_s)
+
+    started_s = time.monotonic()
+    result = orbitsplit.run_sweep(
+        directory / "sweep.toml",
+        directory / "output",
+        overrides=arguments.set,
+        process_limit=arguments.processes,
+        cluster=address,
+        progress_callback=record_progress,
+    )
+    wall_time_s = time.monotonic() - started_s
+    clip_count = sum(row.get("trained_clip_count", 0) for row in result.rows)
+    return {
+        "job_count": len(result.jobs),
+        "reached_target_count": sum(row["reached_target"] for row in result.rows),
+        "restart_count": sum(len(job.restart_reasons) for job in result.jobs),
+        "verified": result.verdict.passed,
+        "clip_count": clip_count,
+        "clips_per_s": round(clip_count / wall_time_s),
+        "first_start_s": min(start_times_s.values()),
+        "last_start_s": max(start_times_s.values()),
+        "last_end_s": max(end_times_s.values()),
+        "wall_time_s": wall_time_s,
+        "job_wall_time_sum_s": sum(row.get("wall_time_s", 0) for row in result.rows),
+        "job_cpu_time_sum_s": sum(row.get("cpu_time_s", 0) for row in result.rows),
+    }
+
+
+def measure_job(arguments, address, directory):
+    state_times_s, version_times_s = {}, {}
+
+    def record_progress(jobs):
+        if status := Run(jobs[0].directory).status:
+            state_times_s.setdefault(status["state"], time.monotonic() - started_s)
+            version_times_s.setdefault(status["version"], round(time.monotonic() - started_s, 1))
+
+    started_s = time.monotonic()
+    result = orbitsplit.run_job(
+        arguments.path,
+        directory / "output",
+        overrides=arguments.set,
+        process_limit=arguments.processes,
+        verify=False,
+        report=False,
+        cluster=address,
+        progress_callback=record_progress,
+    )
+    wall_time_s = time.monotonic() - started_s
+    keys = ("status", "process_count", "final_digest", "unplanned_faults", "cpu_types")
+    return {key: result.summary.get(key) for key in keys} | {
+        "first_slot_s": state_times_s.get("running"),
+        "version_times_s": list(version_times_s.values())[1:],
+        "wall_time_s": wall_time_s,
+        "verified": orbitsplit.verify_run(result.path).passed if arguments.verify else None,
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("kind", choices=("sweep", "job"))
+    parser.add_argument("path", type=Path, help="the sweep or the scenario")
+    parser.add_argument("addresses", nargs="+", metavar="address")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--processes", type=int)
+    parser.add_argument("--seeds-per-machine", type=int, default=2)
+    parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--verify", action="store_true", help="verify a job, after its timing")
+    arguments = parser.parse_args()
+    measure_run = measure_sweep if arguments.kind == "sweep" else measure_job
+    for name in arguments.addresses * arguments.repeats:
+        address, directory = None if name == "local" else name, Path(tempfile.mkdtemp())
+        try:
+            row = {"address": name, "machine_count": count_machines(address)}
+            row |= measure_run(arguments, address, directory)
+        finally:
+            shutil.rmtree(directory)
+        rounded = {key: round(value, 1) for key, value in row.items() if isinstance(value, float)}
+        print(json.dumps(row | rounded), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,86 @@
+"""Mutual TLS between a job's processes, with the certificates of Dask's configuration."""
+
+import errno
+import functools
+import socket
+import ssl
+import tempfile
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+
+MAX_WRITE_BYTES = 1 << 18
+
+
+class TlsSettings(msgspec.Struct, frozen=True):
+    """As in Dask, `authority`, `certificate` and `key` are each a path, or PEM text."""
+
+    authority: str
+    certificate: str
+    key: str | None
+    ciphers: str | None
+    min_version: int
+    max_version: int | None
+
+
+class TlsStream(ssl.SSLSocket):
+    """A TLS socket that behaves like a plain one when it would block."""
+
+    def read(self, *arguments: Any) -> Any:
+        try:
+            return super().read(*arguments)
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            raise BlockingIOError(errno.EAGAIN, "TLS read") from None
+
+    def sendmsg(self, buffers: Iterable[Any], *_: Any) -> int:  # type: ignore[override]
+        # After an incomplete write, OpenSSL requires the same first bytes, and no fewer.
+        data = bytearray()
+        for buffer in buffers:
+            data += memoryview(buffer)[: MAX_WRITE_BYTES - len(data)]
+            if len(data) == MAX_WRITE_BYTES:
+                break
+        try:
+            return self.send(data) if data else 0
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            raise BlockingIOError(errno.EAGAIN, "TLS write") from None
+
+    def shutdown(self, how: int) -> None:
+        socket.socket.shutdown(self, how)  # `SSLSocket` would then read ciphertext as data
+
+
+def wrap_stream(stream: socket.socket, tls: TlsSettings | None, is_server: bool) -> socket.socket:
+    """Return `stream`, under TLS if there are settings. Its first I/O does the handshake."""
+    if tls is None:
+        return stream
+    return create_context(tls, is_server).wrap_socket(
+        stream, server_side=is_server, do_handshake_on_connect=False
+    )
+
+
+@functools.cache
+def create_context(tls: TlsSettings, is_server: bool) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.sslsocket_class = TlsStream
+    context.check_hostname = False  # like Dask, which expects an authority of the cluster's own
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.minimum_version = ssl.TLSVersion(tls.min_version)
+    if tls.max_version is not None:
+        context.maximum_version = ssl.TLSVersion(tls.max_version)
+    if tls.ciphers:
+        context.set_ciphers(tls.ciphers)
+    if is_server:
+        context.num_tickets = 0
+    context.load_verify_locations(cadata=_read_pem(tls.authority))
+    with tempfile.NamedTemporaryFile("w") as chain:
+        chain.write("\n".join(_read_pem(part) for part in (tls.certificate, tls.key) if part))
+        chain.flush()
+        context.load_cert_chain(chain.name)
+    return context
+
+
+def _read_pem(setting: str) -> str:
+    if "\n" in setting:
+        return setting
+    with open(setting, encoding="ascii", errors="ignore") as stream:
+        return stream.read()

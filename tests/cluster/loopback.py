@@ -1,0 +1,95 @@
+"""A Dask cluster on loopback, whose workers stand for machines."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import psutil
+
+WAIT_TIMEOUT_S = 240
+
+
+def wait_until(condition):
+    deadline_s = time.monotonic() + WAIT_TIMEOUT_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline_s, "timeout"
+        time.sleep(0.02)
+    return result
+
+
+def kill_tree(pid, signal_number=signal.SIGKILL):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        for process in [psutil.Process(pid), *psutil.Process(pid).children(recursive=True)]:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal_number)
+
+
+def read_json(path):
+    return json.loads(path.read_text()) if path.exists() else {}
+
+
+def wait_for_version(run_directory, version):
+    def read_status():
+        status = read_json(run_directory / "status.json")
+        return status if status.get("version", 0) >= version else None
+
+    return wait_until(read_status)
+
+
+class Cluster:
+    """`environment` is that of every process, and `first_environment` the first worker's."""
+
+    def __init__(self, directory, environment=None, first_environment=None):
+        self.directory, self.processes = directory, []
+        self.environment = os.environ | (environment or {})
+        directory.mkdir()
+        options = ["--host=127.0.0.1", "--no-dashboard", "--dashboard-address=127.0.0.1:0"]
+        if "DASK_DISTRIBUTED__COMM__TLS__CA_FILE" in self.environment:
+            options.append("--protocol=tls")
+        scheduler_path = directory / "scheduler.json"
+        options.append(f"--scheduler-file={scheduler_path}")
+        self._start_dask(["scheduler", "--port=0", *options], "scheduler.log")
+        wait_until(lambda: scheduler_path.exists() and scheduler_path.read_text().endswith("}"))
+        self.address = read_json(scheduler_path)["address"]
+        self.workers = [
+            self._start_dask(
+                ["worker", "--no-nanny", "--nthreads=1", f"--local-directory={index}", *options],
+                f"worker-{index}.log",
+                first_environment if index == 0 else None,
+            )
+            for index in range(3)
+        ]
+        for index in range(3):
+            log_path = directory / f"worker-{index}.log"
+            wait_until(lambda path=log_path: "Registered to" in path.read_text())
+
+    def start_command(self, *arguments, **options):
+        command = [sys.executable, "-m", "orbitsplit", *map(str, arguments), "--no-report"]
+        options.setdefault("env", self.environment)
+        self.processes.append(subprocess.Popen([*command, f"--cluster={self.address}"], **options))
+        return self.processes[-1]
+
+    def find_worker(self, pid):
+        ancestors = {process.pid for process in psutil.Process(pid).parents()}
+        return next(worker for worker in self.workers if worker.pid in ancestors)
+
+    def close(self):
+        for process in self.processes:
+            if process.poll() is None:
+                kill_tree(process.pid)
+            process.wait()
+
+    def _start_dask(self, arguments, log_name, environment=None):
+        with (self.directory / log_name).open("w") as log:
+            process = subprocess.Popen(
+                [sys.executable, "-m", "dask", *arguments],
+                cwd=self.directory,
+                env=self.environment | (environment or {}),
+                stderr=log,
+            )
+        self.processes.append(process)
+        return process

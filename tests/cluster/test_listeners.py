@@ -1,0 +1,106 @@
+"""Who may connect to a job's listeners, with and without TLS."""
+
+import contextlib
+import socket
+import ssl
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+import pytest
+
+from orbitsplit.runtime.cluster import wire
+from orbitsplit.runtime.cluster.tcp_peers import TcpPeers
+from orbitsplit.runtime.cluster.tls import TlsSettings, wrap_stream
+from orbitsplit.runtime.control import HostFrame, PeerChanged
+from orbitsplit.runtime.transport import Connection, Poller
+
+pytest.importorskip("psutil")
+
+from tests.cluster.loopback import WAIT_TIMEOUT_S, wait_until
+
+TICKET = b"t" * wire.TOKEN_BYTES
+
+
+def format_frame(header):
+    return struct.pack("<QQ", len(header), 0) + header
+
+
+VALID_FRAME = format_frame(msgspec.msgpack.encode(PeerChanged(1, True, 0)))
+
+
+@pytest.fixture
+def create_tls(create_certificate):
+    """Return a function that gives the settings of `name`, which trusts the name `cluster`."""
+    authority, authority_key = create_certificate("cluster")
+
+    def create_settings(name):
+        if name is None:
+            return None
+        files = (authority, authority_key) if name == "cluster" else create_certificate(name)
+        return TlsSettings(authority, *files, None, ssl.TLSVersion.TLSv1_2, None)
+
+    return create_settings
+
+
+def send_to_host(data, host_tls, client_tls, expected_count):
+    """Return the frames that a host's listener accepts of `data`, until it closes or has enough."""
+    frames, poller = [], Poller()
+
+    def handle_frame(header, payload):
+        frames.append(msgspec.msgpack.decode(header, type=HostFrame))
+
+    with contextlib.closing(poller), wire.create_listener("127.0.0.1") as listener:
+        TcpPeers(listener, TICKET, host_tls, None, poller, handle_frame, 4)
+        stream = wrap_stream(socket.create_connection(listener.getsockname()), client_tls, False)
+        client = Connection(stream, poller, lambda *_: None)
+        client.send_vectors([data])
+
+        def is_settled():
+            poller.dispatch_events(0)
+            return len(frames) == expected_count or client.is_closed
+
+        wait_until(is_settled)
+        client.close()
+    return frames
+
+
+@pytest.mark.parametrize("tls_name", [None, "cluster"])
+@pytest.mark.parametrize(
+    ("data", "is_admitted"),
+    [
+        (TICKET + VALID_FRAME, True),
+        (b"x" * wire.TOKEN_BYTES + VALID_FRAME, False),
+        (TICKET + struct.pack("<QQ", 2**40, 0) + VALID_FRAME, False),
+        (TICKET + format_frame(b"\xc1") + VALID_FRAME, False),
+    ],
+    ids=["valid", "wrong ticket", "oversized", "malformed"],
+)
+def test_host_listener_admits_only_valid_frames(create_tls, tls_name, data, is_admitted):
+    tls = create_tls(tls_name)
+    assert bool(send_to_host(data, tls, tls, 1)) == is_admitted
+
+
+@pytest.mark.parametrize("client_name", [None, "other"])
+def test_host_listener_refuses_a_client_without_a_trusted_certificate(create_tls, client_name):
+    assert not send_to_host(TICKET + VALID_FRAME, create_tls("cluster"), create_tls(client_name), 1)
+
+
+def test_tls_stream_delivers_frames_that_follow_a_large_one(create_tls):
+    header = msgspec.msgpack.encode(PeerChanged(1, True, 0))
+    large_frame = struct.pack("<QQ", len(header), 600_001) + header + bytes(600_001)
+    tls = create_tls("cluster")
+    assert len(send_to_host(TICKET + large_frame + 3 * VALID_FRAME, tls, tls, 4)) == 4
+
+
+@pytest.mark.parametrize("tls_name", [None, "cluster"])
+def test_agent_listener_refuses_a_wrong_secret(create_tls, tls_name):
+    credentials = wire.Credentials(b"secret", create_tls(tls_name))
+    with wire.create_listener("127.0.0.1") as listener, ThreadPoolExecutor(1) as pool:
+        accepted = pool.submit(wire.accept_root, listener, credentials)
+        wrong = wire.Credentials(b"other", credentials.tls)
+        stranger = wire.connect_listener(*listener.getsockname(), wrong, WAIT_TIMEOUT_S)
+        assert stranger.stream.recv(1) == b""
+        root = wire.connect_listener(*listener.getsockname(), credentials, WAIT_TIMEOUT_S)
+        root.send(7)
+        assert accepted.result(WAIT_TIMEOUT_S).receive(int) == 7
