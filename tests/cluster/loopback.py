@@ -52,11 +52,11 @@ class Cluster:
             options.append("--protocol=tls")
         scheduler_path = directory / "scheduler.json"
         options.append(f"--scheduler-file={scheduler_path}")
-        self._start_dask(["scheduler", "--port=0", *options], "scheduler.log")
+        self.start_dask(["scheduler", "--port=0", *options], "scheduler.log")
         wait_until(lambda: scheduler_path.exists() and scheduler_path.read_text().endswith("}"))
         self.address = read_json(scheduler_path)["address"]
         self.workers = [
-            self._start_dask(
+            self.start_dask(
                 ["worker", "--no-nanny", "--nthreads=1", f"--local-directory={index}", *options],
                 f"worker-{index}.log",
                 first_environment if index == 0 else None,
@@ -83,7 +83,7 @@ class Cluster:
                 kill_tree(process.pid)
             process.wait()
 
-    def _start_dask(self, arguments, log_name, environment=None):
+    def start_dask(self, arguments, log_name, environment=None):
         with (self.directory / log_name).open("w") as log:
             process = subprocess.Popen(
                 [sys.executable, "-m", "dask", *arguments],

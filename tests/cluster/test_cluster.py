@@ -13,6 +13,7 @@ import orbitsplit
 
 pytest.importorskip("distributed")
 
+import distributed
 import psutil
 from tests.cluster.loopback import (
     WAIT_TIMEOUT_S,
@@ -109,8 +110,9 @@ def test_sweep_sends_its_inputs_again_to_a_worker_restarted_at_its_address(
     victim, *others = cluster.workers
     for worker in others:
         kill_tree(worker.pid)
-    wait_until(lambda: len(cluster.scheduler.scheduler.workers) == 1)
-    port = next(iter(cluster.scheduler.scheduler.workers)).rpartition(":")[2]
+    with distributed.Client(cluster.address, set_as_default=False) as client:
+        wait_until(lambda: len(client.nthreads()) == 1)
+        port = next(iter(client.nthreads())).rpartition(":")[2]
     (tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\n[grid]\nseed = [1]\n')
     launcher = cluster.start_command(
         *("sweep", tmp_path / "sweep.toml", "--output", tmp_path / "sweep", "--processes=1"),
@@ -119,7 +121,7 @@ def test_sweep_sends_its_inputs_again_to_a_worker_restarted_at_its_address(
     wait_until(psutil.Process(victim.pid).children)
     kill_tree(victim.pid)
     victim.wait()
-    cluster.workers.append(subprocess.Popen([*victim.args, f"--worker-port={port}"]))
+    cluster.start_dask([*victim.args[3:], f"--worker-port={port}"], "restarted.log")
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
 
 

@@ -2,6 +2,7 @@
 
 import json
 import socket
+import zlib
 from types import SimpleNamespace
 
 import pytest
@@ -67,7 +68,10 @@ def create_disks(run_directory, archives):
         0: [
             (
                 agent_id,
-                {**dict.fromkeys(names), **{f"{name}/data": agent_id.encode() for name in names}},
+                {
+                    **dict.fromkeys(names),
+                    **{f"{name}/data": zlib.compress(agent_id.encode()) for name in names},
+                },
             )
             for agent_id, names in archives.items()
         ]
@@ -150,7 +154,7 @@ def test_frame_does_not_leave_before_the_root_has_the_history():
 def test_archive_cannot_write_outside_its_directory(tmp_path, name):
     (tmp_path / "inside/a").mkdir(parents=True)
     with pytest.raises(JobError, match="outside"):
-        unpack_files(tmp_path / "inside", {name: b""})
+        unpack_files(tmp_path / "inside", {name: zlib.compress(b"")})
     assert not (tmp_path / "outside").exists()
 
 

@@ -1,13 +1,14 @@
 """Directory trees as one message, because no file system is shared."""
 
 import os
+import zlib
 from collections.abc import Iterable
 from pathlib import Path
 
 from orbitsplit.errors import JobError
 from orbitsplit.records.files import write_atomically
 
-# Contents by relative path. None is a directory, which precedes its entries.
+# Compressed contents by relative path. None is a directory, which precedes its entries.
 Archive = dict[str, bytes | None]
 
 
@@ -18,7 +19,8 @@ def pack_files(directory: Path, names: Iterable[str]) -> Archive:
     while pending:
         name = pending.pop()
         try:
-            archive[name] = (directory / name).read_bytes()
+            content = (directory / name).read_bytes()
+            archive[name] = zlib.compress(content, level=int(_is_compressible(content)))
         except IsADirectoryError:
             archive[name] = None
             pending += [f"{name}/{entry}" for entry in os.listdir(directory / name)]
@@ -33,7 +35,12 @@ def unpack_files(directory: Path, archive: Archive, sync: bool = False) -> None:
         if content is None:
             os.makedirs(f"{directory}/{name}", exist_ok=True)
         elif sync:
-            write_atomically(directory / name, content, sync=True)
+            write_atomically(directory / name, zlib.decompress(content), sync=True)
         else:
             with open(f"{directory}/{name}", "wb") as stream:
-                stream.write(content)
+                stream.write(zlib.decompress(content))
+
+
+def _is_compressible(content: bytes) -> bool:
+    """Return whether a quarter of the bytes are zero, as in a database but not in weights."""
+    return content.count(0) > len(content) // 4
