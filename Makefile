@@ -3,6 +3,9 @@ BIN := .venv/bin
 INSTALLED := .venv/.installed
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --no-compile --constraint constraints.txt
 NATIVE_SOURCES := $(wildcard src/orbitsplit/learning/kernels/native/*.[ch])
+# Compiling these on every start would add seconds to each command where Python writes no bytecode.
+PRECOMPILED_MODULES := orbitsplit.cli.main, orbitsplit.cli.progress, orbitsplit.experiment.tasks, \
+	orbitsplit.experiment.report, matplotlib.backends.backend_pdf
 
 .PHONY: run test lint benchmark docs install
 
@@ -33,4 +36,5 @@ $(INSTALLED): pyproject.toml setup.py constraints.txt $(NATIVE_SOURCES)
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(PIP_INSTALL) setuptools
 	$(PIP_INSTALL) --no-build-isolation --editable '.[cluster,tensorboard,dev]'
+	env -u PYTHONDONTWRITEBYTECODE $(BIN)/python -c 'import $(PRECOMPILED_MODULES)'
 	touch $@

@@ -1,6 +1,7 @@
 import html
 import json
 import os
+import threading
 from collections import Counter
 
 import pytest
@@ -122,6 +123,20 @@ def test_map_without_orbits_has_only_relays(copy_job, kind, expected):
     chart = plot_map(run, [0, 1, 2, 3])
     assert expected in chart.caption
     assert [row["node"] for row in chart.rows] == [f"relay-{relay}" for relay in range(4)]
+
+
+@pytest.mark.parametrize("thread_count", [1, 2], ids=["forked", "serial"])
+def test_figures_and_errors_do_not_depend_on_forking(
+    copy_job, job_report, user_names, monkeypatch, thread_count
+):
+    monkeypatch.setattr(threading, "active_count", lambda: thread_count)
+    directory = copy_job(user_names["variants"][0])
+    (directory / "figures/map.pdf").mkdir(parents=True)
+    with pytest.raises(InputError, match=r"cannot write the report.*map\.pdf"):
+        write_report(directory)
+    for name in FIGURE_NAMES:
+        path = f"figures/{name}.png"
+        assert (directory / path).read_bytes() == (job_report.parent / path).read_bytes()
 
 
 def test_other_directory_is_an_input_error(tmp_path):

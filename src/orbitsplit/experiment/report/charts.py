@@ -1,7 +1,10 @@
 """The style of all figures, and their output as PDF, PNG and CSV."""
 
 import base64
+import importlib
 import io
+import os
+import threading
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -108,10 +111,43 @@ def save_charts(charts: list[Chart], output_directory: Path) -> list[SavedChart]
     """Write each chart's three files to `figures/` under `output_directory`."""
     directory = output_directory / FIGURE_DIRECTORY
     directory.mkdir(exist_ok=True)
-    return [_save_chart(chart, directory) for chart in charts]
+    for chart in _save_in_parallel(charts, directory):
+        _save_chart(chart, directory)
+    return [
+        SavedChart(
+            chart.name,
+            chart.title,
+            chart.caption,
+            base64.b64encode((directory / f"{chart.name}.png").read_bytes()).decode("ascii"),
+        )
+        for chart in charts
+    ]
 
 
-def _save_chart(chart: Chart, directory: Path) -> SavedChart:
+def _save_in_parallel(charts: list[Chart], directory: Path) -> list[Chart]:
+    """Save the charts in forked processes, because drawing takes most of a report's time.
+
+    Return the charts that were not saved. The caller saves them, and so raises any error itself.
+    """
+    process_count = min(len(charts), len(os.sched_getaffinity(0)))
+    if process_count < 2 or threading.active_count() > 1:  # Another thread may hold a lock.
+        return charts
+    importlib.import_module("matplotlib.backends.backend_pdf")  # once, instead of in each child
+    batches = {}
+    for index in range(process_count):
+        batch = charts[index::process_count]
+        if (pid := os.fork()) == 0:
+            try:
+                for chart in batch:
+                    _save_chart(chart, directory)
+                os._exit(0)
+            finally:
+                os._exit(1)
+        batches[pid] = batch
+    return [chart for pid, batch in batches.items() if os.waitpid(pid, 0)[1] for chart in batch]
+
+
+def _save_chart(chart: Chart, directory: Path) -> None:
     png, pdf = io.BytesIO(), io.BytesIO()
     # Unlike `savefig`, this draws once. The PDF then reuses the layout.
     FigureCanvasAgg(chart.figure).print_png(png)  # type: ignore[no-untyped-call]
@@ -120,5 +156,3 @@ def _save_chart(chart: Chart, directory: Path) -> SavedChart:
     write_atomically(directory / f"{chart.name}.png", png.getvalue())
     write_atomically(directory / f"{chart.name}.pdf", pdf.getvalue())
     write_table(directory / f"{chart.name}.csv", chart.rows)
-    encoded_png = base64.b64encode(png.getvalue()).decode("ascii")
-    return SavedChart(chart.name, chart.title, chart.caption, encoded_png)
