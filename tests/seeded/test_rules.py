@@ -236,6 +236,18 @@ def test_three_restarted_replicas_form_no_quorum(world, is_wiped):
     assert not [row for row in constellation.observations if isinstance(row, events.TermStarted)]
 
 
+def test_handoff_survives_a_message_of_the_old_term_in_the_same_slot(world):
+    constellation = Constellation(world)
+    constellation.run_for(2)
+    aggregator = constellation.get_aggregator()
+    record = constellation.nodes[aggregator][1]._replica.record
+    successor = next(node for node, _ in record.members if node != aggregator)
+    for body in (m.Handoff(m.Write(record, {}), 0, 900 * SECOND_US), m.Heartbeat(record.term)):
+        constellation.queue.append((aggregator, successor, body))
+    constellation.run_for(1)
+    assert constellation.get_aggregator() == successor
+
+
 def test_deposed_aggregator_steps_down_at_a_contribution_to_a_later_version(world):
     constellation = Constellation(world)
     constellation.run_for(2)

@@ -77,6 +77,9 @@ class Trial:
 
     def record_event(self, row):
         self.events.append(row)
+        if isinstance(row, events.TermStarted) and self.mode == "within_budget":
+            has_excuse = self._loss_times_us or self.world.scenario.links.loss_fraction
+            require(row.cause != "takeover" or has_excuse, f"F1: a takeover without a fault: {row}")
 
     def publish_version(self, published):
         info = published.version.info

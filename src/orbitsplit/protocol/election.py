@@ -58,7 +58,8 @@ class Election:
         """End any campaign that a higher term has overtaken, and wait for the next silence."""
         campaign, replica = self._campaign, self._replica
         if campaign and not campaign.prepare.is_pre_vote:
-            if campaign.prepare.term == replica.promised_term:
+            # The term is higher until this replica has handled its own Prepare, later in the slot.
+            if campaign.prepare.term >= replica.promised_term:
                 return
             self._context.count_branch("takeover_during_takeover")
         self._campaign = None
