@@ -1,0 +1,93 @@
+"""Factories for `model.factory`, for model_benchmark.py. Each model's first child is its front."""
+
+from torch import Tensor, nn
+
+InputShape = tuple[int, int, int]
+
+
+def create_plain_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return blocks that match the convolution kernel, and a hidden layer."""
+    channel_count, height, width = input_shape
+    blocks = [
+        nn.Sequential(nn.Conv2d(inputs, outputs, 3, padding=1), nn.ReLU(), nn.MaxPool2d(2))
+        for inputs, outputs in ((channel_count, 16), (16, 32), (32, 48))
+    ]
+    return nn.Sequential(
+        *blocks,
+        nn.Flatten(),
+        nn.Linear(48 * (height // 8) * (width // 8), 32),
+        nn.ReLU(),
+        nn.Linear(32, class_count),
+    )
+
+
+def create_batch_norm_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return 5x5 convolutions with BatchNorm."""
+    channel_count, height, width = input_shape
+    blocks = [
+        nn.Sequential(
+            nn.Conv2d(inputs, outputs, 5, padding=2, bias=False),
+            nn.BatchNorm2d(outputs),
+            nn.ReLU(),
+            nn.MaxPool2d(2),
+        )
+        for inputs, outputs in ((channel_count, 16), (16, 32), (32, 32))
+    ]
+    return nn.Sequential(
+        *blocks, nn.Flatten(), nn.Linear(32 * (height // 8) * (width // 8), class_count)
+    )
+
+
+def create_strided_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return strided convolutions with GELU."""
+    channel_count, height, width = input_shape
+    blocks = [
+        nn.Sequential(nn.Conv2d(inputs, outputs, 3, stride=2, padding=1), nn.GELU())
+        for inputs, outputs in ((channel_count, 16), (16, 32), (32, 64))
+    ]
+    return nn.Sequential(
+        *blocks, nn.Flatten(), nn.Linear(64 * (height // 8) * (width // 8), class_count)
+    )
+
+
+class ResidualBlock(nn.Module):
+    """Adds two convolutions with GroupNorm to the input."""
+
+    def __init__(self, channel_count: int) -> None:
+        super().__init__()
+        self.body = nn.Sequential(
+            nn.Conv2d(channel_count, channel_count, 3, padding=1, bias=False),
+            nn.GroupNorm(4, channel_count),
+            nn.ReLU(),
+            nn.Conv2d(channel_count, channel_count, 3, padding=1, bias=False),
+            nn.GroupNorm(4, channel_count),
+        )
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        return nn.functional.relu(inputs + self.body(inputs))
+
+
+def create_residual_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return two residual blocks, each after a strided convolution."""
+    return nn.Sequential(
+        nn.Sequential(nn.Conv2d(input_shape[0], 16, 3, stride=2, padding=1), nn.ReLU()),
+        ResidualBlock(16),
+        nn.Sequential(nn.Conv2d(16, 32, 3, stride=2, padding=1), nn.ReLU()),
+        ResidualBlock(32),
+        nn.AdaptiveAvgPool2d(2),
+        nn.Flatten(),
+        nn.Linear(128, class_count),
+    )
+
+
+def create_perceptron(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return a small multilayer perceptron with LayerNorm and dropout."""
+    channel_count, height, width = input_shape
+    return nn.Sequential(
+        nn.Sequential(nn.Flatten(), nn.Linear(channel_count * height * width, 48), nn.Tanh()),
+        nn.LayerNorm(48),
+        nn.Linear(48, 64),
+        nn.GELU(),
+        nn.Dropout(0.1),
+        nn.Linear(64, class_count),
+    )
