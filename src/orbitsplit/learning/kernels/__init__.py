@@ -1,4 +1,4 @@
-"""Native float32 kernels for the layers of the built-in model.
+"""Native float32 kernels for the built-in model, and for common layers of a user's.
 
 Parameters and their gradients are C-contiguous float32 arrays in PyTorch's layout, typically
 views of one flat vector. Images are channels-last (N x H x W x C); with one channel this is the
@@ -74,7 +74,7 @@ class ConvBlock:
         output_channels: int,
         channels_first_output: bool = False,
     ) -> None:
-        self._shape = (height, width, input_channels, output_channels, channels_first_output)
+        self.shape = (height, width, input_channels, output_channels, channels_first_output)
         self.input_shape = (height, width, input_channels)
         self._mask_shape = (height // 2, width // 2, output_channels)
         self.output_shape = (
@@ -84,21 +84,25 @@ class ConvBlock:
         )
         self._input_byte_count = 4 * height * width * input_channels
 
+    def allocate_outputs(self, inputs: Batch) -> tuple[FloatArray, MaskArray]:
+        """Return an uninitialised output and mask for `inputs`."""
+        sample_count = _native.count_samples(inputs, self._input_byte_count)
+        output = np.empty((sample_count, *self.output_shape), np.float32)
+        return output, np.empty((sample_count, *self._mask_shape), np.uint8)
+
     def forward(
         self, inputs: Batch, weight: FloatArray, bias: FloatArray
     ) -> tuple[FloatArray, MaskArray]:
         """Return the output, and the argmax mask that `backward` requires."""
-        sample_count = _native.count_samples(inputs, self._input_byte_count)
-        output = np.empty((sample_count, *self.output_shape), np.float32)
-        mask = np.empty((sample_count, *self._mask_shape), np.uint8)
-        _native.forward_conv(self._shape, inputs, weight, bias, output, mask)
+        output, mask = self.allocate_outputs(inputs)
+        _native.forward_conv(self.shape, inputs, weight, bias, output, mask)
         return output, mask
 
     def evaluate(self, inputs: Batch, weight: FloatArray, bias: FloatArray) -> FloatArray:
         """Return the output of `forward` without computing a mask."""
         sample_count = _native.count_samples(inputs, self._input_byte_count)
         output = np.empty((sample_count, *self.output_shape), np.float32)
-        _native.forward_conv(self._shape, inputs, weight, bias, output, None)
+        _native.forward_conv(self.shape, inputs, weight, bias, output, None)
         return output
 
     def backward(
@@ -120,7 +124,7 @@ class ConvBlock:
             np.empty((len(mask), *self.input_shape), np.float32) if needs_input_gradient else None
         )
         _native.backward_conv(
-            self._shape,
+            self.shape,
             inputs,
             weight,
             mask,
@@ -178,3 +182,65 @@ class Linear:
             input_gradient,
         )
         return input_gradient
+
+
+class Pooling:
+    """`ReLU` and `MaxPool2d(2)`, with the output order and the mask of `ConvBlock`."""
+
+    def __init__(
+        self, height: int, width: int, channel_count: int, channels_first_output: bool = False
+    ) -> None:
+        self._block = ConvBlock(height, width, channel_count, channel_count, channels_first_output)
+
+    def forward(self, inputs: Batch) -> tuple[FloatArray, MaskArray]:
+        """Return the output, and the argmax mask that `backward` requires."""
+        output, mask = self._block.allocate_outputs(inputs)
+        _native.forward_pooling(self._block.shape, inputs, output, mask)
+        return output, mask
+
+    def backward(self, mask: MaskArray, output_gradient: Batch) -> FloatArray:
+        """Return the input's gradient."""
+        input_gradient = np.empty((len(mask), *self._block.input_shape), np.float32)
+        _native.backward_pooling(self._block.shape, mask, output_gradient, input_gradient)
+        return input_gradient
+
+
+class InputConv:
+    """A square `Conv2d` whose input needs no gradient, followed by `ReLU` if `has_relu`."""
+
+    def __init__(
+        self,
+        height: int,
+        width: int,
+        input_channels: int,
+        output_channels: int,
+        kernel_size: int,
+        stride: int,
+        padding: int,
+        has_relu: bool = False,
+    ) -> None:
+        geometry = (kernel_size, stride, padding)
+        self._shape = (height, width, input_channels, output_channels, *geometry, has_relu)
+        self._input_byte_count = 4 * height * width * input_channels
+        sizes = [(size + 2 * padding - kernel_size) // stride + 1 for size in (height, width)]
+        self._output_shape = (*sizes, output_channels)
+
+    def forward(self, inputs: Batch, weight: FloatArray, bias: FloatArray | None) -> FloatArray:
+        """Return the output."""
+        sample_count = _native.count_samples(inputs, self._input_byte_count)
+        output = np.empty((sample_count, *self._output_shape), np.float32)
+        _native.forward_input_conv(self._shape, inputs, weight, bias, output)
+        return output
+
+    def backward(
+        self,
+        inputs: Batch,
+        output: FloatArray,
+        output_gradient: Batch,
+        weight_gradient: FloatArray,
+        bias_gradient: FloatArray | None,
+    ) -> None:
+        """Overwrite the gradients. The values of `output` are read only if `has_relu`."""
+        _native.backward_input_conv(
+            self._shape, inputs, output, output_gradient, weight_gradient, bias_gradient
+        )

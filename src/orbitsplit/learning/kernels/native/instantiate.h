@@ -3,8 +3,11 @@
 
 #include "conv_backward.h"
 #include "conv_forward.h"
+#include "input_conv.h"
 #include "linear.h"
+#include "pooling.h"
 
 const KernelTable KERNEL_TABLE = {
-    INSTRUCTION_SET_NAME, forward_conv, backward_conv, forward_linear, backward_linear,
+    INSTRUCTION_SET_NAME, forward_conv,     backward_conv,      forward_linear,      backward_linear,
+    forward_pooling,      backward_pooling, forward_input_conv, backward_input_conv,
 };

@@ -52,6 +52,19 @@ typedef struct {
     Value *input_gradient; /* NULL if not required. */
 } LinearCall;
 
+typedef struct {
+    Index height, width, input_channels, output_channels, kernel_size, stride, padding;
+    bool has_relu;
+    Index output_height, output_width, sample_count;
+    const Value *const *inputs; /* One pointer per sample. */
+    Value *output;
+    /* Forward pass only. */
+    const Value *weight, *bias; /* The bias may be NULL. */
+    /* Backward pass only. */
+    const Value *const *output_gradients;   /* One pointer per sample. */
+    Value *weight_gradient, *bias_gradient; /* The bias gradient may be NULL. */
+} InputConvCall;
+
 /* Each kernel returns false if it cannot allocate its scratch memory. */
 typedef struct {
     const char *name;
@@ -59,6 +72,10 @@ typedef struct {
     bool (*backward_conv)(const ConvCall *);
     bool (*forward_linear)(const LinearCall *);
     bool (*backward_linear)(const LinearCall *);
+    bool (*forward_pooling)(const ConvCall *);
+    bool (*backward_pooling)(const ConvCall *);
+    bool (*forward_input_conv)(const InputConvCall *);
+    bool (*backward_input_conv)(const InputConvCall *);
 } KernelTable;
 
 extern const KernelTable portable_kernels;

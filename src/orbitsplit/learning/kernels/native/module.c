@@ -257,6 +257,118 @@ static PyObject *backward_linear(PyObject *module, PyObject *arguments) {
     return finish_call(list, !PyErr_Occurred() && selected_table->backward_linear(&call));
 }
 
+/* A converter for PyArg_ParseTuple. */
+static int parse_pooling_shape(PyObject *shape, void *address) {
+    const ConvCall *call = address;
+    if (!parse_conv_shape(shape, address))
+        return 0;
+    if (call->input_channels == call->output_channels)
+        return 1;
+    PyErr_Format(PyExc_ValueError, "unsupported shape: input_channels = %zd, output_channels = %zd",
+                 call->input_channels, call->output_channels);
+    return 0;
+}
+
+static PyObject *forward_pooling(PyObject *module, PyObject *arguments) {
+    ConvCall call = {.sample_count = -1};
+    PyObject *inputs, *output, *mask;
+    if (!PyArg_ParseTuple(arguments, "O&OOO", parse_pooling_shape, &call, &inputs, &output, &mask))
+        return NULL;
+    Acquisition *list = NULL;
+    call.inputs =
+        acquire_batch(&list, inputs, "inputs", count_input_bytes(&call), &call.sample_count);
+    Index output_count = call.sample_count * count_output_values(&call);
+    call.output = acquire_array(&list, output, "output", 4 * output_count, PyBUF_WRITABLE);
+    call.mask = acquire_array(&list, mask, "mask", output_count, PyBUF_WRITABLE);
+    return finish_call(list, !PyErr_Occurred() && selected_table->forward_pooling(&call));
+}
+
+static PyObject *backward_pooling(PyObject *module, PyObject *arguments) {
+    ConvCall call = {.sample_count = -1};
+    PyObject *mask, *output_gradient, *input_gradient;
+    if (!PyArg_ParseTuple(arguments, "O&OOO", parse_pooling_shape, &call, &mask, &output_gradient,
+                          &input_gradient))
+        return NULL;
+    Acquisition *list = NULL;
+    Index output_count = count_output_values(&call);
+    call.output_gradients = acquire_batch(&list, output_gradient, "output_gradient",
+                                          4 * output_count, &call.sample_count);
+    call.mask = acquire_array(&list, mask, "mask", call.sample_count * output_count, 0);
+    call.input_gradient =
+        acquire_array(&list, input_gradient, "input_gradient",
+                      call.sample_count * count_input_bytes(&call), PyBUF_WRITABLE);
+    return finish_call(list, !PyErr_Occurred() && selected_table->backward_pooling(&call));
+}
+
+/* A converter for PyArg_ParseTuple. */
+static int parse_input_conv_shape(PyObject *shape, void *address) {
+    InputConvCall *call = address;
+    int has_relu;
+    if (!PyArg_Parse(shape, "(nnnnnnnp)", &call->height, &call->width, &call->input_channels,
+                     &call->output_channels, &call->kernel_size, &call->stride, &call->padding,
+                     &has_relu))
+        return 0;
+    call->has_relu = has_relu;
+    const double size = call->kernel_size, height = call->height + 2.0 * call->padding,
+                 width = call->width + 2.0 * call->padding;
+    if (call->height >= 1 && call->width >= 1 && call->input_channels >= 1 &&
+        call->output_channels >= 1 && size >= 1 && call->stride >= 1 && call->padding >= 0 &&
+        size <= height && size <= width && call->stride <= MAX_VALUE_COUNT &&
+        height * width * call->input_channels <= MAX_VALUE_COUNT &&
+        height * width * call->output_channels <= MAX_VALUE_COUNT &&
+        size * size * call->input_channels * call->output_channels <= MAX_VALUE_COUNT) {
+        call->output_height = (Index)(height - size) / call->stride + 1;
+        call->output_width = (Index)(width - size) / call->stride + 1;
+        return 1;
+    }
+    PyErr_Format(PyExc_ValueError, "unsupported shape: %R", shape);
+    return 0;
+}
+
+/* Acquire the buffers of both passes, and return the weight's size in bytes. */
+static Index acquire_input_conv_images(Acquisition **list, InputConvCall *call, PyObject *inputs,
+                                       PyObject *output, int output_flags) {
+    call->inputs =
+        acquire_batch(list, inputs, "inputs", 4 * call->height * call->width * call->input_channels,
+                      &call->sample_count);
+    Index pixel_count = call->sample_count * call->output_height * call->output_width;
+    call->output =
+        acquire_array(list, output, "output", 4 * pixel_count * call->output_channels, output_flags);
+    return 4 * call->kernel_size * call->kernel_size * call->input_channels * call->output_channels;
+}
+
+static PyObject *forward_input_conv(PyObject *module, PyObject *arguments) {
+    InputConvCall call = {.sample_count = -1};
+    PyObject *inputs, *weight, *bias, *output;
+    if (!PyArg_ParseTuple(arguments, "O&OOOO", parse_input_conv_shape, &call, &inputs, &weight,
+                          &bias, &output))
+        return NULL;
+    Acquisition *list = NULL;
+    Index weight_bytes = acquire_input_conv_images(&list, &call, inputs, output, PyBUF_WRITABLE);
+    call.weight = acquire_array(&list, weight, "weight", weight_bytes, 0);
+    if (bias != Py_None)
+        call.bias = acquire_array(&list, bias, "bias", 4 * call.output_channels, 0);
+    return finish_call(list, !PyErr_Occurred() && selected_table->forward_input_conv(&call));
+}
+
+static PyObject *backward_input_conv(PyObject *module, PyObject *arguments) {
+    InputConvCall call = {.sample_count = -1};
+    PyObject *inputs, *output, *output_gradient, *weight_gradient, *bias_gradient;
+    if (!PyArg_ParseTuple(arguments, "O&OOOOO", parse_input_conv_shape, &call, &inputs, &output,
+                          &output_gradient, &weight_gradient, &bias_gradient))
+        return NULL;
+    Acquisition *list = NULL;
+    Index weight_bytes = acquire_input_conv_images(&list, &call, inputs, output, 0);
+    call.output_gradients = acquire_batch(
+        &list, output_gradient, "output_gradient",
+        4 * call.output_height * call.output_width * call.output_channels, &call.sample_count);
+    call.weight_gradient =
+        acquire_array(&list, weight_gradient, "weight_gradient", weight_bytes, PyBUF_WRITABLE);
+    call.bias_gradient =
+        acquire_optional_output(&list, bias_gradient, "bias_gradient", 4 * call.output_channels);
+    return finish_call(list, !PyErr_Occurred() && selected_table->backward_input_conv(&call));
+}
+
 static PyObject *count_samples(PyObject *module, PyObject *arguments) {
     PyObject *inputs;
     Index sample_bytes, sample_count = -1;
@@ -318,6 +430,10 @@ static PyMethodDef methods[] = {
     {"backward_conv", backward_conv, METH_VARARGS, NULL},
     {"forward_linear", forward_linear, METH_VARARGS, NULL},
     {"backward_linear", backward_linear, METH_VARARGS, NULL},
+    {"forward_pooling", forward_pooling, METH_VARARGS, NULL},
+    {"backward_pooling", backward_pooling, METH_VARARGS, NULL},
+    {"forward_input_conv", forward_input_conv, METH_VARARGS, NULL},
+    {"backward_input_conv", backward_input_conv, METH_VARARGS, NULL},
     {"count_samples", count_samples, METH_VARARGS, NULL},
     {"list_instruction_sets", list_instruction_sets, METH_NOARGS, NULL},
     {"get_instruction_set", get_instruction_set, METH_NOARGS, NULL},
