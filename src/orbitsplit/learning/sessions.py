@@ -13,6 +13,7 @@ import numpy as np
 from orbitsplit.learning.codecs import ActivationCodec
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, parse_tensors, view_bytes
 from orbitsplit.learning.losses import compute_logit_gradient, compute_logit_offsets
+from orbitsplit.learning.memory import limit_memory_growth, read_anonymous_memory
 from orbitsplit.learning.merge import Merger, Update
 from orbitsplit.learning.optimizers import Optimizer
 from orbitsplit.learning.stages import Batch, Chain, SplitModel
@@ -111,6 +112,7 @@ class BackSession:
 
     def __init__(self, setup: TrainingSetup, version_file: Buffer, seed: int) -> None:
         self._setup = setup
+        self._initial_byte_count = read_anonymous_memory()
         tensors = parse_tensors(version_file)
         self._base_front = setup.model.front.layout.flatten_tensors(tensors)
         self._base_back = setup.model.back.layout.flatten_tensors(tensors)
@@ -144,7 +146,9 @@ class BackSession:
             back_terms = [(self._get_half(None).weights, 1)]
         changes = model.front.layout.view_tensors(_average_change(self._base_front, front_terms))
         changes |= model.back.layout.view_tensors(_average_change(self._base_back, back_terms))
-        return merger.encode_change(merger.layout.flatten_tensors(changes))
+        update = merger.encode_change(merger.layout.flatten_tensors(changes))
+        limit_memory_growth(self._initial_byte_count)
+        return update
 
     def _get_half(self, sensor: int | None) -> ModelHalf:
         if sensor not in self._halves:
