@@ -148,6 +148,59 @@ def test_unusual_layers_equal_unsplit(create_learner, train_version, write_model
     assert_same_weights(version, train_unsplit(learner, draw_batches(learner, 0)))
 
 
+@pytest.mark.skipif(not kernels.is_available(), reason="the native kernels were not compiled")
+@pytest.mark.parametrize(
+    ("layers", "expected_stages"),
+    [
+        (
+            "Sequential(Conv2d(2, 4, 3, padding='same'), MaxPool2d(2), ReLU(), Flatten()),"
+            " Linear(120, 6), ReLU(), Linear(6, 5)",
+            "conv | linear linear",
+        ),
+        (
+            "Sequential(Conv2d(2, 4, 5, padding=2, bias=False), BatchNorm2d(4)),"
+            " ReLU(inplace=True), MaxPool2d(2), Flatten(), Linear(120, 5)",
+            "inputconv torch | pooling linear",
+        ),
+        (
+            "Sequential(Conv2d(2, 4, 3, 2), ReLU(inplace=True)), Conv2d(4, 3, 2), GELU(), Flatten(),"
+            " Linear(36, 5)",
+            "inputconv | torch",
+        ),
+        (
+            "Sequential(Conv2d(2, 4, 2), ReLU(), MaxPool2d(2)), Flatten(), Linear(80, 5)",
+            "inputconv pooling | torch",
+        ),
+        ("Conv2d(2, 3, (3, 1)), Flatten(), Linear(300, 5)", "torch | torch"),
+        ("Conv2d(2, 3, 3, padding=(1, 0)), Flatten(), Linear(288, 5)", "torch | torch"),
+        ("Conv2d(2, 3, 3, dilation=2), Flatten(), Linear(144, 5)", "torch | torch"),
+        ("Flatten(), utils.parametrizations.weight_norm(Linear(240, 5))", "torch | torch"),
+    ],
+)
+def test_matching_layers_use_kernels_and_equal_unsplit(
+    create_learner, train_version, write_model, layers, expected_stages
+):
+    learner = create_learner({"model.factory": write_model(f"Sequential({layers})")})
+    description = learner.describe()
+    stages = [*description["front_stages"], "|", *description["back_stages"]]
+    assert stages == expected_stages.split()
+    version, _ = train_version(learner, [0])
+    assert_same_weights(version, train_unsplit(learner, draw_batches(learner, 0)))
+
+
+def test_dropout_does_not_depend_on_the_division_into_stages(
+    create_learner, train_version, write_model, monkeypatch
+):
+    factory = write_model(
+        "Sequential(Conv2d(2, 4, 1), Dropout(), ReLU(), MaxPool2d(2), Flatten(), Dropout(),"
+        " Linear(120, 5))"
+    )
+    version, _ = train_version(create_learner({"model.factory": factory}))
+    monkeypatch.setattr(kernels, "is_available", lambda: False)
+    expected = parse_tensors(train_version(create_learner({"model.factory": factory}))[0])
+    assert_same_weights(version, {name: torch.tensor(value) for name, value in expected.items()})
+
+
 @pytest.mark.parametrize("logit_adjustment", [0, 1])
 def test_merged_step_equals_sgd_on_the_concatenated_batch(
     create_learner, train_version, backend, logit_adjustment

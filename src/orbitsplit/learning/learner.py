@@ -13,6 +13,7 @@ from orbitsplit.learning import kernels
 from orbitsplit.learning.codecs import Float32ActivationCodec, Uint8ActivationCodec
 from orbitsplit.learning.layout import Buffer, FloatArray, format_tensors, parse_tensors
 from orbitsplit.learning.losses import Evaluation, compute_evaluation
+from orbitsplit.learning.memory import release_free_memory
 from orbitsplit.learning.merge import Update, build_merger
 from orbitsplit.learning.models import build_split_model
 from orbitsplit.learning.sessions import BackSession, FrontSession, TrainingSetup
@@ -68,7 +69,7 @@ class Learner:
             [type(stage).__name__.removesuffix("Stage").lower() for stage in chain.stages]
             for chain in (model.front, model.back)
         ]
-        uses_kernels = not {"conv", "linear"}.isdisjoint(stage_names[0] + stage_names[1])
+        uses_kernels = not {"torch", "relu"}.issuperset(stage_names[0] + stage_names[1])
         # The first layer needs no gradient for its input.
         front_flops = 3 * sum(model.front_forward_flops) - sum(model.front_forward_flops[:1])
         return {
@@ -145,6 +146,7 @@ def build_learner(
         relay_count = build_relays(scenario).count
     learner = Learner(scenario, dataset, partition, relay_count)
     learner.check_training()
+    release_free_memory()  # Forked processes would copy these pages before reusing them.
     return learner
 
 

@@ -95,6 +95,47 @@ class LinearStage:
         return self._kernel.forward(inputs, tensors[self._weight], tensors[self._bias])
 
 
+class PoolingStage:
+    """The ReLU and pooling kernel."""
+
+    def __init__(self, kernel: kernels.Pooling) -> None:
+        self._kernel = kernel
+
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+        return self._kernel.forward(inputs)
+
+    def backward(
+        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
+    ) -> FloatArray | None:
+        return self._kernel.backward(context, gradient) if needs_input_gradient else None
+
+    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        return self._kernel.forward(inputs)[0]
+
+
+class InputConvStage:
+    """The kernel of a model's first convolution. It cannot return its input's gradient."""
+
+    def __init__(self, prefix: str, kernel: kernels.InputConv, has_bias: bool) -> None:
+        self._weight, self._kernel = f"{prefix}.weight", kernel
+        self._bias = f"{prefix}.bias" if has_bias else None
+
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+        output = self.evaluate(inputs, tensors)
+        return output, (inputs, output)
+
+    def backward(
+        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
+    ) -> None:
+        inputs, output = context
+        bias_gradient = gradients[self._bias] if self._bias else None
+        self._kernel.backward(inputs, output, gradient, gradients[self._weight], bias_gradient)
+
+    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        bias = tensors[self._bias] if self._bias else None
+        return self._kernel.forward(inputs, tensors[self._weight], bias)
+
+
 class ReluStage:
     """ReLU on vectors of `feature_count` values."""
 
@@ -132,8 +173,8 @@ class Chain:
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, list[Any]]:
         """Return the output in training mode, and each stage's context."""
         contexts = []
-        for index, stage in enumerate(self.stages):
-            inputs, context = stage.forward(inputs, tensors, seed + index)
+        for stage in self.stages:
+            inputs, context = stage.forward(inputs, tensors, seed)
             contexts.append(context)
         return np.concatenate(inputs) if isinstance(inputs, list) else inputs, contexts
 

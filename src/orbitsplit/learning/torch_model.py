@@ -11,8 +11,9 @@ from orbitsplit.errors import InputError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.architecture import Child, check_cut
 from orbitsplit.learning.layout import Tensors
-from orbitsplit.learning.stages import Chain, ConvStage, SplitModel, Stage
-from orbitsplit.learning.torch_stage import Layer, TorchStage
+from orbitsplit.learning.stages import Chain, SplitModel
+from orbitsplit.learning.torch_matching import build_stages
+from orbitsplit.learning.torch_stage import Layer, TorchStage, has_hooks
 from orbitsplit.scenario import load_factory
 
 # A thread pool would not survive a fork, and would make results depend on the core count.
@@ -93,7 +94,9 @@ def split_module(
     is_channels_last = _accepts_channels_last(model, input_shape)
     front, back = (
         Chain(
-            _build_stages(layers, names, uses_kernels, is_channels_last),
+            build_stages(layers, names, is_channels_last, is_front=layers is front_layers)
+            if uses_kernels
+            else [TorchStage(layers, names, is_channels_last)],
             {name: tensors[name] for name in names},
             buffer_names,
         )
@@ -120,18 +123,9 @@ def _select_names(names: Collection[str], children: Sequence[tuple[str, nn.Modul
     return [name for name in names if name.startswith(prefixes)]
 
 
-def _has_hooks(module: nn.Module) -> bool:
-    return bool(
-        module._forward_hooks
-        or module._forward_pre_hooks
-        or module._backward_hooks
-        or module._backward_pre_hooks
-    )
-
-
 def _iterate_modules(prefix: str, module: nn.Module) -> Iterator[tuple[str, nn.Module]]:
     """Yield the modules that `module` calls in order, with nested `nn.Sequential`s expanded."""
-    if type(module) is nn.Sequential and len(module) and not _has_hooks(module):
+    if type(module) is nn.Sequential and len(module) and not has_hooks(module):
         for name, child in module._modules.items():
             if child is not None:
                 yield from _iterate_modules(f"{prefix}.{name}", child)
@@ -198,45 +192,3 @@ def _accepts_channels_last(model: nn.Sequential, input_shape: tuple[int, ...]) -
     except RuntimeError:
         return False
     return True
-
-
-def _build_stages(
-    layers: list[Layer], tensor_names: Collection[str], uses_kernels: bool, is_channels_last: bool
-) -> list[Stage]:
-    stages: list[Stage] = []
-    start = 0
-    for index, layer in enumerate(layers):
-        if uses_kernels and _is_fused_block(layers[index : index + 3]):
-            if start < index:
-                stages.append(TorchStage(layers[start:index], tensor_names, is_channels_last))
-            channel_count, height, width = layer.input_shape
-            block = kernels.ConvBlock(height, width, channel_count, layer.output_shape[0])
-            stages.append(ConvStage(layer.prefix, block))
-            start = index + 3
-    if start < len(layers):
-        stages.append(TorchStage(layers[start:], tensor_names, is_channels_last))
-    return stages
-
-
-def _is_fused_block(layers: Sequence[Layer]) -> bool:
-    """Return whether `layers` compute exactly what `kernels.ConvBlock` computes."""
-    modules: list[Any] = [layer.module for layer in layers]
-    if list(map(type, modules)) != [nn.Conv2d, nn.ReLU, nn.MaxPool2d] or any(
-        map(_has_hooks, modules)
-    ):
-        return False
-    convolution, _, pooling = modules
-    pooling_sizes = (pooling.kernel_size, pooling.stride, pooling.padding, pooling.dilation)
-    return (
-        len(layers[0].input_shape) == 3
-        and (convolution.kernel_size, convolution.stride, convolution.dilation)
-        == ((3, 3), (1, 1), (1, 1))
-        and convolution.padding in ((1, 1), "same")
-        and (convolution.groups, convolution.padding_mode) == (1, "zeros")
-        and [parameter.requires_grad for parameter in convolution.parameters()] == [True, True]
-        and all(
-            size in (expected, (expected, expected))
-            for size, expected in zip(pooling_sizes, (2, 2, 0, 1), strict=True)
-        )
-        and not (pooling.ceil_mode or pooling.return_indices)
-    )

@@ -5,10 +5,16 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import nn
+from torch.autograd.graph import get_gradient_edge
 
 from orbitsplit.errors import JobError
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.stages import Batch, concatenate_batch
+
+# Any other first layer may modify its input in place, which is not its stage's to modify.
+_OUT_OF_PLACE_MODULES = (
+    nn.Conv2d, nn.Linear, nn.BatchNorm2d, nn.GroupNorm, nn.LayerNorm, nn.GELU, nn.Tanh,
+)  # fmt: skip
 
 
 class Layer(NamedTuple):
@@ -35,8 +41,13 @@ class TorchStage:
     """
 
     def __init__(
-        self, layers: Sequence[Layer], tensor_names: Collection[str], is_channels_last: bool
+        self,
+        layers: Sequence[Layer],
+        tensor_names: Collection[str],
+        is_channels_last: bool,
+        sets_seed: bool = True,
     ) -> None:
+        self._sets_seed = sets_seed
         self._modules = [layer.module for layer in layers]
         self._input_shape, self._output_shape = layers[0].input_shape, layers[-1].output_shape
         self._is_channels_last = is_channels_last
@@ -47,8 +58,10 @@ class TorchStage:
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
         parameters = self._bind_tensors(tensors, is_training=True)
-        # Seeding at each call makes dropout independent of how sessions interleave.
-        torch.default_generator.manual_seed(seed)
+        # Seeding at each pass makes dropout independent of how sessions interleave. A chain's
+        # later stages continue the stream, so it is independent of the division into stages too.
+        if self._sets_seed:
+            torch.default_generator.manual_seed(seed)
         leaf = _convert_to_torch(inputs, self._input_shape).requires_grad_()
         output = self._call_modules(leaf)
         for original, names, slots in self._buffers:
@@ -56,17 +69,19 @@ class TorchStage:
                 table, key = slots[0]
                 for name in names:
                     tensors[name][...] = table[key].detach().numpy()
-        return _convert_to_numpy(output), (leaf, parameters, output)
+        # Unlike the output, its edge in the graph keeps no memory alive until the backward pass.
+        edge = get_gradient_edge(output) if output.requires_grad else None
+        return _convert_to_numpy(output), (leaf, parameters, edge)
 
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> FloatArray | None:
-        leaf, parameters, output = context
+        leaf, parameters, edge = context
         sources = [*parameters, leaf] if needs_input_gradient else parameters
         results: Sequence[torch.Tensor | None] = [None] * len(sources)
-        if sources and output.requires_grad:
+        if sources and edge is not None:
             output_gradient = _convert_to_torch(gradient, self._output_shape)
-            results = torch.autograd.grad(output, sources, output_gradient, allow_unused=True)
+            results = torch.autograd.grad([edge], sources, [output_gradient], allow_unused=True)
         for binding, result in zip(self._parameters, results, strict=False):
             for name in binding.names:
                 gradients[name][...] = 0 if result is None else result.to_dense().numpy()
@@ -105,17 +120,37 @@ class TorchStage:
     def _call_modules(self, values: torch.Tensor) -> torch.Tensor:
         if not self._is_channels_last:
             values = values.contiguous()
-        # Any other first layer may modify its input in place, which is not this stage's to modify.
-        if type(self._modules[0]) not in (nn.Conv2d, nn.Linear, nn.BatchNorm2d, nn.GroupNorm):
+        if type(self._modules[0]) not in _OUT_OF_PLACE_MODULES:
             values = values.clone()
         try:
             for module in self._modules:
+                if self._is_channels_last and _flattens_image(module, values):
+                    # Operators are several times slower on operands of different layouts.
+                    values.register_hook(_convert_to_channels_last)  # type: ignore[no-untyped-call]
                 values = module(values)
         except Exception as error:
             raise JobError(
                 f"the model's {type(module).__name__} layer failed: {type(error).__name__}: {error}"
             ) from error
         return values
+
+
+def has_hooks(module: nn.Module) -> bool:
+    """Return whether calling `module` runs a hook."""
+    return bool(
+        module._forward_hooks
+        or module._forward_pre_hooks
+        or module._backward_hooks
+        or module._backward_pre_hooks
+    )
+
+
+def _flattens_image(module: nn.Module, values: Any) -> bool:
+    return type(module) is nn.Flatten and values.ndim == 4 and values.requires_grad
+
+
+def _convert_to_channels_last(gradient: torch.Tensor) -> torch.Tensor:
+    return gradient.contiguous(memory_format=torch.channels_last)
 
 
 def _list_bindings(layers: Sequence[Layer], tensor_names: Collection[str]) -> list[_Binding]:
