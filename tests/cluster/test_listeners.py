@@ -12,7 +12,7 @@ import pytest
 from orbitsplit.runtime.cluster import wire
 from orbitsplit.runtime.cluster.tcp_peers import TcpPeers
 from orbitsplit.runtime.cluster.tls import TlsSettings, wrap_stream
-from orbitsplit.runtime.control import HostFrame, PeerChanged
+from orbitsplit.runtime.control import EnvelopeBatch
 from orbitsplit.runtime.transport import Connection, Poller
 
 pytest.importorskip("psutil")
@@ -26,7 +26,7 @@ def format_frame(header):
     return struct.pack("<QQ", len(header), 0) + header
 
 
-VALID_FRAME = format_frame(msgspec.msgpack.encode(PeerChanged(1, True, 0)))
+VALID_FRAME = format_frame(msgspec.msgpack.encode(EnvelopeBatch(7, [])))
 
 
 @pytest.fixture
@@ -46,12 +46,8 @@ def create_tls(create_certificate):
 def send_to_host(data, host_tls, client_tls, expected_count):
     """Return the frames that a host's listener accepts of `data`, until it closes or has enough."""
     frames, poller = [], Poller()
-
-    def handle_frame(header, payload):
-        frames.append(msgspec.msgpack.decode(header, type=HostFrame))
-
     with contextlib.closing(poller), wire.create_listener("127.0.0.1") as listener:
-        TcpPeers(listener, TICKET, host_tls, None, poller, handle_frame, 4)
+        TcpPeers(listener, TICKET, host_tls, None, poller, lambda frame, _: frames.append(frame), 4)
         stream = wrap_stream(socket.create_connection(listener.getsockname()), client_tls, False)
         client = Connection(stream, poller, lambda *_: None)
         client.send_vectors([data])
@@ -87,7 +83,7 @@ def test_host_listener_refuses_a_client_without_a_trusted_certificate(create_tls
 
 
 def test_tls_stream_delivers_frames_that_follow_a_large_one(create_tls):
-    header = msgspec.msgpack.encode(PeerChanged(1, True, 0))
+    header = msgspec.msgpack.encode(EnvelopeBatch(7, []))
     large_frame = struct.pack("<QQ", len(header), 600_001) + header + bytes(600_001)
     tls = create_tls("cluster")
     assert len(send_to_host(TICKET + large_frame + 3 * VALID_FRAME, tls, tls, 4)) == 4

@@ -13,10 +13,10 @@ from orbitsplit.runtime import control
 from orbitsplit.runtime.detached_bodies import DetachedBodies
 from orbitsplit.runtime.host import CommandLog, Host
 from orbitsplit.runtime.host_files import HostFiles
-from orbitsplit.runtime.peers import Peers
+from orbitsplit.runtime.peers import PeerHandler, Peers
 from orbitsplit.runtime.placement import Placement
 from orbitsplit.runtime.storage import DiskLostError
-from orbitsplit.runtime.transport import Connection, FrameHandler, Poller
+from orbitsplit.runtime.transport import Connection, Poller
 from orbitsplit.runtime.world import World
 from orbitsplit.units import NEVER_US
 
@@ -44,7 +44,7 @@ class HostProcess:
         world: World,
         placement: Placement,
         index: int,
-        create_peers: Callable[[Poller, FrameHandler, int], Peers],
+        create_peers: Callable[[Poller, PeerHandler, int], Peers],
         create_files: Callable[[int], HostFiles],
         command_log: CommandLog,
     ) -> None:
@@ -54,7 +54,7 @@ class HostProcess:
         """
         try:
             descriptor_count = count_free_descriptors(placement.host_count)
-            self._peers = create_peers(self._poller, self._handle_frame, descriptor_count // 2)
+            self._peers = create_peers(self._poller, self._dispatch_frame, descriptor_count // 2)
             files = create_files(descriptor_count // 2)
             self._index = index
             self._bodies = DetachedBodies(
@@ -120,7 +120,9 @@ class HostProcess:
         self._host.add_envelopes(batch.envelopes)
 
     def _handle_frame(self, header: memoryview, payload: memoryview) -> None:
-        frame = _decode(header)
+        self._dispatch_frame(_decode(header), payload)
+
+    def _dispatch_frame(self, frame: control.HostFrame, payload: memoryview) -> None:
         if isinstance(frame, control.Grant | control.CommandBatch):
             self._requests.append(frame)
         elif isinstance(frame, control.EnvelopeBatch):

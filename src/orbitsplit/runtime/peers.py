@@ -2,14 +2,18 @@
 
 import socket
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
+
+import msgspec
 
 from orbitsplit.protocol.steps import Buffer
 from orbitsplit.runtime.control import PeerFrame
-from orbitsplit.runtime.transport import Connection, FrameHandler, Poller
+from orbitsplit.runtime.transport import Connection, Poller
 
 LISTEN_BACKLOG = 4096
+PeerHandler = Callable[[PeerFrame, memoryview], None]
+decode_peer_frame = msgspec.msgpack.Decoder(PeerFrame).decode
 
 
 class Peers(ABC):
@@ -17,7 +21,7 @@ class Peers(ABC):
         self,
         listener: socket.socket,
         poller: Poller,
-        handle_frame: FrameHandler,
+        handle_frame: PeerHandler,
         connection_limit: int,
     ) -> None:
         self._poller = poller
@@ -66,7 +70,7 @@ class UnixPeers(Peers):
         directory: Path,
         index: int,
         poller: Poller,
-        handle_frame: FrameHandler,
+        handle_frame: PeerHandler,
         connection_limit: int,
     ) -> None:
         self._directory = directory
@@ -83,7 +87,10 @@ class UnixPeers(Peers):
         except (ConnectionError, FileNotFoundError):
             stream.close()
             return None
-        return Connection(stream, self._poller, self._handle_frame)
+        return Connection(stream, self._poller, self._receive_frame)
 
     def _accept_stream(self, stream: socket.socket) -> None:
-        Connection(stream, self._poller, self._handle_frame)
+        Connection(stream, self._poller, self._receive_frame)
+
+    def _receive_frame(self, header: memoryview, payload: memoryview) -> None:
+        self._handle_frame(decode_peer_frame(header), payload)

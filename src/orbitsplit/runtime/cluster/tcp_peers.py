@@ -9,13 +9,28 @@ import msgspec
 
 from orbitsplit.protocol.steps import Buffer
 from orbitsplit.runtime.cluster import wire
+from orbitsplit.runtime.cluster.packing import FramePacker
 from orbitsplit.runtime.cluster.root_link import RootLink
 from orbitsplit.runtime.cluster.tls import TlsSettings, wrap_stream
 from orbitsplit.runtime.control import PeerFrame
-from orbitsplit.runtime.peers import Peers
-from orbitsplit.runtime.transport import Connection, FrameHandler, Poller
+from orbitsplit.runtime.peers import PeerHandler, Peers, decode_peer_frame
+from orbitsplit.runtime.transport import Connection, Poller
 
 MAX_UNADMITTED_COUNT = 1024
+
+
+class OutgoingConnection(Connection):
+    def __init__(self, stream: socket.socket, poller: Poller) -> None:
+        super().__init__(stream, poller, _reject_frame)
+        self._packer = FramePacker()
+
+    def send_frame(self, header: object, buffers: Sequence[Buffer] = ()) -> None:
+        self._packer.pack_frame(header)
+        super().send_frame(header, buffers)
+
+
+def _reject_frame(header: memoryview, payload: memoryview) -> None:
+    raise ConnectionError("a frame arrived on an outgoing connection")
 
 
 class TcpPeers(Peers):
@@ -26,7 +41,7 @@ class TcpPeers(Peers):
         tls: TlsSettings | None,
         root: RootLink,
         poller: Poller,
-        handle_frame: FrameHandler,
+        handle_frame: PeerHandler,
         connection_limit: int,
     ) -> None:
         super().__init__(listener, poller, handle_frame, connection_limit)
@@ -64,7 +79,7 @@ class TcpPeers(Peers):
         stream = wrap_stream(stream, self._tls, is_server=False)
         stream.setblocking(False)
         stream.connect_ex((endpoint.address, endpoint.port))
-        connection = Connection(stream, self._poller, self._handle_frame)
+        connection = OutgoingConnection(stream, self._poller)
         connection.send_vectors([endpoint.ticket])
         return connection
 
@@ -94,11 +109,15 @@ class TcpPeers(Peers):
             stream.close()
             return
 
+        packer = FramePacker()
+
         def handle_frame(header: memoryview, payload: memoryview) -> None:
             try:
-                self._handle_frame(header, payload)
-            except msgspec.DecodeError as error:
+                frame = decode_peer_frame(header)
+                packer.unpack_frame(frame)
+            except (msgspec.DecodeError, ValueError, IndexError) as error:
                 raise ConnectionError(f"malformed frame: {error}") from error
+            self._handle_frame(frame, payload)
 
         Connection(stream, self._poller, handle_frame).read_input()  # TLS may have buffered some
 

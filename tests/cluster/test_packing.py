@@ -1,0 +1,43 @@
+"""Frames between machines shrink, and arrive unchanged."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from orbitsplit.protocol.messages import VersionPart
+from orbitsplit.protocol.record import VersionInfo
+from orbitsplit.runtime.cluster.packing import FramePacker, pack_words, unpack_words
+from orbitsplit.runtime.control import Delivery, EnvelopeBatch
+
+GENERATOR = np.random.default_rng(0)
+SMALL_WORDS = (GENERATOR.integers(-300, 300, 5001) * GENERATOR.integers(0, 2, 5001)).astype("<i4")
+WIDE_WORDS = np.array([65536, -65536, 32768, -32769, -32768, 2**31 - 1, -(2**31)], "<i4")
+
+
+@pytest.mark.parametrize(
+    ("data", "max_ratio"),
+    [
+        (SMALL_WORDS.tobytes(), 0.3),
+        (SMALL_WORDS.tobytes() + WIDE_WORDS.tobytes(), 0.3),
+        (bytes(20000), 0.04),
+        (SMALL_WORDS.tobytes()[1:], 1),
+        (GENERATOR.bytes(20000), 1),
+        (b"", 1),
+    ],
+    ids=["small", "some wide", "zeros", "unaligned", "random", "empty"],
+)
+def test_words_are_restored_exactly(data, max_ratio):
+    packed = pack_words(data)
+    assert unpack_words(packed) == data
+    assert len(packed) <= max_ratio * len(data) + 1
+
+
+def test_connection_carries_a_repeated_version_once():
+    info = VersionInfo(*[0] * len(VersionInfo.__struct_fields__))
+    files = [b"a" * 10000, b"a" * 10000, b"b" * 10000, b"", b"a" * 10000, b"a" * 10000]
+    parts = [VersionPart(info, 10000, 0, file) for file in files]
+    batch = EnvelopeBatch(7, [Delivery(0, 0, 0, 0, 1, 0, part) for part in parts])
+    FramePacker().pack_frame(batch)
+    assert len(msgspec.msgpack.encode(batch)) < 31000
+    FramePacker().unpack_frame(batch)
+    assert [envelope.message for envelope in batch.envelopes] == parts
