@@ -191,14 +191,29 @@ def test_tls_covers_the_connections_between_nodes(
     assert read_json(run / "summary.json")["final_digest"] == local.summary["final_digest"]
 
 
+def patch_environment(directory, source):
+    """Return an environment in which Python runs `source` at its start."""
+    directory.mkdir()
+    (directory / "sitecustomize.py").write_text(source)
+    return {"PYTHONPATH": os.pathsep.join([str(directory), *filter(None, sys.path)])}
+
+
+def test_worker_with_other_source_is_refused(start_cluster, scenario_path, tmp_path):
+    source = "import orbitsplit.experiment.cluster_tasks as tasks\ntasks.SOURCE_DIGEST = 'old'\n"
+    cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
+    launcher = cluster.start_command(
+        "run", scenario_path, "--output", tmp_path / "run", stderr=subprocess.PIPE
+    )
+    assert b"another version of orbitsplit" in launcher.communicate(timeout=WAIT_TIMEOUT_S)[1]
+    assert launcher.returncode == 1
+
+
 def test_summary_warns_of_mixed_cpu_types(start_cluster, scenario_path, tmp_path):
-    (tmp_path / "patch").mkdir()
-    (tmp_path / "patch/sitecustomize.py").write_text(
+    source = (
         "import orbitsplit.runtime.processes as processes\n"
         "processes.read_cpu_name = lambda: 'other CPU'\n"
     )
-    module_path = os.pathsep.join([str(tmp_path / "patch"), *filter(None, sys.path)])
-    cluster = start_cluster(first_environment={"PYTHONPATH": module_path})
+    cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
     launcher = cluster.start_command(
         "run", scenario_path, "--output", tmp_path / "run", "--processes=3", stdout=subprocess.PIPE
     )

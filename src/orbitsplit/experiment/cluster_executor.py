@@ -118,7 +118,14 @@ class ClusterExecutor:
             raise JobError(
                 f"the Dask cluster failed, or a worker lacks orbitsplit: {error}"
             ) from error
-        known = self._machines | {worker: Resources(*size) for worker, size in sizes.items()}
+        known = dict(self._machines)
+        for worker, (source_digest, size) in sizes.items():
+            if source_digest != cluster_tasks.SOURCE_DIGEST:
+                raise JobError(
+                    f"worker {worker} runs another version of orbitsplit than the launcher: "
+                    "install the same one, and restart the worker"
+                )
+            known[worker] = Resources(*size)
         self._machines = {worker: known[worker] for worker in sorted(workers)}
 
     def _wait_for_workers(self) -> list[str]:

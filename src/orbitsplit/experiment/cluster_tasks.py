@@ -1,6 +1,7 @@
 """What a Dask worker runs. Inputs arrive as bytes, because no file system is shared."""
 
 import contextlib
+import hashlib
 import os
 import subprocess
 import sys
@@ -33,9 +34,18 @@ PROGRESS_INTERVAL_S = 2.0
 PROGRESS_FILE_NAMES = ("status.json", "metrics.csv")
 
 
-def measure_worker() -> tuple[int, float, int]:
-    process_count, core_count, memory_byte_count = measure_machine()
-    return process_count, core_count, memory_byte_count
+def _compute_source_digest() -> str:
+    paths = sorted(Path(__file__).parent.parent.glob("**/*.py"))
+    return hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()
+
+
+SOURCE_DIGEST = (
+    _compute_source_digest()
+)  # at import, so that it shows a worker that needs a restart
+
+
+def measure_worker() -> tuple[str, tuple[float, ...]]:
+    return SOURCE_DIGEST, tuple(measure_machine())
 
 
 def read_tls_settings(security: Any, role: str, address: str) -> TlsSettings | None:
