@@ -37,6 +37,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     process_limit: int | None = None
     encoded_agents: bytes = b""  # The `AgentGroup` of a job that spans machines.
     pending_count: int = 0  # The jobs that have yet to start, this one included.
+    has_current_verdicts: bool = False  # For a report: every job's saved verdict was just checked.
     size: JobSize | None = None
 
 

@@ -141,6 +141,8 @@ class Scheduler:
             resume=is_job and not self.is_sweep and (directory / "run.json").exists(),
             process_limit=self.process_limit if is_job else None,
             pending_count=sum(other.state == "pending" for other in self.jobs) if is_job else 0,
+            has_current_verdicts=kind == "report"
+            and all(other.verdict and other.verdict.passed for other in self.jobs),
             size=job.size if is_job else None,
         )
 

@@ -81,7 +81,9 @@ def _dispatch_task(task: Task, pool: HostPool) -> TaskResult:
         case "report":
             from orbitsplit.experiment.report import write_report
 
-            report_path = str(write_report(directory))
+            report_path = str(
+                write_report(directory, has_current_verdicts=task.has_current_verdicts)
+            )
     return TaskResult(task=task, outcome="completed", size=size, report_path=report_path)
 
 

@@ -15,16 +15,17 @@ from orbitsplit.records.run import load_run
 __all__ = ["write_report"]
 
 
-def write_report(path: str | os.PathLike[str]) -> Path:
+def write_report(path: str | os.PathLike[str], *, has_current_verdicts: bool = False) -> Path:
     """Write `report.html` and `figures/` into the run or sweep at `path`, and return the former.
 
-    A run without a current `verdict.json` is verified here.
+    A run without a current `verdict.json` is verified here. With `has_current_verdicts`, the caller
+    has just checked that of every job of the sweep, so their records are not read again.
     """
     directory = Path(os.path.abspath(path))
     try:
         with use_report_style():
             if (directory / SWEEP_FILE_NAME).is_file():
-                page = build_sweep_page(directory)
+                page = build_sweep_page(directory, has_current_verdicts)
             else:
                 page = build_job_page(load_run(directory), obtain_verdict(directory))
         return write_page(page, directory)

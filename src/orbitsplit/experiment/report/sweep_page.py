@@ -30,12 +30,13 @@ from orbitsplit.experiment.report.verdicts import (
 )
 
 
-def build_sweep_page(directory: Path) -> Page:
+def build_sweep_page(directory: Path, has_current_verdicts: bool) -> Page:
     """Save the sweep's figures, and return its page. No job's history is read except to verify."""
     jobs = load_jobs(directory)
     groups = group_jobs(jobs)
     verdicts = obtain_verdicts(
-        [job.directory for job in jobs if job.summary and (job.directory / "run.json").exists()]
+        [job.directory for job in jobs if job.summary and (job.directory / "run.json").exists()],
+        has_current_verdicts,
     )
     charts = []
     if any(job.metrics for job in jobs):

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.output_directory import VERDICT_FILE_NAME, read_json
 from orbitsplit.experiment.report.page import MISSING_TEXT, Cell, Table, format_number
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.verify import verify_run
@@ -25,8 +26,13 @@ def obtain_verdict(run_directory: Path) -> Verdict:
         return {"passed": False, "checks": [], "error": str(error)}
 
 
-def obtain_verdicts(run_directories: list[Path]) -> dict[str, Verdict]:
+def obtain_verdicts(run_directories: list[Path], are_current: bool) -> dict[str, Verdict]:
     """Return each run's verdict by its directory's name. The saved ones are hashed in parallel."""
+    if are_current:
+        return {
+            directory.name: read_json(directory / VERDICT_FILE_NAME, dict[str, Any])
+            for directory in run_directories
+        }
     with ThreadPoolExecutor(min(MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))) as executor:
         saved_verdicts = list(executor.map(load_saved_verdict, run_directories))
     return {
