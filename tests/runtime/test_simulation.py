@@ -1,7 +1,10 @@
 """Starts of the main loop that the seeded campaign does not reach."""
 
+import pytest
+from msgspec.structs import replace
 from tests.seeded.trial import Trial
 
+from orbitsplit.errors import JobError
 from orbitsplit.records.events import FaultFired
 from orbitsplit.units import SECOND_US
 
@@ -16,3 +19,16 @@ def test_resume_waits_until_enough_satellites_are_up():
     trial._run_recovery()
     assert len(trial.versions) >= 2
     assert trial.versions[1].time_us > 600 * SECOND_US
+
+
+def test_cold_start_refuses_a_version_with_the_same_weights_and_another_manifest():
+    trial = Trial(0)
+    trial._crash_fraction = 0
+    trial._start_simulation(0)
+    trial._simulation.faults.cancel_faults()
+    trial._run_recovery()
+    seen = trial.versions[-1]
+    info = replace(seen.version.info, closed_us=seen.version.info.closed_us + SECOND_US)
+    trial.versions[-1] = replace(seen, version=replace(seen.version, info=info))
+    with pytest.raises(JobError, match=f"a client saw version {info.number},"):
+        trial._start_simulation(trial._reserved_us)

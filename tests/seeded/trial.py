@@ -98,6 +98,10 @@ class Trial:
             f"P1: version {info.number} forks or skips",
         )
 
+    def has_conflicting_version(self, version):
+        number = version.info.number
+        return number < len(self.versions) and self.versions[number].version != version
+
     def reserve_time(self, until_us):
         self._reserved_us = until_us
 

@@ -14,7 +14,7 @@ from orbitsplit.experiment.job_central import train_centrally
 from orbitsplit.experiment.job_results import Results
 from orbitsplit.experiment.job_summary import describe_run, summarize_job
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
-from orbitsplit.protocol.stored import Reader
+from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.log import LogWriter, read_rows
@@ -129,6 +129,9 @@ class Job:
 
     def publish_version(self, published: VersionPublished) -> str | None:
         return self._results.publish_version(published)
+
+    def has_conflicting_version(self, version: StoredVersion) -> bool:
+        return self._results.has_conflicting_version(version)
 
     def reserve_time(self, until_us: int) -> None:
         self._write_json(CLOCK_NAME, {"resume_us": until_us})

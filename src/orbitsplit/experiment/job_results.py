@@ -16,11 +16,12 @@ from orbitsplit.experiment.tensorboard import open_metric_writer
 from orbitsplit.learning.learner import Evaluation
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.record import compute_digest, decode_manifest
+from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.records.events import ReaderAdopted
 from orbitsplit.records.files import format_version_stem, write_atomically
 from orbitsplit.records.log import LogWriter
 from orbitsplit.records.names import format_contribution_id
-from orbitsplit.runtime.recovery import write_version
+from orbitsplit.runtime.recovery import format_manifest, write_version
 from orbitsplit.runtime.world import World
 from orbitsplit.scenario.sections.control import Stop
 
@@ -61,8 +62,8 @@ class Results:
         """Save a committed version. Return the reason to stop training, if there is one."""
         info = published.version.info
         if info.number < len(self.versions):
-            if self.versions[info.number]["digest"] != info.digest.hex():
-                raise JobError(f"version {info.number} was committed with two different digests")
+            if self.has_conflicting_version(published.version):
+                raise JobError(f"version {info.number} was committed with two different manifests")
         elif info.number > len(self.versions):
             raise JobError(
                 f"version {info.number} was published before version {len(self.versions)}"
@@ -77,6 +78,10 @@ class Results:
             if find_target_version(stop, self.evaluations, info.number - 1) is not None:
                 return "target"
         return "max_versions" if info.number >= stop.max_versions else None
+
+    def has_conflicting_version(self, version: StoredVersion) -> bool:
+        path = self._get_path("versions", version.info.number, ".json")
+        return path.exists() and path.read_bytes() != format_manifest(version)
 
     def save_payload(self, created: PayloadCreated) -> None:
         path = self._get_payload_path(compute_digest(created.payload))

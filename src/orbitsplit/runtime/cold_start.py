@@ -3,7 +3,7 @@
 Nodes never do this themselves, because a retired replica set that did would fork the history.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -19,6 +19,7 @@ from orbitsplit.protocol.record import (
     decode_outcomes,
     get_domain,
 )
+from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.protocol.succession import NO_REGION, rank_passes
 from orbitsplit.records.events import (
     ContributionAcknowledged,
@@ -29,6 +30,8 @@ from orbitsplit.records.events import (
 )
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.runtime.world import World
+
+UNRECORDED_MESSAGE = "a client saw {}, which no surviving satellite's disk records"
 
 
 def create_first_write(world: World) -> Write:
@@ -95,4 +98,16 @@ def check_against_history(record: Record, history: Iterable[Row]) -> None:
             subject = f"the outcome of {format_contribution_id(row.relay, row.base_version)}"
         else:
             continue
-        raise JobError(f"a client saw {subject}, which no surviving satellite's disk records")
+        raise JobError(UNRECORDED_MESSAGE.format(subject))
+
+
+def check_latest_version(write: Write, is_conflicting: Callable[[StoredVersion], bool]) -> None:
+    """Raise JobError if the latest version of `write` lost its number to another commit.
+
+    A deposed aggregator's unconfirmed version can have the same weights as the committed one.
+    """
+    info = write.record.round.versions[-1]
+    if is_conflicting(
+        StoredVersion(info, write.blobs[info.digest], write.blobs[info.manifest_digest])
+    ):
+        raise JobError(UNRECORDED_MESSAGE.format(f"version {info.number}"))

@@ -74,8 +74,8 @@ def read_versions(disks: list[Reader]) -> Iterator[StoredVersion]:
         raise JobError(f"no satellite's disk holds an intact copy of versions {missing or [0]}")
 
 
-def write_version(directory: Path, version: StoredVersion) -> None:
-    """Write the weights and manifest of `version`, as `versions/` holds them."""
+def format_manifest(version: StoredVersion) -> bytes:
+    """Return the JSON manifest of `version`, as `versions/` holds it."""
     info = version.info
     manifest = {
         "version": info.number,
@@ -94,9 +94,13 @@ def write_version(directory: Path, version: StoredVersion) -> None:
             for entry in decode_manifest(version.manifest)
         ],
     }
-    stem = format_version_stem(info.number)
+    return msgspec.json.encode(manifest) + b"\n"
+
+
+def write_version(directory: Path, version: StoredVersion) -> None:
+    stem = format_version_stem(version.info.number)
     write_atomically(directory / f"{stem}.safetensors", version.file, sync=True)
-    write_atomically(directory / f"{stem}.json", msgspec.json.encode(manifest) + b"\n", sync=True)
+    write_atomically(directory / f"{stem}.json", format_manifest(version), sync=True)
 
 
 def recover_versions(run_directory: Path, output_directory: Path) -> int:

@@ -7,11 +7,16 @@ from typing import Protocol
 from orbitsplit.errors import JobError
 from orbitsplit.protocol import observations as o
 from orbitsplit.protocol.record import ARCHIVE_COPY_COUNT, QUORUM_SIZE, Member
-from orbitsplit.protocol.stored import Reader
+from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.records import events
 from orbitsplit.records.events import FaultFired, Row
 from orbitsplit.runtime import control
-from orbitsplit.runtime.cold_start import assign_epoch, check_against_history, create_first_write
+from orbitsplit.runtime.cold_start import (
+    assign_epoch,
+    check_against_history,
+    check_latest_version,
+    create_first_write,
+)
 from orbitsplit.runtime.faults import FaultSchedule, get_trigger
 from orbitsplit.runtime.fleet import Fleet
 from orbitsplit.runtime.progress import Progress
@@ -40,6 +45,9 @@ class Experimenter(Protocol):
 
     def publish_version(self, published: o.VersionPublished) -> str | None:
         """Take a committed version, possibly again. Return a reason to stop training, if any."""
+
+    def has_conflicting_version(self, version: StoredVersion) -> bool:
+        """Return whether another version was published under the number of `version`."""
 
     def reserve_time(self, until_us: int) -> None:
         """Make sure that a resumed job would continue after `until_us`."""
@@ -276,6 +284,7 @@ class Simulation:
         if reason:
             self._experimenter.record_event(events.ColdStarted(now_us, reason))
             check_against_history(write.record, self._experimenter.read_history())
+            check_latest_version(write, self._experimenter.has_conflicting_version)
         supervisor = self.supervisor
         supervisor.hold_nodes(range(names.satellite_count), now_us)
         supervisor.hold_nodes(
