@@ -84,8 +84,12 @@ class Job:
     def read_summary(self) -> dict[str, Any]:
         return self.run.summary or {}
 
+    def read_checks(self) -> list[dict[str, Any]]:
+        path = self.directory / "verdict.json"
+        return json.loads(path.read_text())["checks"] if path.exists() else []
+
     def read_measures(self, promise: str) -> dict[str, Any]:
-        checks = json.loads((self.directory / "verdict.json").read_text())["checks"]
+        checks = self.read_checks()
         return next(check["measures"] for check in checks if check["promise"] == promise)
 
     def read_digests(self) -> list[str]:
@@ -135,13 +139,18 @@ class Campaign:
     def expect_no_violation(self, job: Job) -> None:
         """Verify the record of a job that was interrupted or has failed."""
         verdict = orbitsplit.verify_run(job.directory)
-        self.expect(verdict.passed, verdict.format_text(), job)
+        # A kill loses no row, so a finding that a power loss could explain is a violation too.
+        is_confirmed = not any(check.unconfirmed_count for check in verdict.checks)
+        self.expect(verdict.passed and is_confirmed, verdict.format_text(), job)
 
     def expect_success(self, job: Job) -> bool:
         """Wait for `job`, which must finish within its timeout and without a violation."""
         exit_status = job.wait_for_exit()
         outcome = "timeout" if exit_status is None else f"exit status {exit_status}"
-        return self.expect(exit_status == 0, f"{outcome}\n{job.read_log_tail()}", job)
+        if not self.expect(exit_status == 0, f"{outcome}\n{job.read_log_tail()}", job):
+            return False
+        findings = [text for check in job.read_checks() for text in check["unconfirmed"]]
+        return self.expect(not findings, f"rows are absent without a power loss: {findings}", job)
 
     def expect(self, condition: bool, message: str, job: Job | None = None) -> bool:
         if not condition:

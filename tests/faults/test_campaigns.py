@@ -90,3 +90,11 @@ def test_moving_sensors_take_part(run_campaign):
     jobs = run_campaign("mobility", "--versions=10", "--mean-dwell-s=60", "--processes=4")
     assert [job["variant"] for job in jobs] == ["notified", "untold"]
     assert all(job["abandoned_step_count"] and not job["open_step_count"] for job in jobs)
+
+
+def test_job_resumes_without_a_violation_after_its_unsynced_bytes_are_cut_or_zeroed(run_campaign):
+    jobs = run_campaign(
+        "power_loss", "--seeds=2", "--versions=20", "--losses=2", "--set=record.payloads=true"
+    )
+    assert [job["version_count"] >= 20 for job in jobs] == [True, True]
+    assert sum(job["unconfirmed_count"] for job in jobs) > 0

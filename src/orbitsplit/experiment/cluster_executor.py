@@ -23,7 +23,7 @@ from orbitsplit.experiment.cluster_inputs import relocate_inputs
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import CLUSTER_ID_FILE_NAME, SCENARIO_FILE_NAME
-from orbitsplit.records.files import write_atomically
+from orbitsplit.records.files import sync_directory, sync_tree, write_atomically
 from orbitsplit.runtime.cluster import wire
 from orbitsplit.runtime.cluster.agent_pool import AgentGroup
 from orbitsplit.runtime.cluster.archive import Archive, unpack_files
@@ -205,12 +205,16 @@ class ClusterExecutor:
             )
         except OSError as error:
             return TaskResult(task=task, outcome="lost", reason=str(error))
-        with self._unpack_lock, tempfile.TemporaryDirectory(dir=task.directory) as staging:
+        with tempfile.TemporaryDirectory(dir=task.directory) as staging:
             result: TaskResult
-            result, archive = msgspec.msgpack.decode(encoded, type=tuple[TaskResult, Archive])
-            unpack_files(Path(staging), archive)
+            with self._unpack_lock:
+                result, archive = msgspec.msgpack.decode(encoded, type=tuple[TaskResult, Archive])
+                unpack_files(Path(staging), archive)
+            sync_tree(Path(staging))
             # summary.json marks a job as complete, so it moves last.
             for name in sorted(os.listdir(staging), key=lambda name: name == "summary.json"):
+                if name == "summary.json":
+                    sync_directory(Path(task.directory))
                 os.rename(f"{staging}/{name}", f"{task.directory}/{name}")
         return result
 

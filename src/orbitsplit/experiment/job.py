@@ -11,11 +11,12 @@ import msgspec
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.job_central import train_centrally
+from orbitsplit.experiment.job_durability import LogSyncer
 from orbitsplit.experiment.job_results import Results
 from orbitsplit.experiment.job_summary import describe_run, summarize_job
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader, StoredVersion
-from orbitsplit.records.events import Row
+from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStopped
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.log import LogWriter, read_rows
 from orbitsplit.runtime.assignment import Assignment
@@ -39,6 +40,7 @@ __all__ = ["count_default_processes", "execute_job"]
 
 STATUS_INTERVAL_S = 0.25
 CLOCK_NAME = "clock.json"
+SYNCED_EVENTS = (FaultFired, ColdStarted, TrainingStopped)  # a resumed job depends on them
 
 
 def execute_job(
@@ -56,13 +58,18 @@ def execute_job(
     The job may take idle hosts from `pool`, and may leave its own there.
     """
     started = (time.monotonic(), pool.children.measure_cpu_time())
-    job = Job(build_world(scenario, cache_directory), run_directory.absolute(), pool, started)
-    return job.run(process_limit, resume, agents)
+    world = build_world(scenario, cache_directory)
+    return Job(world, run_directory.absolute(), pool, started, resume).run(process_limit, agents)
 
 
 class Job:
     def __init__(
-        self, world: World, run_directory: Path, pool: HostPool, started: tuple[float, float]
+        self,
+        world: World,
+        run_directory: Path,
+        pool: HostPool,
+        started: tuple[float, float],
+        resume: bool,
     ) -> None:
         """`started` holds the wall time and the CPU time at which the job began."""
         self._world = world
@@ -76,19 +83,26 @@ class Job:
         self._cluster: ClusterSpawner | None = None
         self._process_count = 0
         self._create_directories()
+        clock_path = run_directory / CLOCK_NAME
+        self._start_us: int = (
+            msgspec.json.decode(clock_path.read_bytes())["resume_us"]
+            if resume and clock_path.exists()
+            else 0
+        )
+        self._syncer = LogSyncer(run_directory, self._start_us)
         self._event_log = LogWriter(run_directory / "events.log")
         self._events = list(read_rows(self._event_log.path))
         world.prepare(0)
         self._results = Results(world, run_directory, self.show_progress)
 
-    def run(self, process_limit: int, resume: bool, agents: AgentGroup | None) -> dict[str, Any]:
+    def run(self, process_limit: int, agents: AgentGroup | None) -> dict[str, Any]:
         world, failure, end_us = self._world, None, 0
         try:
             if world.scenario.training.scheme == "central":
                 self._pool.kill_hosts()
                 end_us = train_centrally(world, self._results, self.record_event)
             else:
-                self._simulate(process_limit, resume, agents)
+                self._simulate(process_limit, agents)
         except (JobError, InputError, OSError) as error:
             failure = str(error)
         finally:
@@ -117,12 +131,15 @@ class Job:
             summary |= self._cluster.summarize_machines()
         self._state = str(summary["status"])
         self._write_status()
+        self._syncer.sync_run()  # first: the summary marks the job as complete
         self._write_json("summary.json", summary)
         return summary
 
     def record_event(self, row: Row) -> None:
         self._events.append(row)
         self._event_log.write([row])
+        if isinstance(row, SYNCED_EVENTS):
+            self._event_log.sync()
 
     def save_payload(self, created: PayloadCreated) -> None:
         self._results.save_payload(created)
@@ -135,6 +152,10 @@ class Job:
 
     def reserve_time(self, until_us: int) -> None:
         self._write_json(CLOCK_NAME, {"resume_us": until_us})
+        if self._simulation:  # a cell can lag behind the clock by a round of training
+            timing = self._world.timing
+            lag_us = timing.max_training_us + timing.slot_us
+            self._syncer.advance_watermark(self._simulation.now_us - lag_us)
         if self._cluster:
             self._cluster.prepare_world(until_us)
 
@@ -166,17 +187,13 @@ class Job:
             (self._directory / name).mkdir(parents=True, exist_ok=True)
         for directory in (self._directory / "nodes", self._directory.parent):
             sync_directory(directory)
-        (self._directory / "summary.json").unlink(missing_ok=True)
+        for name in ("summary.json", "contacts.csv"):  # an interruption may have truncated it
+            (self._directory / name).unlink(missing_ok=True)
         if not (self._directory / "run.json").exists():
             self._write_json("run.json", describe_run(self._world))
 
-    def _simulate(self, process_limit: int, resume: bool, agents: AgentGroup | None) -> None:
-        world, clock_path = self._world, self._directory / CLOCK_NAME
-        start_us = (
-            msgspec.json.decode(clock_path.read_bytes())["resume_us"]
-            if resume and clock_path.exists()
-            else 0
-        )
+    def _simulate(self, process_limit: int, agents: AgentGroup | None) -> None:
+        world = self._world
         if agents:
             self._cluster = ClusterSpawner(world, process_limit, self._directory, agents)
         placement = self._cluster.placement if self._cluster else place_nodes(world, process_limit)
@@ -192,7 +209,7 @@ class Job:
             spawner = ForkSpawner(self._pool, Assignment(world, placement, self._directory))
             self._fleet = ProcessFleet(world, placement, spawner, self.show_progress)
         self._simulation = Simulation(world, self._fleet, self)
-        self._simulation.start(start_us, list(self._events))
+        self._simulation.start(self._start_us, list(self._events))
         self._state = "running"
         self._simulation.run()
         if isinstance(self._fleet, ProcessFleet) and not agents and is_poolable(world):

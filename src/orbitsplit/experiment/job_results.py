@@ -2,7 +2,6 @@
 
 import csv
 import json
-import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -85,10 +84,11 @@ class Results:
 
     def save_payload(self, created: PayloadCreated) -> None:
         path = self._get_payload_path(compute_digest(created.payload))
-        write_atomically(path, self._world.learner.merger.format_payload(created.payload))
+        content = self._world.learner.merger.format_payload(created.payload)
+        write_atomically(path, content, sync=True)
         id_path = self._get_id_path(created.relay, created.base_version)
         if not id_path.exists():
-            shutil.copyfile(path, id_path)
+            write_atomically(id_path, content, sync=True)
 
     def finish_evaluations(self) -> None:
         self.evaluator.wait_for_version(len(self.versions), self._handle_idle)
@@ -125,12 +125,13 @@ class Results:
             write_atomically(
                 self._directory / "payloads" / f"state-{format_version_stem(number)}.safetensors",
                 published.state,
+                sync=True,
             )
             for entry in decode_manifest(version.manifest):  # a restarted relay may have made two
-                shutil.copyfile(
-                    self._get_payload_path(entry.payload_digest),
-                    self._get_id_path(entry.relay, entry.base_version),
-                )
+                content = self._get_payload_path(entry.payload_digest).read_bytes()
+                id_path = self._get_id_path(entry.relay, entry.base_version)
+                if not id_path.exists() or id_path.read_bytes() != content:
+                    write_atomically(id_path, content, sync=True)
         write_version(self._directory / "versions", version)  # last: its manifest marks it as saved
         self._reader_log.write(
             [ReaderAdopted(published.time_us, number, compute_digest(version.file))]

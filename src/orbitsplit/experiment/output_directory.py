@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from orbitsplit.errors import InputError
-from orbitsplit.records.files import write_atomically
+from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.scenario import Scenario, format_scenario, list_input_files
 
 SCENARIO_FILE_NAME = "scenario.toml"
@@ -86,6 +86,9 @@ def open_output_directory(directory: Path, marker_name: str | None, hint: str) -
             check_content()
             created_paths = [path for path in (directory, *directory.parents) if not path.exists()]
             directory.mkdir(parents=True, exist_ok=True)
+            for path in created_paths:
+                with contextlib.suppress(PermissionError):  # The parent need not be readable.
+                    sync_directory(path.parent)
             stack.enter_context(lock_directory(directory))
         except OSError as error:
             raise InputError(f"cannot use output directory {directory}: {error}") from error

@@ -196,3 +196,10 @@ class ColdStarted(Row, tag=61):
 
 class TrainingStopped(Row, tag=62):
     reason: str
+
+
+class LogsInterrupted(Row, tag=63):
+    """The job resumes at `time_us`. Its rows from `synced_us` until then had not been synced."""
+
+    synced_us: int
+    has_rebooted: bool

@@ -41,6 +41,7 @@ EVENT_NAMES: dict[type[Row], str] = {
     events.ReplicasChanged: "replicas_changed",
     events.FaultFired: "fault_fired",
     events.ColdStarted: "cold_started",
+    events.LogsInterrupted: "logs_interrupted",
     events.TrainingStopped: "training_stopped",
 }
 _LINES_PER_WRITE = 4096

@@ -1,9 +1,15 @@
 """The run directory's format version, file names and atomic writes."""
 
+import ctypes
 import os
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
 FORMAT_VERSION = 1
+
+_SYNC_FILE_RANGE_WRITE = 2
+_sync_file_range = ctypes.CDLL(None).sync_file_range
+_sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
 
 
 def format_version_stem(version: int) -> str:
@@ -33,8 +39,38 @@ def write_atomically(path: Path, data: bytes | memoryview, sync: bool = False) -
 
 def sync_directory(directory: Path) -> None:
     """Make the entries of `directory` survive a power loss."""
-    descriptor = os.open(directory, os.O_RDONLY)
+    _apply_to_descriptor(os.fsync, directory)
+
+
+def sync_paths(paths: Sequence[Path]) -> None:
+    """Sync files and directories. All writes start first, so that they share journal commits."""
+    for function in (_start_writeback, os.fsync):
+        for path in paths:
+            _apply_to_descriptor(function, path)
+
+
+def sync_tree(directory: Path, skipped_names: Collection[str] = ()) -> None:
+    """Sync everything under `directory`, except hidden entries and its entries `skipped_names`."""
+    paths, pending = [], [directory]
+    while pending:
+        paths.append(parent := pending.pop())
+        for entry in list(os.scandir(parent)):
+            if entry.name.startswith(".") or (parent == directory and entry.name in skipped_names):
+                continue
+            if entry.is_dir(follow_symlinks=False):
+                pending.append(Path(entry.path))
+            elif entry.is_file(follow_symlinks=False):
+                paths.append(Path(entry.path))
+    sync_paths(paths)
+
+
+def _start_writeback(descriptor: int) -> None:
+    _sync_file_range(descriptor, 0, 0, _SYNC_FILE_RANGE_WRITE)  # fsync reports any error
+
+
+def _apply_to_descriptor(function: Callable[[int], None], path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
-        os.fsync(descriptor)
+        function(descriptor)
     finally:
         os.close(descriptor)

@@ -4,6 +4,7 @@ A log is a sequence of frames. A frame is the payload's length and CRC-32 (littl
 each) followed by the payload, a MessagePack array of rows. A writer that is killed can leave only
 its last frame incomplete, so an invalid last frame is ignored and any other is an error.
 A corrupt length can make any frame look like the last, so the reader searches for a later one.
+A power loss can damage any frame that was not synced; the log then ends before that frame.
 """
 
 import os
@@ -68,9 +69,31 @@ def _split_frames(path: Path, data: bytes) -> Iterator[tuple[memoryview, int]]:
         yield payload, offset
 
 
-def read_rows(path: Path) -> Iterator[Row]:
-    """Yield the rows of the log at `path` in the order written. The log may be growing."""
-    return decode_rows(path, path.read_bytes())
+def _measure_valid_prefix(path: Path, data: bytes, synced_byte_count: int) -> int:
+    """Return the length of the leading valid frames. Damage to the synced bytes is an error."""
+    offset = max((end for _, end in _split_frames(path, data[:synced_byte_count])), default=0)
+    view = memoryview(data)
+    while offset + _HEADER.size <= len(data) and (payload := _read_payload(view, offset)):
+        offset += _HEADER.size + len(payload)
+    return offset
+
+
+def truncate_unsynced_damage(path: Path, synced_byte_count: int) -> None:
+    """End the log at `path` before its first invalid frame beyond `synced_byte_count`."""
+    data = path.read_bytes()
+    if (valid_length := _measure_valid_prefix(path, data, synced_byte_count)) < len(data):
+        os.truncate(path, valid_length)
+
+
+def read_rows(path: Path, synced_byte_count: int | None = None) -> Iterator[Row]:
+    """Yield the rows of the log at `path` in the order written. The log may be growing.
+
+    With `synced_byte_count`, an invalid frame beyond it ends the log.
+    """
+    data = path.read_bytes()
+    if synced_byte_count is not None:
+        data = data[: _measure_valid_prefix(path, data, synced_byte_count)]
+    return decode_rows(path, data)
 
 
 def decode_rows(path: Path, data: bytes) -> Iterator[Row]:

@@ -15,6 +15,7 @@ from orbitsplit.records.events import Row, Transmission
 from orbitsplit.records.files import FORMAT_VERSION, format_version_stem
 from orbitsplit.records.log import read_rows
 from orbitsplit.records.names import NodeNames
+from orbitsplit.records.watermark import read_watermark
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -57,9 +58,11 @@ class Run:
 
     @property
     def status(self) -> dict[str, Any] | None:
-        """The content of `status.json`, or None until the job has written it."""
-        path = self.path / "status.json"
-        return _read_json(path) if path.exists() else None
+        """The content of `status.json`, or None if it is absent or a power loss has damaged it."""
+        try:
+            return _read_json(self.path / "status.json")
+        except InputError:
+            return None
 
     @property
     def metrics(self) -> list[dict[str, Any]]:
@@ -68,7 +71,8 @@ class Run:
         if not path.exists():
             return []
         try:
-            complete_lines = path.read_text(encoding="utf-8").rpartition("\n")[0]
+            text = path.read_text(encoding="utf-8").partition("\0")[0]  # zeroed by a power loss
+            complete_lines = text.rpartition("\n")[0]
             rows = list(csv.DictReader(io.StringIO(complete_lines)))
         except (OSError, ValueError, csv.Error) as error:
             raise InputError(f"{path}: {error}") from error
@@ -109,8 +113,10 @@ class Run:
             raise InputError(f"{path}: cannot load version {number}: {error}") from error
 
     def _read_logs(self, pattern: str) -> Iterator[Row]:
+        watermark = read_watermark(self.path)
         for path in sorted(self.path.glob(pattern)):
-            yield from read_rows(path)
+            name = str(path.relative_to(self.path))
+            yield from read_rows(path, watermark.byte_counts.get(name, 0) if watermark else None)
 
 
 def load_run(path: str | os.PathLike[str]) -> Run:

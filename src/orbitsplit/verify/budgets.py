@@ -29,7 +29,10 @@ def check_budgets(evidence: Evidence, check: Check) -> None:
     for index in np.flatnonzero(~is_valid).tolist():
         check.add_violation(f"{_describe_transmission(evidence, index)} is malformed")
     if len(is_valid) == 0 and evidence.latest_version > 0:
-        check.add_violation("links/ records no transmission, although versions were committed")
+        check.add_finding(
+            "links/ records no transmission, although versions were committed",
+            evidence.interruptions.has_gap(0, 0),
+        )
     check.notes.append(f"{len(is_valid):,} transmissions")
     check.measures["transmission_count"] = len(is_valid)
     durations_us = np.maximum(links.end_us - links.start_us, 0) + 2 * ROUNDING_US
@@ -193,11 +196,12 @@ def _check_paid_bytes(evidence: Evidence, check: Check) -> None:
 
 
 def _report_inclusion_waits(evidence: Evidence, check: Check) -> None:
-    sent, relay_count = evidence.sent_contributions, evidence.names.relay_count
+    relay_count = evidence.names.relay_count
     inclusions = [
-        (sent[key].relay, version)
-        for key, version in evidence.merged_versions.items()
-        if key in sent and sent[key].relay < relay_count
+        (relay, version)
+        for version, manifest in evidence.manifests.items()
+        for entry in manifest.contributions
+        if (relay := entry.parse_relay()) is not None and relay < relay_count
     ]
     waits = compute_inclusion_waits(inclusions, relay_count, evidence.latest_version)
     if evidence.latest_version > 0:

@@ -8,10 +8,12 @@ from pathlib import Path
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.run import is_sweep_directory, list_job_directories, load_run
+from orbitsplit.units import NEVER_US
 from orbitsplit.verify.budgets import check_budgets
 from orbitsplit.verify.copies import check_copies
-from orbitsplit.verify.evidence import Evidence
+from orbitsplit.verify.evidence import Evidence, format_time
 from orbitsplit.verify.handoffs import check_handoffs
+from orbitsplit.verify.intervals import merge_intervals
 from orbitsplit.verify.merges import check_merges
 from orbitsplit.verify.outcomes import check_outcomes
 from orbitsplit.verify.progress import check_progress
@@ -49,7 +51,30 @@ def verify_run(path: str | os.PathLike[str]) -> Verdict:
         else:
             run_check(evidence, check)
         checks.append(check)
+    _report_log_gaps(evidence, checks)
     return Verdict(str(path), evidence.state, checks)
+
+
+def _report_log_gaps(evidence: Evidence, checks: list[Check]) -> None:
+    """Name the unsynced periods, if a reboot or an absent row shows that they may have a gap."""
+    interruptions = evidence.interruptions
+    if not interruptions.has_rebooted and not any(check.unconfirmed_count for check in checks):
+        return
+    periods = ", ".join(
+        f"from {format_time(start_us)}"
+        + ("" if end_us == NEVER_US else f" to {format_time(end_us)}")
+        for start_us, end_us in merge_intervals(interruptions.periods)
+    )
+    for check in checks:
+        if check.promise == "P3":  # It reads only synced files.
+            continue
+        omission = f"the unsynced rows that an interruption lost {periods}"
+        if check.unconfirmed_count:
+            omission += (
+                f" ({check.unconfirmed_count:,} findings depend on them, "
+                f"the first: {check.unconfirmed[0]})"
+            )
+        check.omissions.append(omission)
 
 
 def verify_sweep(path: str | os.PathLike[str], process_limit: int | None = None) -> SweepVerdict:

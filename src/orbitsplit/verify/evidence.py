@@ -17,9 +17,11 @@ from orbitsplit.errors import InputError
 from orbitsplit.records import events
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.run import Run
+from orbitsplit.records.watermark import read_watermark
 from orbitsplit.scenario import Scenario
-from orbitsplit.units import to_microseconds, to_seconds
+from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 from orbitsplit.verify.faults import FaultTimeline
+from orbitsplit.verify.interruptions import Interruptions
 from orbitsplit.verify.links import Contacts, Transmissions, load_contacts, load_transmissions
 from orbitsplit.verify.measures import list_commit_times
 from orbitsplit.verify.verdict import RunState
@@ -55,6 +57,10 @@ class ManifestEntry(msgspec.Struct, gc=False):
     payload_digest: str
     clip_count: int
 
+    def parse_relay(self) -> int | None:
+        digits = str(self.relay).removeprefix("relay-")
+        return int(digits) if digits.isdecimal() else None
+
 
 class Manifest(msgspec.Struct):
     version: int
@@ -77,6 +83,7 @@ class Evidence:
         # A live job's files grow, so each is read before the files that record its causes.
         self.state = _read_state(run)
         self.is_finished = self.state == "finished"
+        watermark = None if self.is_finished else read_watermark(run.path)
         self.manifests: dict[int, Manifest] = {}
         self.manifest_errors: list[str] = []
         self._read_manifests()
@@ -87,6 +94,11 @@ class Evidence:
         for row in sorted(run.read_events(), key=lambda row: row.time_us):
             self._rows[type(row)].append(row)
 
+        self.interruptions = Interruptions(
+            self.get_rows(events.LogsInterrupted)
+            + ([watermark.create_interruption(NEVER_US)] if watermark else []),
+            self._rows.values(),
+        )
         self.latest_version = max(self.manifests, default=0)
         self.faults = FaultTimeline(
             self.get_rows(events.FaultFired), self.get_rows(events.ColdStarted), self.names
@@ -106,7 +118,9 @@ class Evidence:
     def contacts(self) -> Contacts | None:
         """The contacts that really opened, or None if `contacts.csv` is absent."""
         path = self.run.path / "contacts.csv"
-        return load_contacts(path, self.names) if path.exists() else None
+        # A job that was interrupted while it wrote the file has left only a part of it.
+        is_partial = self.interruptions.has_gap(NEVER_US - 1, NEVER_US)
+        return load_contacts(path, self.names) if path.exists() and not is_partial else None
 
     @cached_property
     def commit_times_us(self) -> list[int]:
@@ -160,6 +174,20 @@ class Evidence:
         """Return the last version whose round had closed by `time_us`."""
         index = bisect.bisect_right(self._close_times_us, time_us)
         return self._version_numbers[index - 1] if index else 0
+
+    def has_work_gap(self, relay: int, base_version: int, end_us: int) -> bool:
+        """Return whether `relay` may have lost rows of its work on `base_version` by `end_us`."""
+        base = self.manifests.get(base_version)
+        return base is not None and self.interruptions.has_relay_gap(
+            relay, to_microseconds(base.time_s), end_us
+        )
+
+    def has_entry_gap(self, manifest: Manifest, entry: ManifestEntry) -> bool:
+        """Return whether the relay of `entry` may have lost rows before the round closed."""
+        relay = entry.parse_relay()
+        return relay is not None and self.has_work_gap(
+            relay, entry.base_version, to_microseconds(manifest.time_s)
+        )
 
     def read_version_file(self, version: int) -> bytes | None:
         try:

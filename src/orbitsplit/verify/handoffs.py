@@ -27,7 +27,10 @@ _RECORD_SIZE_IN_VERSIONS = 5  # the version, two moments and an int64 sum
 def check_handoffs(evidence: Evidence, check: Check) -> None:
     terms = evidence.get_rows(events.TermStarted)
     if not terms and evidence.latest_version > 0:
-        check.add_violation("events.log records no term, although versions were committed")
+        check.add_finding(
+            "events.log records no term, although versions were committed",
+            evidence.interruptions.has_gap(0, 0),
+        )
     _check_transmissions(evidence, check)
     offers = evidence.get_rows(events.HandoffStarted)
     offer_times_us = np.array([offer.time_us for offer in offers], np.int64)
@@ -39,7 +42,10 @@ def check_handoffs(evidence: Evidence, check: Check) -> None:
         first, last = np.searchsorted(offer_times_us, [term.time_us, end_us + 1]).tolist()
         term_offers = [offer for offer in offers[first:last] if offer.satellite == term.satellite]
         held_until_us = _find_halt_us(evidence, term.time_us, end_us)
-        _check_setting_time(evidence, check, term, held_until_us)
+        # The row of the next term may have been lost, so the term is certain only until a gap.
+        gap_us = evidence.interruptions.find_event_gap_us(term.time_us, end_us)
+        certain_until_us = held_until_us if gap_us is None else min(held_until_us, gap_us)
+        _check_setting_time(evidence, check, term, certain_until_us)
         if next_term and next_term.cause == "handoff" and end_us <= term.sets_at_us:
             margins_us.append(term.sets_at_us - end_us)
         elif end_us > term.sets_at_us and (term_offers or term.sets_at_us < evidence.stop_us):
@@ -47,9 +53,10 @@ def check_handoffs(evidence: Evidence, check: Check) -> None:
                 excuse_counts[excuse] += 1
             else:
                 outcome = f"the next term began at {format_time(end_us)}" if next_term else None
-                check.add_violation(
+                check.add_finding(
                     f"satellite-{term.satellite} set at {format_time(term.sets_at_us)} while it "
-                    f"held the round; {outcome or 'no other term began'}"
+                    f"held the round; {outcome or 'no other term began'}",
+                    _find_excuse(evidence, term, term_offers, certain_until_us) is not None,
                 )
     takeover_count = sum(term.cause == "takeover" for term in terms)
     min_margin_s = to_seconds(min(margins_us)) if margins_us else None
@@ -91,9 +98,10 @@ def _check_transmissions(evidence: Evidence, check: Check) -> None:
         )
         is_timely = (starts_us >= offer_us) & (ends_us <= term.time_us)
         if not (is_timely & (destinations == term.satellite)).any():
-            check.add_violation(
+            check.add_finding(
                 f"{subject}, but no handoff transmission had reached it "
-                f"since {format_time(offer_us)}"
+                f"since {format_time(offer_us)}",
+                evidence.interruptions.has_gap(offer_us, term.time_us),
             )
 
 

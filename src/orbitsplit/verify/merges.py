@@ -88,9 +88,10 @@ def _check_duplicate_work(evidence: Evidence, check: Check) -> None:
         if (sent := evidence.sent_contributions.get(key)) is None:
             continue  # `_check_entries` reports this.
         if (sent.relay, sent.base_version, sent.clip_count) not in trainings:
-            check.add_violation(
+            check.add_finding(
                 f"{key[0]} is merged, but its relay finished no training from base_version "
-                f"{sent.base_version} with clip_count {sent.clip_count}"
+                f"{sent.base_version} with clip_count {sent.clip_count}",
+                evidence.has_work_gap(sent.relay, sent.base_version, sent.time_us - 1),
             )
         first_id = first_ids.setdefault((sent.relay, sent.payload_digest), key[0])
         if first_id != key[0] and any(sent.checksums):  # Separate trainings can both yield zeros.
@@ -119,7 +120,10 @@ def _check_entries(
             )
         sent = evidence.sent_contributions.get((entry.id, entry.payload_digest))
         if sent is None:
-            check.add_violation(f"{subject} was never sent with digest {entry.payload_digest}")
+            check.add_finding(
+                f"{subject} was never sent with digest {entry.payload_digest}",
+                evidence.has_entry_gap(manifest, entry),
+            )
         elif entry.relay not in (sent.relay, f"relay-{sent.relay}") or (
             (entry.base_version, entry.clip_count) != (sent.base_version, sent.clip_count)
         ):
@@ -128,9 +132,10 @@ def _check_entries(
                 f"clip_count {entry.clip_count}, but was sent with clip_count {sent.clip_count}"
             )
         elif sent.time_us > to_microseconds(manifest.time_s):
-            check.add_violation(
+            check.add_finding(
                 f"{subject} was first sent at {format_time(sent.time_us)}, "
-                f"after the round closed at {manifest.time_s} s"
+                f"after the round closed at {manifest.time_s} s",
+                evidence.has_entry_gap(manifest, entry),
             )
 
 

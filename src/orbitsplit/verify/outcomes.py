@@ -40,7 +40,11 @@ def check_outcomes(evidence: Evidence, check: Check) -> None:
         _check_sequence(evidence, check, key, rows)
         for row in rows:
             if objection := reasons.find_objection(key, row):
-                check.add_violation(f"{key[0]} was {_describe_outcome(row)}, but {objection}")
+                check.add_finding(
+                    f"{key[0]} was {_describe_outcome(row)}, but {objection}",
+                    _needs_earlier_row(row)
+                    and evidence.has_work_gap(row.relay, row.base_version, row.time_us - 1),
+                )
     for key, sent in evidence.sent_contributions.items():
         if key not in outcomes:
             counts["open"] += 1
@@ -78,6 +82,13 @@ def _check_unsent_work(evidence: Evidence, check: Check) -> None:
             )
 
 
+def _needs_earlier_row(row: events.ContributionRow) -> bool:
+    """Return whether only an earlier row of the same relay can show that the reason is true."""
+    return isinstance(row, events.ContributionSuperseded) or (
+        isinstance(row, events.ContributionRefused) and row.reason in ("duplicate", "wrong_shape")
+    )
+
+
 def _describe_outcome(row: events.ContributionRow) -> str:
     name = _OUTCOME_NAMES[type(row)]
     if isinstance(row, events.ContributionRefused):
@@ -110,7 +121,10 @@ def _check_sequence(
         elif events.ContributionAcknowledged in row_types:
             check.add_violation(f"{key[0]} was both acknowledged and refused")
     elif version is not None and row_types == {events.ContributionSuperseded}:
-        check.add_violation(f"{key[0]} was only superseded, but is merged in version {version}")
+        check.add_finding(
+            f"{key[0]} was only superseded, but is merged in version {version}",
+            evidence.has_work_gap(rows[0].relay, rows[0].base_version, rows[0].time_us - 1),
+        )
 
 
 class _ReasonChecker:

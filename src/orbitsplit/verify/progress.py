@@ -42,10 +42,13 @@ def check_progress(evidence: Evidence, check: Check) -> None:
         if start_us is not None:
             eligible_gaps_us.append(end_us - start_us)
         if start_us is not None and is_late(start_us, end_us):
-            check.add_violation(
+            # Only the part of the gap outside the unsynced periods is known to hold no reception.
+            periods = excuses + partitions + evidence.interruptions.periods
+            check.add_finding(
                 f"no relay received a new version from {format_time(previous_us)} to "
                 f"{format_time(end_us)}, although the interval of 3W = {format_time(limit_us)} "
-                f"from {format_time(start_us)} was eligible"
+                f"from {format_time(start_us)} was eligible",
+                not is_late(find_start_us(previous_us, end_us, periods), end_us),
             )
         elif is_late(find_start_us(previous_us, end_us, []), end_us):
             excused_count += 1
@@ -89,14 +92,17 @@ def _check_uploads(evidence: Evidence, check: Check) -> None:
     """Require that the relay sent every byte of each merged payload before the round closed."""
     expected_count = evidence.facts.update_byte_count
     for key, version in evidence.merged_versions.items():
-        close_us = to_microseconds(evidence.manifests[version].time_s)
+        manifest = evidence.manifests[version]
+        close_us = to_microseconds(manifest.time_s)
         ranges = merge_intervals(
             (row.offset, row.offset + row.byte_count)
             for row in evidence.uploads.get(key, ())
             if row.time_us <= close_us
         )
         if ranges != [(0, expected_count)]:
-            check.add_violation(
+            entry = next(entry for entry in manifest.contributions if entry.id == key[0])
+            check.add_finding(
                 f"{key[0]} is merged in version {version}, but its relay had uploaded the byte "
-                f"ranges {ranges} of {expected_count} bytes"
+                f"ranges {ranges} of {expected_count} bytes",
+                evidence.has_entry_gap(manifest, entry),
             )

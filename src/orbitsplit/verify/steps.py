@@ -64,7 +64,7 @@ def check_gradients(evidence: Evidence, check: Check) -> None:
     unlogged_count = 0
     for key, row in zip(map(get_step_key, applied_rows), applied_rows, strict=True):
         sent_us, gradient_us = sent_times_us.get(key), gradient_times_us.get(key)
-        objection = None
+        objection, has_log_gap = None, False
         if key in applied_keys:
             objection = "it had already been applied"
         elif sent_us is None:
@@ -73,6 +73,7 @@ def check_gradients(evidence: Evidence, check: Check) -> None:
             # The log of a live job's relay may have been read before that of its sensor.
             if evidence.is_finished or row.time_us < last_gradients_us.get(row.relay, 0):
                 objection = "the relay sent no gradient with those tags"
+                has_log_gap = evidence.interruptions.has_relay_gap(row.relay, sent_us, row.time_us)
             else:
                 unlogged_count += 1
         elif not sent_us <= gradient_us <= row.time_us:
@@ -85,9 +86,10 @@ def check_gradients(evidence: Evidence, check: Check) -> None:
         elif row.sensor in moves:
             objection = _find_move_objection(moves[row.sensor], sent_us, row)
         if objection:
-            check.add_violation(
+            check.add_finding(
                 f"the gradient of {_describe_step(key)} was applied at "
-                f"{format_time(row.time_us)}, but {objection}"
+                f"{format_time(row.time_us)}, but {objection}",
+                has_log_gap,
             )
         applied_keys.add(key)
 
@@ -118,7 +120,10 @@ def _check_used_activations(evidence: Evidence, check: Check) -> None:
                 check.add_violation(f"the relay used {_describe_step(key)} {count} times")
     if evidence.is_finished:
         for key in sorted(gradient_times_us.keys() - evidence.step_sent_times_us.keys()):
-            check.add_violation(f"the relay used {_describe_step(key)}, which was never sent")
+            check.add_finding(
+                f"the relay used {_describe_step(key)}, which was never sent",
+                evidence.interruptions.has_sensor_gap(key[0], gradient_times_us[key]),
+            )
 
 
 def _check_step_reasons(evidence: Evidence, check: Check) -> None:
@@ -135,6 +140,7 @@ def _check_step_reasons(evidence: Evidence, check: Check) -> None:
     for row in evidence.get_rows(events.StepAbandoned):
         key = get_step_key(row)
         sent_us = evidence.step_sent_times_us.get(key, 0)
+        has_log_gap = False
         if row.reason == "moved":
             move = _find_last_move(moves.get(row.sensor, []), row.time_us)
             is_true = move is not None and move.time_us >= sent_us
@@ -142,16 +148,18 @@ def _check_step_reasons(evidence: Evidence, check: Check) -> None:
             # A cell runs ahead, so an unplanned crash can be dated before a step that it ended.
             started_us = evidence.training_starts_us.get((row.relay, row.base_version), sent_us)
             is_true = evidence.faults.has_crashed(
-                first_sensor + row.sensor, started_us - evidence.slot_us, row.time_us
+                first_sensor + row.sensor, min(started_us, sent_us) - evidence.slot_us, row.time_us
             )
+            has_log_gap = evidence.has_work_gap(row.relay, row.base_version, sent_us)
         elif row.reason == "job_ended":
             is_true = not evidence.is_finished or row.time_us >= evidence.stop_us
         else:
             is_true = row.reason in _UNOBSERVABLE_REASONS
         if not is_true:
-            check.add_violation(
+            check.add_finding(
                 f"{_describe_step(key)} was abandoned as {row.reason!r} at "
-                f"{format_time(row.time_us)}, but the record shows no such cause"
+                f"{format_time(row.time_us)}, but the record shows no such cause",
+                has_log_gap,
             )
 
 

@@ -17,6 +17,8 @@ class Check:
 
     `violations` lists the first of the `violation_count` violations. `omissions` says what the
     record did not allow to be judged. `detail` says what was judged, and repeats the omissions.
+    `unconfirmed` lists the first of the `unconfirmed_count` findings that would be violations, had
+    the rows that could refute them been synced before the job was interrupted.
     """
 
     promise: str
@@ -26,6 +28,8 @@ class Check:
     notes: list[str] = field(default_factory=list)
     omissions: list[str] = field(default_factory=list)
     measures: dict[str, Any] = field(default_factory=dict)
+    unconfirmed: list[str] = field(default_factory=list)
+    unconfirmed_count: int = 0
 
     @property
     def passed(self) -> bool:
@@ -39,6 +43,15 @@ class Check:
         self.violation_count += 1
         if len(self.violations) < MAX_LISTED_VIOLATION_COUNT:
             self.violations.append(message)
+
+    def add_finding(self, message: str, has_log_gap: bool) -> None:
+        """Add a violation, unless `has_log_gap`: a row that would refute it may have been lost."""
+        if not has_log_gap:
+            self.add_violation(message)
+            return
+        self.unconfirmed_count += 1
+        if len(self.unconfirmed) < MAX_LISTED_VIOLATION_COUNT:
+            self.unconfirmed.append(message)
 
     def to_dict(self) -> dict[str, Any]:
         return {**dataclasses.asdict(self), "passed": self.passed, "detail": self.detail}

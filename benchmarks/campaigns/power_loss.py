@@ -1,0 +1,101 @@
+"""Kills a job at random times, damages what it had not synced, and resumes it.
+
+This imitates a power loss: each log keeps its synced bytes, and the rest is kept, cut, zeroed to its
+end or zeroed in the middle. The record is verified before and after each resume.
+"""
+
+import random
+import time
+from functools import partial
+from pathlib import Path
+
+from harness import TINY_SCENARIO_PATH, Campaign, Job, create_parser, open_campaign, print_result
+
+import orbitsplit
+from orbitsplit.experiment.job import SYNCED_EVENTS
+from orbitsplit.records.log import encode_frame, read_rows
+from orbitsplit.records.watermark import LOG_PATTERNS, read_watermark
+
+DAMAGE_KINDS = ("none", "cut_all", "cut", "zero_tail", "zero_middle")
+
+
+def damage_file(path: Path, synced_byte_count: int, generator: random.Random) -> None:
+    data, kind = path.read_bytes(), generator.choice(DAMAGE_KINDS)
+    start, end = sorted(generator.randint(synced_byte_count, len(data)) for _ in range(2))
+    contents = {
+        "none": data,
+        "cut_all": data[:synced_byte_count],
+        "cut": data[:end],
+        "zero_tail": data[:start] + bytes(len(data) - start),
+        "zero_middle": data[:start] + bytes(end - start) + data[end:],
+    }
+    path.write_bytes(contents[kind])
+
+
+def measure_synced_events(path: Path) -> int:
+    """Return the end offset of the last row that the job syncs as soon as it is written."""
+    offset = synced_offset = 0
+    for row in read_rows(path):
+        offset += len(encode_frame([row]))
+        synced_offset = offset if isinstance(row, SYNCED_EVENTS) else synced_offset
+    return synced_offset
+
+
+def damage_unsynced_files(job: Job, generator: random.Random) -> None:
+    if (watermark := read_watermark(job.directory)) is None:
+        return
+    for pattern in (*LOG_PATTERNS, "status.json", "metrics.csv", "contacts.csv"):
+        for path in sorted(job.directory.glob(pattern)):
+            name = str(path.relative_to(job.directory))
+            byte_count = watermark.byte_counts.get(name, 0)
+            if name == "events.log":
+                byte_count = max(byte_count, measure_synced_events(path))
+            damage_file(path, byte_count, generator)
+
+
+def run_job(campaign: Campaign, loss_count: int, version_count: int, seed: int) -> None:
+    settings, generator = [f"seed={seed}"], random.Random(seed)
+    with campaign.start_job(f"power-loss-{seed}", settings) as first_job:
+        job, seen_digests = first_job, []
+        for version in sorted(generator.sample(range(1, version_count), loss_count)):
+            if not job.wait_for_version(version):
+                break
+            time.sleep(generator.uniform(0, 0.1))
+            job.kill()
+            seen_digests.append(job.read_digests())
+            damage_unsynced_files(job, generator)
+            verdict = orbitsplit.verify_run(job.directory)
+            campaign.expect(verdict.passed, verdict.format_text(), first_job)
+            orbitsplit.read_status(job.directory)
+            job = campaign.resume_job(job, settings)
+        if not campaign.expect(job.wait_for_exit() == 0, job.read_log_tail(), first_job):
+            return
+        digests = job.read_digests()
+        campaign.expect(
+            all(digests[: len(seen)] == seen for seen in seen_digests)
+            and len(job.run.metrics) == len(digests),
+            "a version or a row of metrics.csv was lost",
+            first_job,
+        )
+        print_result(
+            seed=seed,
+            loss_count=len(seen_digests),
+            version_count=len(digests) - 1,
+            unconfirmed_count=sum(check["unconfirmed_count"] for check in job.read_checks()),
+        )
+
+
+def main() -> None:
+    parser = create_parser(__doc__, TINY_SCENARIO_PATH)
+    parser.add_argument("--seeds", type=int, default=10)
+    parser.add_argument("--versions", type=int, default=30, help="of each job")
+    parser.add_argument("--losses", type=int, default=4, help="for each job")
+    arguments = parser.parse_args()
+    arguments.set += ["stop.target_macro_recall=0", f"stop.max_versions={arguments.versions}"]
+    with open_campaign(arguments) as campaign:
+        run_seed = partial(run_job, campaign, arguments.losses, arguments.versions)
+        campaign.map_jobs(run_seed, range(1, arguments.seeds + 1))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,71 @@
+"""The periods whose rows a power loss may have removed from the logs.
+
+A log loses only a suffix. So a writer's gap starts at the watermark or at its own last surviving
+row, whichever is later, and ends where the job resumed. A gap explains an absent row, never a
+wrong one.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
+
+from orbitsplit.records import events
+from orbitsplit.records.events import LogsInterrupted, Row
+from orbitsplit.verify.intervals import Interval
+
+Writer = tuple[str, int]
+_EVENT_WRITER = ("events", 0)
+_EVENT_TYPES = (events.TermStarted, events.HandoffStarted, events.HandoffArrived)
+
+
+class Interruptions:
+    def __init__(
+        self, interruptions: Sequence[LogsInterrupted], row_lists: Iterable[Sequence[Row]]
+    ) -> None:
+        self.periods: list[Interval] = sorted(
+            {(row.synced_us, row.time_us) for row in interruptions}
+        )
+        self.has_rebooted = any(row.has_rebooted for row in interruptions)
+        self._row_lists = list(row_lists)
+
+    def has_gap(self, start_us: int, end_us: int) -> bool:
+        """Return whether any log may lack rows in the closed range."""
+        return any(self._list_gaps(None, start_us, end_us))
+
+    def has_relay_gap(self, relay: int, start_us: int, end_us: int) -> bool:
+        return any(self._list_gaps(("relay", relay), start_us, end_us))
+
+    def has_sensor_gap(self, sensor: int, time_us: int) -> bool:
+        return any(self._list_gaps(("sensor", sensor), time_us, time_us))
+
+    def find_event_gap_us(self, start_us: int, end_us: int) -> int | None:
+        """Return the start of the first gap of `events.log` that overlaps the closed range."""
+        gaps = self._list_gaps(_EVENT_WRITER, start_us, end_us)
+        return min((first_us for first_us, _ in gaps), default=None)
+
+    def _list_gaps(self, writer: Writer | None, start_us: int, end_us: int) -> Iterator[Interval]:
+        for index, (first_us, resume_us) in enumerate(self.periods):
+            if writer and writer in self._last_times_us[index]:
+                first_us = self._last_times_us[index][writer]
+            if first_us <= end_us and start_us < resume_us:
+                yield first_us, resume_us
+
+    @cached_property
+    def _last_times_us(self) -> defaultdict[int, dict[Writer, int]]:
+        """By period and writer, the time of the last row that survives within that period."""
+        last_times_us: defaultdict[int, dict[Writer, int]] = defaultdict(dict)
+        for rows in self._row_lists:
+            for index, (synced_us, resume_us) in enumerate(self.periods):
+                times_us = last_times_us[index]
+                for row in rows:
+                    if synced_us <= row.time_us < resume_us and (writer := _get_writer(row)):
+                        times_us[writer] = max(row.time_us, times_us.get(writer, 0))
+        return last_times_us
+
+
+def _get_writer(row: Row) -> Writer | None:
+    if isinstance(row, events.SensorRow):
+        return "sensor", row.sensor
+    if isinstance(row, events.RelayRow):
+        return "relay", row.relay
+    return _EVENT_WRITER if isinstance(row, _EVENT_TYPES) else None

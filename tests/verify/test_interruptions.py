@@ -1,0 +1,109 @@
+"""Rows that a power loss removed are omissions. Everything else is still a violation."""
+
+import msgspec
+import pytest
+
+from orbitsplit.records import events
+from orbitsplit.records.watermark import WATERMARK_FILE_NAME, Watermark
+from orbitsplit.units import SECOND_US
+
+SYNCED_US, RESUME_US = 205 * SECOND_US, 399 * SECOND_US
+
+
+@pytest.fixture
+def resumed(builder):
+    builder.events += [
+        events.LogsInterrupted(RESUME_US, SYNCED_US, False),
+        events.ColdStarted(RESUME_US, "resume"),
+    ]
+    return builder
+
+
+def remove_rows(builder, row_type, start_s, end_s=399):
+    builder.history = [
+        row
+        for row in builder.history
+        if not (isinstance(row, row_type) and start_s <= row.time_us / SECOND_US < end_s)
+    ]
+
+
+def list_unconfirmed_promises(verdict):
+    return [check.promise for check in verdict.checks if check.unconfirmed_count]
+
+
+def test_interruption_that_lost_nothing_leaves_no_omission(resumed):
+    assert not any(check.omissions for check in resumed.assert_clean().checks)
+
+
+def test_reboot_is_an_omission_even_if_no_row_is_known_to_be_absent(builder):
+    builder.events.append(events.LogsInterrupted(RESUME_US, SYNCED_US, True))
+    verdict = builder.assert_clean()
+    assert [check.promise for check in verdict.checks if not check.omissions] == ["P3"]
+    assert "from 205 s to 399 s" in verdict.get_check("P1").omissions[0]
+
+
+@pytest.mark.parametrize(
+    ("row_type", "start_s", "expected_promises"),
+    [
+        (events.RelayRow, 205, ["P2", "P4", "F3"]),
+        (events.RelayRow, 246, ["P4"]),
+        (events.SensorRow, 205, ["F3"]),
+    ],
+)
+def test_lost_tail_is_an_omission(resumed, row_type, start_s, expected_promises):
+    remove_rows(resumed, row_type, start_s)
+    if start_s > 245:  # What the relays record when they boot.
+        resumed.history += [
+            events.ContributionLost(RESUME_US, row.relay, 1, row.payload_digest, "crash")
+            for row in resumed.history
+            if isinstance(row, events.ContributionSent) and row.base_version == 1
+        ]
+    assert list_unconfirmed_promises(resumed.assert_clean()) == expected_promises
+
+
+@pytest.mark.parametrize(("start_s", "end_s"), [(0, 200), (400, 600)])
+def test_rows_absent_outside_the_period_are_violations(resumed, start_s, end_s):
+    remove_rows(resumed, events.RelayRow, start_s, end_s)
+    verdict = resumed.verify_files()
+    assert [check.promise for check in verdict.checks if not check.passed] == ["P2", "P4", "F3"]
+
+
+@pytest.mark.parametrize(
+    ("row_type", "promise", "fragment"),
+    [
+        (events.TrainingFinished, "P2", "finished no training"),
+        (events.GradientsSent, "F3", "sent no gradient"),
+    ],
+)
+def test_absent_row_before_a_surviving_row_of_its_relay_is_a_violation(
+    resumed, row_type, promise, fragment
+):
+    remove_rows(resumed, row_type, 205)
+    resumed.assert_violation(promise, fragment)
+
+
+def test_wrong_row_inside_the_period_is_a_violation(resumed):
+    remove_rows(resumed, events.RelayRow, 205)
+    resumed.history.append(events.RelayAdopted(210 * SECOND_US, 0, 1, bytes(32)))
+    resumed.assert_violation("P1", "but its digest is")
+
+
+def test_lost_handoff_transmission_is_an_omission(resumed):
+    del resumed.transmissions[0]
+    assert list_unconfirmed_promises(resumed.assert_clean()) == ["F1"]
+
+
+def test_lost_term_is_an_omission(resumed):
+    del resumed.events[1:3]
+    resumed.add_transmission(1, 2, 390, 391, 10)
+    resumed.events.append(events.TermStarted(RESUME_US + 1, 1, "start", 0, 3000 * SECOND_US))
+    assert list_unconfirmed_promises(resumed.assert_clean()) == ["F1"]
+
+
+def test_job_that_has_not_resumed_is_judged_up_to_its_watermark(builder):
+    builder.status = None
+    remove_rows(builder, events.RelayRow, 205, 1000)
+    builder.assert_violation("P2", "was never sent")
+    watermark = msgspec.json.encode(Watermark(SYNCED_US, "earlier boot", {}))
+    (builder.directory / WATERMARK_FILE_NAME).write_bytes(watermark)
+    assert "from 205 s (" in builder.assert_clean().get_check("P2").omissions[0]
