@@ -134,6 +134,18 @@ def test_linear_equals_pytorch(shape, sample_count, seed):
     assert_matches_pytorch(shape, draw_arrays(shape, sample_count, seed))
 
 
+@property_settings
+@given(conv_shapes, sample_counts, seeds)
+def test_input_gradient_can_overwrite_the_inputs(shape, sample_count, seed):
+    arrays = draw_arrays(shape, sample_count, seed)
+    _, *expected_gradients = run_kernel(shape, **arrays)
+    inputs, weight, bias, output_gradient = arrays.values()
+    block, gradients = kernels.ConvBlock(*shape), (np.empty_like(weight), np.empty_like(bias))
+    _, mask = block.forward(inputs, weight, bias)
+    block.backward(list(inputs), weight, mask, output_gradient, *gradients, overwrites_inputs=True)
+    assert_results_equal([*gradients, inputs], expected_gradients)
+
+
 def draw_integers(generator, shape):
     return np.float32(generator.integers(-2, 3, shape))
 

@@ -229,6 +229,7 @@ def test_splitfed_v2_steps_one_back_on_each_batch_in_random_order(create_learner
     merged_learner = create_learner()
     front = learner.start_back(learner.initial_version, 0).front
     batches = [(sensor, *learner.start_front(front, sensor, 0).forward()) for sensor in (0, 1)]
+    batches = [(sensor, bytes(values), labels) for sensor, values, labels in batches]  # read-only
     fronts = [(0, front, 1), (1, front, 1)]
 
     def train_back(back, steps):
@@ -249,6 +250,24 @@ def test_splitfed_v2_steps_one_back_on_each_batch_in_random_order(create_learner
     }
     assert results == expected
     assert len(results) == 2
+
+
+@pytest.mark.parametrize("activation_bits", [8, 32])
+@pytest.mark.parametrize("cut", range(1, 6))
+def test_reused_buffers_give_the_results_of_copies(create_learner, cut, activation_bits):
+    learner = create_learner({"model.cut": cut, "training.activation_bits": activation_bits})
+
+    def train_round(transmit):
+        back = learner.start_back(learner.initial_version, 0)
+        fronts = [learner.start_front(back.front, sensor, sensor) for sensor in range(3)]
+        for _ in range(3):
+            messages = enumerate(front.forward() for front in fronts)
+            batches = [(sensor, transmit(values), labels) for sensor, (values, labels) in messages]
+            for front, gradient in zip(fronts, back.step(batches), strict=True):
+                front.backward(transmit(gradient))
+        return back.finish([(0, front.get_weights(), 1) for front in fronts]).payload
+
+    assert train_round(lambda buffer: buffer) == train_round(bytes) == train_round(bytearray)
 
 
 def test_8_bit_links_are_a_quarter_of_the_size_and_close(create_learner, train_version):

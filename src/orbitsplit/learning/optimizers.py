@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import FloatArray
 from orbitsplit.scenario.sections.learning import Training
 
@@ -19,6 +20,11 @@ class Optimizer:
         self._settings = settings
         self._parameters = parameters
         self._step_count = 0
+        self._uses_kernel = (
+            settings.optimizer == "sgd"
+            and not (settings.momentum or settings.weight_decay or settings.proximal_coefficient)
+            and kernels.is_available()
+        )
         if settings.proximal_coefficient:
             self._base_parameters = parameters.copy()
         if settings.momentum or settings.optimizer == "adam":
@@ -26,9 +32,17 @@ class Optimizer:
         if settings.optimizer == "adam":
             self._second_moment = np.zeros_like(parameters)
 
-    def apply_gradient(self, gradient: FloatArray) -> None:
-        """Take one step. `gradient` is overwritten."""
+    def apply_gradient(self, gradient: FloatArray, divisor: int = 1) -> None:
+        """Take one step on `gradient` over `divisor`. `gradient` may be overwritten."""
+        if self._uses_kernel:
+            kernels.apply_sgd(self._parameters, gradient, 1 / divisor, self._settings.learning_rate)
+        else:
+            self._apply_general_step(gradient, divisor)
+
+    @np.errstate(all="ignore")
+    def _apply_general_step(self, gradient: FloatArray, divisor: int) -> None:
         settings = self._settings
+        gradient *= 1 / divisor
         if settings.weight_decay:
             gradient += settings.weight_decay * self._parameters
         if settings.proximal_coefficient:

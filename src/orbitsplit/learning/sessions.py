@@ -1,6 +1,9 @@
 """The state of a sensor or a relay during one round of training.
 
 Floating-point warnings are suppressed: divergence is reported once, as the update's defect.
+
+A session may overwrite a writable buffer of activations or gradients that it is given, and return
+its reply in it. One buffer then carries all steps of a sensor, and nothing is copied at the cut.
 """
 
 import random
@@ -10,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from orbitsplit.learning.codecs import ActivationCodec
+from orbitsplit.learning.codecs import ActivationCodec, Float32ActivationCodec
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, parse_tensors, view_bytes
 from orbitsplit.learning.losses import compute_logit_gradient, compute_logit_offsets
 from orbitsplit.learning.memory import limit_memory_growth, read_anonymous_memory
@@ -47,18 +50,16 @@ class ModelHalf:
         self._seed = seed
         self._contexts: list[Any] = []
 
-    def forward(self, inputs: Batch) -> FloatArray:
-        """Return the output. `inputs` must stay unchanged until `backward`."""
+    def forward(self, inputs: Batch, spare: FloatArray | None = None) -> FloatArray:
+        """Return the output, possibly in `spare`. `inputs` must stay unchanged until `backward`."""
         self._seed = (self._seed + _SEED_INCREMENT) % 2**63
-        output, self._contexts = self._chain.forward(inputs, self._tensors, self._seed)
+        output, self._contexts = self._chain.forward(inputs, self._tensors, self._seed, spare)
         return output
 
     def backward(self, gradient: Batch, needs_input_gradient: bool, divisor: int = 1) -> Any:
         """Step on the parameters' gradient over `divisor`, and return the input's gradient."""
         input_gradient = self._chain.backward(self._contexts, gradient, needs_input_gradient)
-        if divisor != 1:
-            self._chain.gradient *= 1 / divisor
-        self._optimizer.apply_gradient(self._chain.gradient)
+        self._optimizer.apply_gradient(self._chain.gradient, divisor)
         return input_gradient
 
 
@@ -89,18 +90,21 @@ class FrontSession:
         weights = np.frombuffer(front, np.float32).copy()
         self._half = ModelHalf(setup.model.front, weights, setup.settings, seed)
         self._sampler = BatchSampler(clip_indices, seed)
+        self._spare: FloatArray | None = None  # the last gradient's memory
 
     def forward(self) -> tuple[Buffer, bytes]:
         """Return the activations and the labels of the next batch."""
         setup = self._setup
         indices = self._sampler.draw_batch(setup.settings.batch_size)
-        activations = self._half.forward(setup.images.take(indices, axis=0))
+        activations = self._half.forward(setup.images.take(indices, axis=0), self._spare)
+        self._spare = None
         return setup.codec.encode_values(activations), setup.labels.take(indices).tobytes()
 
-    @np.errstate(all="ignore")
     def backward(self, gradient: Buffer) -> None:
         """Take one optimiser step, given the gradient of the last activations."""
-        self._half.backward([self._setup.codec.decode_values(gradient)], needs_input_gradient=False)
+        values = self._setup.codec.decode_values(gradient)
+        self._half.backward(values, needs_input_gradient=False)
+        self._spare = values if values.flags.writeable else None
 
     def get_weights(self) -> Buffer:
         """Return the front's vector, as `BackSession.finish` expects it."""
@@ -162,14 +166,18 @@ class BackSession:
         self, sensor: int | None, batches: Sequence[tuple[int, Buffer, bytes]]
     ) -> list[Buffer]:
         setup, half = self._setup, self._get_half(sensor)
-        logits = half.forward([setup.codec.decode_values(batch[1]) for batch in batches])
+        inputs = [setup.codec.decode_values(batch[1]) for batch in batches]
+        logits = half.forward(inputs)
         labels = np.frombuffer(b"".join([batch[2] for batch in batches]), setup.labels.dtype)
         offsets = compute_logit_offsets(labels, setup.class_count, setup.logit_adjustment)
         # Backpropagating the sum of the sensors' mean losses gives each sensor its own gradient
         # without rescaling the activations' gradient; the back then divides by the sensor count.
         logit_gradient = compute_logit_gradient(logits, labels, offsets, setup.settings.batch_size)
         gradient = half.backward(logit_gradient, needs_input_gradient=True, divisor=len(batches))
-        return [setup.codec.encode_values(part) for part in gradient.reshape(len(batches), -1)]
+        if gradient is inputs and isinstance(setup.codec, Float32ActivationCodec):
+            return [batch[1] for batch in batches]
+        parts = inputs if gradient is inputs else gradient.reshape(len(batches), -1)
+        return [setup.codec.encode_values(part) for part in parts]
 
 
 def _average_change(base: FloatArray, terms: Sequence[tuple[FloatArray, int]]) -> FloatArray:

@@ -4,6 +4,7 @@ A stage holds no weights, so all sessions of a process share it. Images pass bet
 channels-last order.
 """
 
+import itertools
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
@@ -25,7 +26,7 @@ class Stage(Protocol):
 
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
-    ) -> FloatArray | None:
+    ) -> Batch | None:
         """Overwrite this stage's entries of `gradients`, and return the input's gradient."""
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
@@ -38,20 +39,30 @@ def concatenate_batch(batch: Batch, sample_shape: Sequence[int]) -> FloatArray:
     return array.reshape(-1, *sample_shape)
 
 
+def _is_writable(batch: Batch) -> bool:
+    return all(array.flags.writeable for array in (batch if isinstance(batch, list) else [batch]))
+
+
 class ConvStage:
-    """The fused convolution, ReLU and pooling kernel."""
+    """The fused convolution, ReLU and pooling kernel.
+
+    Its backward pass does not read its output, so whatever follows may overwrite that.
+    """
 
     def __init__(self, prefix: str, kernel: kernels.ConvBlock) -> None:
         self._weight, self._bias, self._kernel = f"{prefix}.weight", f"{prefix}.bias", kernel
+        self.overwrites_inputs = False  # with their gradient, if they are writable
 
-    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+    def forward(
+        self, inputs: Batch, tensors: Tensors, seed: int, output: FloatArray | None = None
+    ) -> tuple[FloatArray, Any]:
         weight = tensors[self._weight]
-        output, mask = self._kernel.forward(inputs, weight, tensors[self._bias])
+        output, mask = self._kernel.forward(inputs, weight, tensors[self._bias], output)
         return output, (inputs, weight, mask)
 
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
-    ) -> FloatArray | None:
+    ) -> Any:
         inputs, weight, mask = context
         return self._kernel.backward(
             inputs,
@@ -61,6 +72,7 @@ class ConvStage:
             gradients[self._weight],
             gradients[self._bias],
             needs_input_gradient,
+            self.overwrites_inputs and _is_writable(inputs),
         )
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
@@ -149,7 +161,8 @@ class ReluStage:
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> FloatArray | None:
-        input_gradient: FloatArray = concatenate_batch(gradient, self._shape) * context
+        with np.errstate(all="ignore"):
+            input_gradient: FloatArray = concatenate_batch(gradient, self._shape) * context
         return input_gradient
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
@@ -170,11 +183,16 @@ class Chain:
         self.gradient = np.zeros(parameter_layout.value_count, np.float32)
         self._gradients = parameter_layout.view_tensors(self.gradient)
 
-    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, list[Any]]:
-        """Return the output in training mode, and each stage's context."""
+    def forward(
+        self, inputs: Batch, tensors: Tensors, seed: int, spare: FloatArray | None = None
+    ) -> tuple[FloatArray, list[Any]]:
+        """Return the output in training mode, possibly in `spare`, and each stage's context."""
         contexts = []
         for stage in self.stages:
-            inputs, context = stage.forward(inputs, tensors, seed)
+            if stage is self.stages[-1] and isinstance(stage, ConvStage):
+                inputs, context = stage.forward(inputs, tensors, seed, spare)
+            else:
+                inputs, context = stage.forward(inputs, tensors, seed)
             contexts.append(context)
         return np.concatenate(inputs) if isinstance(inputs, list) else inputs, contexts
 
@@ -209,3 +227,8 @@ class SplitModel:
     child_count: int
     has_channels_last_input: bool
     has_batch_norm: bool
+
+    def __post_init__(self) -> None:
+        for previous, stage in itertools.pairwise(self.front.stages + self.back.stages):
+            if isinstance(stage, ConvStage):
+                stage.overwrites_inputs = isinstance(previous, ConvStage)

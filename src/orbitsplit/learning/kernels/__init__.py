@@ -54,6 +54,13 @@ def set_instruction_set(name: str) -> None:
     _native.set_instruction_set(name)
 
 
+def apply_sgd(
+    parameters: FloatArray, gradient: FloatArray, scale: float, learning_rate: float
+) -> None:
+    """Subtract `gradient * scale * learning_rate` from `parameters`, in one pass."""
+    _native.apply_sgd(parameters, gradient, scale, learning_rate)
+
+
 class ConvBlock:
     """`Conv2d(kernel_size=3, padding=1)`, `ReLU` and `MaxPool2d(2)` as one operation.
 
@@ -84,17 +91,20 @@ class ConvBlock:
         )
         self._input_byte_count = 4 * height * width * input_channels
 
-    def allocate_outputs(self, inputs: Batch) -> tuple[FloatArray, MaskArray]:
-        """Return an uninitialised output and mask for `inputs`."""
+    def allocate_outputs(
+        self, inputs: Batch, output: FloatArray | None = None
+    ) -> tuple[FloatArray, MaskArray]:
+        """Return an uninitialised output, unless `output` is given, and a mask for `inputs`."""
         sample_count = _native.count_samples(inputs, self._input_byte_count)
-        output = np.empty((sample_count, *self.output_shape), np.float32)
+        if output is None:
+            output = np.empty((sample_count, *self.output_shape), np.float32)
         return output, np.empty((sample_count, *self._mask_shape), np.uint8)
 
     def forward(
-        self, inputs: Batch, weight: FloatArray, bias: FloatArray
+        self, inputs: Batch, weight: FloatArray, bias: FloatArray, output: FloatArray | None = None
     ) -> tuple[FloatArray, MaskArray]:
-        """Return the output, and the argmax mask that `backward` requires."""
-        output, mask = self.allocate_outputs(inputs)
+        """Return the output, in `output` if given, and the argmax mask that `backward` requires."""
+        output, mask = self.allocate_outputs(inputs, output)
         _native.forward_conv(self.shape, inputs, weight, bias, output, mask)
         return output, mask
 
@@ -114,15 +124,18 @@ class ConvBlock:
         weight_gradient: FloatArray,
         bias_gradient: FloatArray,
         needs_input_gradient: bool = True,
-    ) -> FloatArray | None:
+        overwrites_inputs: bool = False,
+    ) -> Any:
         """Overwrite `weight_gradient` and `bias_gradient`, and return the input's gradient.
 
         The result is one new array for the whole batch (its slices along the first axis are
-        contiguous), or None unless `needs_input_gradient`.
+        contiguous), or `inputs` if `overwrites_inputs`, or None unless `needs_input_gradient`.
         """
-        input_gradient = (
-            np.empty((len(mask), *self.input_shape), np.float32) if needs_input_gradient else None
-        )
+        input_gradient = None
+        if needs_input_gradient and overwrites_inputs:
+            input_gradient = inputs
+        elif needs_input_gradient:
+            input_gradient = np.empty((len(mask), *self.input_shape), np.float32)
         _native.backward_conv(
             self.shape,
             inputs,

@@ -44,7 +44,7 @@ FUNCTION bool backward_conv(const ConvCall *call) {
     const Index output_slice_count = count_slices(output_channels);
     const Index filter_bytes =
         count_slices(call->input_channels) * output_channels * 9 * VECTOR_BYTES;
-    const Index input_gradient_factor = call->input_gradient != NULL;
+    const Index input_gradient_factor = call->input_gradients != NULL;
     enum { TRANSPOSED, BIAS_SUMS, FILTER_SUMS, IMAGE, CHUNKS, FILTERS, WORDS, CARRY, REGION_COUNT };
     const Index byte_counts[REGION_COUNT] = {
         [TRANSPOSED] =
@@ -66,7 +66,7 @@ FUNCTION bool backward_conv(const ConvCall *call) {
         return false;
     for (int region = BIAS_SUMS; region <= IMAGE; region++)
         memset(regions[region], 0, byte_counts[region]);
-    if (call->input_gradient)
+    if (call->input_gradients)
         pack_input_slices(call, regions[FILTERS]);
 
     const Value *gradients[WORD_BITS];
@@ -85,7 +85,7 @@ FUNCTION bool backward_conv(const ConvCall *call) {
         else
             accumulate_sparse(call, &group, regions[IMAGE], regions[CHUNKS], regions[FILTER_SUMS],
                               regions[BIAS_SUMS]);
-        if (call->input_gradient)
+        if (call->input_gradients)
             compute_input_gradient(call, &group, regions[FILTERS], regions[WORDS], regions[CARRY]);
     }
 

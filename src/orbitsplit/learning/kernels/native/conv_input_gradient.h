@@ -105,7 +105,6 @@ FUNCTION void compute_input_gradient(const ConvCall *call, const SampleGroup *gr
     const Index input_channels = call->input_channels, output_channels = call->output_channels;
     const Index window_count = count_windows(call);
     const Index sample_word_count = window_count * divide_up(output_channels, WORD_BITS);
-    const Index sample_length = call->height * call->width * input_channels;
     PositionWords *next_words = words;
     for (Index window = 0; window < group->sample_count * window_count; window++)
         for (Index channel = 0; channel < output_channels; channel += WORD_BITS)
@@ -117,7 +116,7 @@ FUNCTION void compute_input_gradient(const ConvCall *call, const SampleGroup *gr
             const char *next_input = get_later_input(call, sample + group->sample_count);
             compute_input_slice(call, words + index * sample_word_count, group->gradients[index],
                                 filters + slice * output_channels * 9, carry,
-                                call->input_gradient + sample * sample_length + slice * LANE_COUNT,
+                                call->input_gradients[sample] + slice * LANE_COUNT,
                                 count_lanes(input_channels, slice),
                                 next_input + slice * window_count * 4 * VECTOR_BYTES);
         }

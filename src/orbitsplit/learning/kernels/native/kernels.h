@@ -34,7 +34,8 @@ typedef struct {
     /* Backward pass only. */
     const Value *const *output_gradients; /* One pointer per sample. */
     Value *weight_gradient, *bias_gradient;
-    Value *input_gradient; /* NULL if not required. */
+    /* One pointer per sample, or NULL if not required. They may equal the inputs' pointers. */
+    Value *const *input_gradients;
 } ConvCall;
 
 typedef struct {

@@ -81,8 +81,8 @@ static void *acquire_optional_output(Acquisition **list, PyObject *object, const
 
 /* Return one pointer per sample of a buffer or a list of buffers. *sample_count is the expected
  * count, or -1 to accept any; it receives the actual count. */
-static const Value *const *acquire_batch(Acquisition **list, PyObject *batch, const char *name,
-                                         Index sample_bytes, Index *sample_count) {
+static Value *const *acquire_samples(Acquisition **list, PyObject *batch, const char *name,
+                                     Index sample_bytes, Index *sample_count, int flags) {
     if (PyErr_Occurred())
         return NULL;
     const Acquisition *previous = *list;
@@ -90,7 +90,7 @@ static const Value *const *acquire_batch(Acquisition **list, PyObject *batch, co
     Index count = 0;
     for (Index index = 0; index < (is_list ? PyList_Size(batch) : 1); index++) {
         Py_buffer *view =
-            acquire_buffer(list, is_list ? PyList_GetItem(batch, index) : batch, name, 0);
+            acquire_buffer(list, is_list ? PyList_GetItem(batch, index) : batch, name, flags);
         if (!view)
             return NULL;
         if (view->len % sample_bytes) {
@@ -108,7 +108,7 @@ static const Value *const *acquire_batch(Acquisition **list, PyObject *batch, co
     *sample_count = count;
     if (count == 0)
         return NULL;
-    const Value **pointers = PyMem_Calloc(count, sizeof(Value *));
+    Value **pointers = PyMem_Calloc(count, sizeof(Value *));
     if (!pointers) {
         PyErr_NoMemory();
         return NULL;
@@ -117,8 +117,13 @@ static const Value *const *acquire_batch(Acquisition **list, PyObject *batch, co
     /* The list is in reverse order of acquisition. */
     for (const Acquisition *entry = *list; entry != previous; entry = entry->next)
         for (Index end = entry->view.len; end > 0; end -= sample_bytes)
-            pointers[--count] = (const Value *)((const char *)entry->view.buf + end - sample_bytes);
+            pointers[--count] = (Value *)((char *)entry->view.buf + end - sample_bytes);
     return pointers;
+}
+
+static const Value *const *acquire_batch(Acquisition **list, PyObject *batch, const char *name,
+                                         Index sample_bytes, Index *sample_count) {
+    return (const Value *const *)acquire_samples(list, batch, name, sample_bytes, sample_count, 0);
 }
 
 static PyObject *finish_call(Acquisition *list, bool has_succeeded) {
@@ -196,8 +201,9 @@ static PyObject *backward_conv(PyObject *module, PyObject *arguments) {
                                          count_filter_bytes(&call), PyBUF_WRITABLE);
     call.bias_gradient = acquire_array(&list, bias_gradient, "bias_gradient",
                                        4 * call.output_channels, PyBUF_WRITABLE);
-    call.input_gradient = acquire_optional_output(&list, input_gradient, "input_gradient",
-                                                  call.sample_count * input_bytes);
+    if (input_gradient != Py_None)
+        call.input_gradients = acquire_samples(&list, input_gradient, "input_gradient", input_bytes,
+                                               &call.sample_count, PyBUF_WRITABLE);
     return finish_call(list, !PyErr_Occurred() && selected_table->backward_conv(&call));
 }
 
@@ -294,9 +300,9 @@ static PyObject *backward_pooling(PyObject *module, PyObject *arguments) {
     call.output_gradients = acquire_batch(&list, output_gradient, "output_gradient",
                                           4 * output_count, &call.sample_count);
     call.mask = acquire_array(&list, mask, "mask", call.sample_count * output_count, 0);
-    call.input_gradient =
-        acquire_array(&list, input_gradient, "input_gradient",
-                      call.sample_count * count_input_bytes(&call), PyBUF_WRITABLE);
+    call.input_gradients =
+        acquire_samples(&list, input_gradient, "input_gradient", count_input_bytes(&call),
+                        &call.sample_count, PyBUF_WRITABLE);
     return finish_call(list, !PyErr_Occurred() && selected_table->backward_pooling(&call));
 }
 
@@ -369,6 +375,23 @@ static PyObject *backward_input_conv(PyObject *module, PyObject *arguments) {
     return finish_call(list, !PyErr_Occurred() && selected_table->backward_input_conv(&call));
 }
 
+static PyObject *apply_sgd(PyObject *module, PyObject *arguments) {
+    PyObject *parameter_object, *gradient_object;
+    float scale, learning_rate;
+    if (!PyArg_ParseTuple(arguments, "OOff", &parameter_object, &gradient_object, &scale,
+                          &learning_rate))
+        return NULL;
+    Acquisition *list = NULL;
+    const Py_buffer *view = acquire_buffer(&list, parameter_object, "parameters", PyBUF_WRITABLE);
+    const Value *gradient = acquire_array(&list, gradient_object, "gradient", view ? view->len : 0, 0);
+    if (PyErr_Occurred())
+        return finish_call(list, false);
+    Value *parameters = view->buf;
+    for (Index index = 0, count = view->len / 4; index < count; index++)
+        parameters[index] -= gradient[index] * scale * learning_rate;
+    return finish_call(list, true);
+}
+
 static PyObject *count_samples(PyObject *module, PyObject *arguments) {
     PyObject *inputs;
     Index sample_bytes, sample_count = -1;
@@ -434,6 +457,7 @@ static PyMethodDef methods[] = {
     {"backward_pooling", backward_pooling, METH_VARARGS, NULL},
     {"forward_input_conv", forward_input_conv, METH_VARARGS, NULL},
     {"backward_input_conv", backward_input_conv, METH_VARARGS, NULL},
+    {"apply_sgd", apply_sgd, METH_VARARGS, NULL},
     {"count_samples", count_samples, METH_VARARGS, NULL},
     {"list_instruction_sets", list_instruction_sets, METH_NOARGS, NULL},
     {"get_instruction_set", get_instruction_set, METH_NOARGS, NULL},

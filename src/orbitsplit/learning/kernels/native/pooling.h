@@ -54,7 +54,7 @@ FUNCTION bool backward_pooling(const ConvCall *shared_call) {
     for (Index sample = 0; sample < call->sample_count; sample++) {
         const Value *gradients;
         gather_output_gradients(call, sample, 1, transposed, &gradients);
-        Value *image = call->input_gradient + sample * sample_length;
+        Value *image = call->input_gradients[sample];
         if (call->height % 2 || width % 2) /* The last row or column is in no window. */
             memset(image, 0, 4 * sample_length);
         for (Index top = 0; top + 1 < call->height; top += 2)
