@@ -117,9 +117,8 @@ class Exchanges:
             items, inline_buffers = [], []
             for time_us, sensor, message, buffer in deliveries:
                 buffer_index = INLINE
-                if host in self._arena_hosts and (lease := self._pool.lease_buffer()):
+                if host in self._arena_hosts and (lease := self._pool.share_buffer(buffer)):
                     buffer_index, exchange.leases[buffer_index] = lease
-                    lease[1][: len(buffer)] = buffer
                 else:
                     inline_buffers.append(buffer)
                 items.append((time_us, sensor, message, len(buffer), buffer_index))

@@ -2,7 +2,7 @@
 
 A socket copies each byte twice and clears a kernel page for it. Here the relay leases a buffer
 for each message and writes into it; the sensor host reads it in place and writes its reply over
-it. The frame on the socket then carries only the buffer's index.
+it. A buffer that already lies in a lease is sent as it is. The frame on the socket then carries only the buffer's index.
 """
 
 import mmap
@@ -48,12 +48,21 @@ class BufferPool:
         self._arena = arena
         count = arena.buffers_per_relay
         self._free = [relay * count + index for relay in relays for index in range(count)]
-        self._leases: dict[int, weakref.ref[np.ndarray]] = {}
+        self._leases: dict[int, tuple[int, weakref.ref[np.ndarray]]] = {}  # by the owner's id
 
-    def lease_buffer(self) -> tuple[int, memoryview] | None:
+    def share_buffer(self, buffer: bytes | bytearray | memoryview) -> tuple[int, memoryview] | None:
+        """Return the index and memory of a lease that starts with `buffer`, if one is free.
+
+        A `buffer` within a lease must start where that lease does.
+        """
+        if isinstance(buffer, memoryview) and (lease := self._leases.get(id(buffer.obj))):
+            return lease[0], memoryview(buffer.obj)
         if not self._free:
             return None
         index = self._free.pop()
         owner = np.frombuffer(self._arena.get_buffer(index, self._arena.buffer_bytes), np.uint8)
-        self._leases[index] = weakref.ref(owner, lambda _: self._free.append(index))
+        key = id(owner)
+        reference = weakref.ref(owner, lambda _: self._free.append(self._leases.pop(key)[0]))
+        self._leases[key] = (index, reference)
+        owner.data[: len(buffer)] = buffer
         return index, owner.data
