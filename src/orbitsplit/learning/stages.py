@@ -34,8 +34,10 @@ class Stage(Protocol):
 
 
 def concatenate_batch(batch: Batch, sample_shape: Sequence[int]) -> FloatArray:
-    """Return `batch` as one aligned, writable array. Only a list is copied."""
+    """Return `batch` as one aligned, writable array, which is `batch` itself if possible."""
     array = np.concatenate(batch) if isinstance(batch, list) else batch
+    if not array.flags.behaved:
+        array = array.copy()
     return array.reshape(-1, *sample_shape)
 
 

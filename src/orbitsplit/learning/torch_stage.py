@@ -3,6 +3,7 @@
 from collections.abc import Collection, Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch import nn
 from torch.autograd.graph import get_gradient_edge
@@ -173,12 +174,9 @@ def _list_bindings(layers: Sequence[Layer], tensor_names: Collection[str]) -> li
 def _convert_to_torch(batch: Batch, shape: tuple[int, ...]) -> torch.Tensor:
     if len(shape) != 3:
         return torch.from_numpy(concatenate_batch(batch, shape))
-    return torch.from_numpy(concatenate_batch(batch, (*shape[1:], shape[0]))).permute(0, 3, 1, 2)
+    return torch.from_numpy(concatenate_batch(batch, (*shape[1:], shape[0])).transpose(0, 3, 1, 2))
 
 
 def _convert_to_numpy(tensor: torch.Tensor) -> FloatArray:
-    tensor = tensor.detach()
-    array: FloatArray = (
-        (tensor.permute(0, 2, 3, 1) if tensor.ndim == 4 else tensor).contiguous().numpy()
-    )
-    return array
+    array = tensor.detach().numpy()
+    return np.ascontiguousarray(array.transpose(0, 2, 3, 1) if array.ndim == 4 else array)
