@@ -1,4 +1,4 @@
-"""The release of a relay's heap between rounds."""
+"""The limits on a process's heap."""
 
 import os
 import platform
@@ -6,6 +6,8 @@ import subprocess
 import sys
 
 import pytest
+
+pytestmark = pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="requires glibc")
 
 PROGRAM = """
 from orbitsplit.learning.memory import limit_memory_growth, read_anonymous_memory
@@ -18,7 +20,6 @@ print((read_anonymous_memory() - initial_byte_count) / 2**20)
 """
 
 
-@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="requires malloc_trim")
 @pytest.mark.parametrize(("mebibyte_count", "expected_retained_count"), [(8, 8), (64, 0)])
 def test_only_a_large_heap_is_released(mebibyte_count, expected_retained_count):
     thresholds = {"MALLOC_TRIM_THRESHOLD_": str(2**30), "MALLOC_MMAP_THRESHOLD_": str(2**25)}
@@ -27,3 +28,28 @@ def test_only_a_large_heap_is_released(mebibyte_count, expected_retained_count):
         env=os.environ | thresholds,
     )
     assert float(output) == pytest.approx(expected_retained_count, abs=3)
+
+
+def test_free_blocks_are_unavailable_only_while_occupied():
+    program = """
+import numpy as np
+from orbitsplit.learning.memory import occupy_free_heap
+
+def list_addresses(arrays):
+    return {array.ctypes.data for array in arrays}
+
+def count_reused_blocks():
+    return len(free_addresses & list_addresses([np.empty(2000, np.uint8) for _ in range(2000)]))
+
+arrays = [np.empty(2000, np.uint8) for _ in range(1000)]
+free_addresses = list_addresses(arrays[::2])
+del arrays[::2]
+with occupy_free_heap():
+    print(count_reused_blocks())
+print(count_reused_blocks())
+"""
+    occupied_count, released_count = map(
+        int, subprocess.check_output([sys.executable, "-c", program]).split()
+    )
+    assert occupied_count == 0
+    assert released_count > 100

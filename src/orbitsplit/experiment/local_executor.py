@@ -35,7 +35,7 @@ SERVER_ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": "1073741824",
     "MALLOC_MMAP_THRESHOLD_": "33554432",
     # Cached padding of PyTorch's aligned blocks keeps them from coalescing, so heaps grow.
-    "GLIBC_TUNABLES": "glibc.malloc.tcache_count=0:glibc.malloc.mxfast=0",
+    "GLIBC_TUNABLES": "glibc.malloc.tcache_count=0",
 }
 SHUTDOWN_TIMEOUT_S = 5.0
 # A coordinator that is not stopped may be building a large world or merging a large model, so it

@@ -13,7 +13,6 @@ from orbitsplit.learning import kernels
 from orbitsplit.learning.codecs import Float32ActivationCodec, Uint8ActivationCodec
 from orbitsplit.learning.layout import Buffer, FloatArray, format_tensors, parse_tensors
 from orbitsplit.learning.losses import Evaluation, compute_evaluation
-from orbitsplit.learning.memory import release_free_memory
 from orbitsplit.learning.merge import Update, build_merger
 from orbitsplit.learning.models import build_split_model
 from orbitsplit.learning.sessions import BackSession, FrontSession, TrainingSetup
@@ -146,7 +145,6 @@ def build_learner(
         relay_count = build_relays(scenario).count
     learner = Learner(scenario, dataset, partition, relay_count)
     learner.check_training()
-    release_free_memory()  # Forked processes would copy these pages before reusing them.
     return learner
 
 

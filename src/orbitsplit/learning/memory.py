@@ -1,15 +1,22 @@
-"""Returns a relay's heap to the system between rounds, if training has enlarged it much.
+"""Limits the heap that each of a job's hundreds of processes holds. It requires glibc.
 
-A job's processes keep freed memory, so that no step faults its buffers in again. But each of
-hundreds of relays would then hold its peak, although only a few train at a time.
+A job's processes keep freed memory, so that no step faults its buffers in again. But every relay
+would then hold its peak, although only some train at a time.
 """
 
+import contextlib
 import ctypes
 import mmap
 import os
+from collections.abc import Iterator
 
 MAX_RETAINED_BYTE_COUNT = 12 << 20
-_trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", lambda padding: 0)  # only in glibc
+_FILLER_BYTE_COUNTS = (65536, 4096, 1024, 256, 64, 24)
+
+_libc = ctypes.CDLL(None)
+_is_glibc = hasattr(_libc, "malloc_trim")
+_libc.malloc.restype = _libc.sbrk.restype = ctypes.c_size_t
+_libc.malloc.argtypes = _libc.sbrk.argtypes = _libc.free.argtypes = [ctypes.c_size_t]
 
 
 def read_anonymous_memory() -> int:
@@ -22,12 +29,28 @@ def read_anonymous_memory() -> int:
     return (int(resident_count) - int(shared_count)) * mmap.PAGESIZE
 
 
-def release_free_memory() -> None:
-    """Return the heap's free pages to the system."""
-    _trim_heap(ctypes.c_size_t(0))
-
-
 def limit_memory_growth(initial_byte_count: int) -> None:
     """Release free memory if the process has grown much since `read_anonymous_memory`."""
-    if read_anonymous_memory() - initial_byte_count > MAX_RETAINED_BYTE_COUNT:
-        release_free_memory()
+    if _is_glibc and read_anonymous_memory() - initial_byte_count > MAX_RETAINED_BYTE_COUNT:
+        _libc.malloc_trim(ctypes.c_size_t(0))
+
+
+@contextlib.contextmanager
+def occupy_free_heap() -> Iterator[None]:
+    """Allocate the heap's free blocks for the duration, in which to fork.
+
+    A child then allocates from new pages, instead of copying an inherited page for each block.
+    """
+    addresses = []
+    if _is_glibc:
+        _libc.malloc_trim(ctypes.c_size_t(0))
+        heap_end = _libc.sbrk(0)
+        for byte_count in _FILLER_BYTE_COUNTS:
+            addresses.append(_libc.malloc(byte_count))
+            while 0 < addresses[-1] < heap_end - byte_count:
+                addresses.append(_libc.malloc(byte_count))
+    try:
+        yield
+    finally:
+        for address in addresses:
+            _libc.free(address)

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import numpy as np
 
+from orbitsplit.learning.memory import occupy_free_heap
 from orbitsplit.runtime.assignment import Assignment, AssignmentFile
 from orbitsplit.runtime.forking import ChildTable
 from orbitsplit.runtime.host import CommandLog
@@ -66,9 +67,10 @@ class HostPool:
     ) -> list[socket.socket]:
         streams, self.idle_streams = self.idle_streams, []
         if not streams:
-            return self.children.start_children(
-                hosts, partial(self._serve_jobs, assignment, command_log)
-            )
+            with occupy_free_heap():
+                return self.children.start_children(
+                    hosts, partial(self._serve_jobs, assignment, command_log)
+                )
         self._file.write_assignment(assignment)
         for stream in streams:
             with contextlib.suppress(ConnectionError):  # the job replaces a host that has died
