@@ -167,6 +167,23 @@ def test_no_round_is_handed_off_without_handoff(run_tiny, reference_run):
     assert set(list_handed_off_counts(run_tiny("run", "round.handoff=false"))) == {0}
 
 
+def test_memory_levels_off_and_disk_is_near_the_plan(start_command, tiny_scenario_path, tmp_path):
+    arguments = (tiny_scenario_path, "--set=stop.max_versions=200")
+    costs = json.loads(start_command("plan", *arguments, "--json").expect_exit(0).stdout)["costs"]
+    directory = tmp_path / "run"
+    options = ("--output", directory, "--processes=1", "--no-verify", "--no-report")
+    command = start_command("run", *arguments, *options)
+    byte_counts = []
+    for version in (60, 180):
+        command.wait_for_version(directory, version)
+        byte_counts.append(sum(process.memory_info().rss for process in command.list_descendants()))
+    command.expect_exit(0)
+    assert byte_counts[1] < 1.1 * byte_counts[0]
+    assert byte_counts[1] < costs["memory_byte_count"]
+    disk_byte_count = sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+    assert 0.5 < costs["disk_byte_count"] / disk_byte_count < 2
+
+
 def test_always_connected_relays_miss_no_version(run_tiny):
     def count_contributions(run):
         return [row["contribution_count"] for row in run.metrics[1:5]]

@@ -12,7 +12,7 @@ from orbitsplit.experiment.capacity import (
 from orbitsplit.experiment.executor import JobSize, Task
 
 GIB = 1 << 30
-LAB_SIZE = JobSize(80, 200, 216_900, 312)
+LAB_SIZE = JobSize(80, 200, 216_900, 312, 16_384, 80)
 
 
 def create_task(process_limit=None):

@@ -128,3 +128,19 @@ def test_time_limit_bounds_the_estimated_costs():
     short_costs = preview_small_scenario({"stop.max_time_s": 1000})["costs"]
     assert (full_costs["version_count"], short_costs["version_count"]) == (20, 3)
     assert short_costs["disk_byte_count"] < full_costs["disk_byte_count"]
+
+
+def test_larger_batches_and_pytorch_layers_raise_the_estimated_costs(tmp_path):
+    (tmp_path / "model.py").write_text(
+        "from torch import nn\n"
+        "def create_model(shape, class_count):\n"
+        "    front = nn.Sequential(nn.Conv2d(1, 4, 3, 2, 1), nn.GELU())\n"
+        "    return nn.Sequential(front, nn.Flatten(), nn.Linear(64, class_count))\n"
+    )
+    large_batches = {"training.batch_size": 1024}
+    pytorch_layers = large_batches | {"model.factory": f"{tmp_path}/model.py:create_model"}
+    small, large, pytorch = (
+        preview_small_scenario(overrides)["costs"]["memory_byte_count"]
+        for overrides in ({}, large_batches, pytorch_layers)
+    )
+    assert small < large < pytorch

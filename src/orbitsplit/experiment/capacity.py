@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.experiment.executor import Task
+from orbitsplit.scenario import Scenario
 
 MAX_PROCESS_COUNT = 1000
 LAUNCHER_PROCESS_COUNT = 2  # The launcher and the fork server.
@@ -18,7 +19,10 @@ JOBS_PER_CORE = 3
 
 MIB = 1 << 20
 TASK_BYTE_COUNT = 300 * MIB
-PROCESS_BYTE_COUNT = 10 * MIB
+# journal/plan-estimates.md has the runs to which these were fitted.
+PROCESS_BYTE_COUNT = 7 * MIB
+ACTIVATION_COPIES_PER_STEP = 3
+PYTORCH_ACTIVATION_COPIES_PER_STEP = 8
 MODEL_COPIES_PER_NODE = 12
 USABLE_MEMORY_FRACTION = 0.85
 
@@ -38,6 +42,10 @@ def limit_process_count(process_limit: int | None) -> int:
     return min(process_limit or MAX_NODE_PROCESS_COUNT, MAX_NODE_PROCESS_COUNT)
 
 
+def count_step_clips(scenario: Scenario) -> int:
+    return scenario.training.sensors_per_round * scenario.training.batch_size
+
+
 def estimate_resources(task: Task, machine: Resources, is_finishing: bool = False) -> Resources:
     """Return what `task` occupies. A finishing job's node processes have already exited."""
     if task.kind != "job":
@@ -49,11 +57,16 @@ def estimate_resources(task: Task, machine: Resources, is_finishing: bool = Fals
     size = task.size
     process_count = min(limit_process_count(task.process_limit), size.default_process_count)
     model_count = MODEL_COPIES_PER_NODE * (size.satellite_count + size.relay_count)
+    copy_count = (
+        PYTORCH_ACTIVATION_COPIES_PER_STEP if size.uses_pytorch else ACTIVATION_COPIES_PER_STEP
+    )
+    step_byte_count = copy_count * size.step_clip_count * size.activation_byte_count
     return Resources(
         process_count + JOB_SERVICE_PROCESS_COUNT,
         max(1.0, min(process_count, size.relay_count, machine.core_count) / JOBS_PER_CORE),
         TASK_BYTE_COUNT
         + process_count * PROCESS_BYTE_COUNT
+        + min(process_count, size.relay_count) * step_byte_count
         + model_count * size.version_byte_count,
     )
 

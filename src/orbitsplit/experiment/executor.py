@@ -15,6 +15,9 @@ class JobSize(msgspec.Struct, frozen=True):
     relay_count: int
     version_byte_count: int
     default_process_count: int
+    activation_byte_count: int = 0  # of one clip at the cut, in float32
+    step_clip_count: int = 0  # in one step of a relay
+    uses_pytorch: bool = False
 
 
 class Task(msgspec.Struct, frozen=True, kw_only=True):

@@ -9,25 +9,38 @@ from typing import Any
 
 import numpy as np
 
-from orbitsplit.experiment.capacity import estimate_resources, measure_machine
+from orbitsplit.experiment.capacity import (
+    JOB_SERVICE_PROCESS_COUNT,
+    TASK_BYTE_COUNT,
+    count_step_clips,
+    estimate_resources,
+    measure_machine,
+)
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.protocol.timing import LABEL_BYTES, STEP_HEADER_BYTES
 from orbitsplit.runtime.placement import count_default_processes
+from orbitsplit.runtime.storage import CHECKPOINT_PAGE_COUNT, PAGE_BYTES
 from orbitsplit.runtime.world import World
 from orbitsplit.units import to_seconds
 
 # Dense FLOPs of training per core-second.
-NATIVE_FLOPS_PER_S = 150e9
-PYTORCH_FLOPS_PER_S = 45e9
+NATIVE_FLOPS_PER_S = 220e9
+PYTORCH_FLOPS_PER_S = 35e9
 STEP_CPU_S = 200e-6  # one sensor's step, apart from the arithmetic
 CONTRIBUTION_CPU_S = 10e-3  # download, upload, replication and merge
+SATELLITE_CPU_S = 5e-3  # in each version
+SERIAL_FRACTION = 0.2  # of the three costs above
 START_S = 5.0
-PARALLEL_FRACTION = 0.9
+PYTORCH_START_S = 10.0
 
 LOG_BYTES_PER_STEP = 60
 LOG_BYTES_PER_CONTRIBUTION = 3000
 STORED_COPIES_PER_VERSION = 7  # versions/, the int64 sum in audit/, and the archives
-STORED_COPIES_PER_SATELLITE = 5
+STORED_COPIES_PER_JOB = 40  # the replicas' records
+DATABASE_BYTES = 40 * 1024
+# Until the end of the job compacts it, a node's database also has a write-ahead log and free pages.
+WRITE_AHEAD_LOG_BYTES = PAGE_BYTES * CHECKPOINT_PAGE_COUNT
+WORKING_COPIES_PER_NODE = 4
 
 
 def estimate_traffic(world: World) -> dict[str, int]:
@@ -49,62 +62,94 @@ def estimate_traffic(world: World) -> dict[str, int]:
     }
 
 
+def measure_job_size(world: World) -> JobSize:
+    names, model = world.names, world.learner.describe()
+    return JobSize(
+        satellite_count=names.satellite_count,
+        relay_count=names.relay_count,
+        version_byte_count=len(world.learner.initial_version),
+        default_process_count=count_default_processes(names.satellite_count, names.relay_count),
+        activation_byte_count=4 * math.prod(model["activation_shape"]),
+        step_clip_count=count_step_clips(world.scenario),
+        uses_pytorch="torch" in model["front_stages"] + model["back_stages"],
+    )
+
+
 def estimate_costs(world: World) -> dict[str, Any]:
     """Return the costs of a job that runs to its limit, with every relay in every version."""
-    scenario, names, model = world.scenario, world.names, world.learner.describe()
+    scenario, size, machine = world.scenario, measure_job_size(world), measure_machine()
     version_count = scenario.stop.max_versions
     if scenario.stop.max_time_s is not None:
         round_count = math.ceil(scenario.stop.max_time_s / to_seconds(world.timing.round_us))
         version_count = min(version_count, round_count)
-    is_central = scenario.training.scheme == "central"
-    step_count = _count_selected_sensors(world) * scenario.training.steps_per_round
-    clip_flops = model["front_flops_per_clip"] + model["back_flops_per_clip"]
-    # An evaluation has no backward pass, which leaves a third of the FLOPs.
-    clip_count = step_count * scenario.training.batch_size + len(world.dataset.test_labels) / 3
-    is_native = not model["kernel"].startswith("pytorch")
-    cpu_s = clip_count * clip_flops / (NATIVE_FLOPS_PER_S if is_native else PYTORCH_FLOPS_PER_S)
-
-    version_bytes = len(world.learner.initial_version)
-    size = JobSize(
-        satellite_count=names.satellite_count,
-        relay_count=names.relay_count,
-        version_byte_count=version_bytes,
-        default_process_count=count_default_processes(names.satellite_count, names.relay_count),
-    )
-    machine = measure_machine()
-    task = Task(
-        kind="job",
-        directory="",
-        cache_directory="",
-        hang_timeout_s=scenario.runtime.hang_timeout_s,
-        process_limit=1 if is_central else None,
-        size=size,
-    )
-    process_count, _, memory_bytes = estimate_resources(task, machine)
-    memory_bytes += world.dataset.train_images.nbytes + world.dataset.test_images.nbytes
-    disk_bytes = version_count * version_bytes
-    if not is_central:
-        cpu_s += step_count * STEP_CPU_S + names.relay_count * CONTRIBUTION_CPU_S
-        payload_bytes = 2 * version_bytes if scenario.record.payloads else 0
-        disk_bytes *= STORED_COPIES_PER_VERSION
-        disk_bytes += version_count * step_count * LOG_BYTES_PER_STEP
-        disk_bytes += (
-            version_count * names.relay_count * (LOG_BYTES_PER_CONTRIBUTION + payload_bytes)
+    arithmetic_s, protocol_s = _estimate_version_cpu_s(world, size)
+    if scenario.training.scheme == "central":
+        process_count, memory_bytes = JOB_SERVICE_PROCESS_COUNT, TASK_BYTE_COUNT
+        core_count, protocol_s = 1, 0.0
+        disk_bytes = peak_disk_bytes = (version_count + 1) * size.version_byte_count
+    else:
+        task = Task(
+            kind="job",
+            directory="",
+            cache_directory="",
+            hang_timeout_s=scenario.runtime.hang_timeout_s,
+            size=size,
         )
-        disk_bytes += names.satellite_count * STORED_COPIES_PER_SATELLITE * version_bytes
-        disk_bytes += names.relay_count * world.learner.update_byte_count
-    core_count = 1 if is_central else min(machine.core_count, names.relay_count)
-    version_s = cpu_s * (1 - PARALLEL_FRACTION + PARALLEL_FRACTION / core_count)
+        process_count, _, memory_bytes = estimate_resources(task, machine)
+        core_count = min(int(machine.core_count), size.relay_count)
+        disk_bytes, peak_disk_bytes = _estimate_disk_bytes(world, size, version_count)
+    memory_bytes += world.dataset.train_images.nbytes + world.dataset.test_images.nbytes
+    cpu_s, serial_s = arithmetic_s + protocol_s, SERIAL_FRACTION * protocol_s
+    version_s = serial_s + (cpu_s - serial_s) / core_count
+    start_s = PYTORCH_START_S if size.uses_pytorch else START_S
     return {
         "version_count": version_count,
         "process_count": process_count,
-        "core_count": int(machine.core_count),
+        "core_count": core_count,
         "memory_byte_count": memory_bytes,
         "disk_byte_count": disk_bytes,
+        "peak_disk_byte_count": peak_disk_bytes,
         "cpu_time_per_version_s": round(cpu_s, 3),
         "wall_time_per_version_s": round(version_s, 3),
-        "wall_time_s": round(START_S + version_count * version_s, 1),
+        "wall_time_s": round(start_s + version_count * version_s, 1),
     }
+
+
+def _estimate_version_cpu_s(world: World, size: JobSize) -> tuple[float, float]:
+    """Return the core-seconds of one version's arithmetic, and those of its protocol."""
+    model, step_count = world.learner.describe(), _count_steps(world)
+    clip_flops = model["front_flops_per_clip"] + model["back_flops_per_clip"]
+    # An evaluation has no backward pass, which leaves a third of the FLOPs.
+    clip_count = step_count * world.scenario.training.batch_size
+    flop_count = (clip_count + len(world.dataset.test_labels) / 3) * clip_flops
+    return (
+        flop_count / (PYTORCH_FLOPS_PER_S if size.uses_pytorch else NATIVE_FLOPS_PER_S),
+        step_count * STEP_CPU_S
+        + size.relay_count * CONTRIBUTION_CPU_S
+        + size.satellite_count * SATELLITE_CPU_S,
+    )
+
+
+def _estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tuple[int, int]:
+    """Return the size of the run directory at the job's end, and its peak before that."""
+    model_bytes, node_count = size.version_byte_count, size.satellite_count + size.relay_count
+    payload_bytes = 4 * model_bytes if world.scenario.record.payloads else 0  # float64, twice
+    version_bytes = (
+        STORED_COPIES_PER_VERSION * model_bytes
+        + _count_steps(world) * LOG_BYTES_PER_STEP
+        + size.relay_count * (LOG_BYTES_PER_CONTRIBUTION + payload_bytes)
+    )
+    final_bytes = version_count * version_bytes + STORED_COPIES_PER_JOB * model_bytes
+    final_bytes += node_count * DATABASE_BYTES
+    working_bytes = min(
+        version_count * (model_bytes + PAGE_BYTES),
+        WRITE_AHEAD_LOG_BYTES + WORKING_COPIES_PER_NODE * model_bytes,
+    )
+    return final_bytes, final_bytes + node_count * working_bytes
+
+
+def _count_steps(world: World) -> int:
+    return _count_selected_sensors(world) * world.scenario.training.steps_per_round
 
 
 def _count_selected_sensors(world: World) -> int:

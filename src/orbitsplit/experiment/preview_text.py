@@ -172,11 +172,16 @@ def _list_costs(costs: dict[str, Any]) -> _Lines:
             "Memory",
             f"{format_bytes(costs['memory_byte_count'])} with {costs['process_count']} processes",
         ),
-        ("Disk", f"{format_bytes(costs['disk_byte_count'])} for {costs['version_count']} versions"),
+        (
+            "Disk",
+            f"{format_bytes(costs['disk_byte_count'])} for {costs['version_count']} versions; "
+            f"{format_bytes(costs['peak_disk_byte_count'])} while the job runs",
+        ),
         (
             "Wall time",
             f"{format_duration(costs['wall_time_s'])} for {costs['version_count']} versions on "
-            f"{costs['core_count']} cores ({format_duration(costs['wall_time_per_version_s'])} each)",
+            f"{_format_count(costs['core_count'], 'core')} "
+            f"({format_duration(costs['wall_time_per_version_s'])} each)",
         ),
     ]
 

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.capacity import count_step_clips
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
 from orbitsplit.experiment.output_directory import (
@@ -210,7 +211,11 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[Job]) -> None:
         model_size = sizes.get(_encode_tables(job, MODEL_TABLES))
         if node_size and model_size:  # A job of unknown size runs alone.
             job.size = msgspec.structs.replace(
-                node_size, version_byte_count=model_size.version_byte_count
+                node_size,
+                version_byte_count=model_size.version_byte_count,
+                activation_byte_count=model_size.activation_byte_count,
+                step_clip_count=count_step_clips(job.scenario),
+                uses_pytorch=model_size.uses_pytorch,
             )
 
 

@@ -11,9 +11,10 @@ import msgspec
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import limit_process_count
-from orbitsplit.experiment.executor import JobSize, Task, TaskResult
-from orbitsplit.experiment.job import count_default_processes, execute_job
+from orbitsplit.experiment.executor import Task, TaskResult
+from orbitsplit.experiment.job import execute_job
 from orbitsplit.experiment.output_directory import PLAN_FILE_NAME, SCENARIO_FILE_NAME, write_json
+from orbitsplit.experiment.preview_costs import measure_job_size
 from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.learning import kernels
 from orbitsplit.runtime.cluster.agent_pool import AgentGroup
@@ -69,7 +70,8 @@ def _dispatch_task(task: Task, pool: HostPool) -> TaskResult:
     # Jobs do not need the checker or Matplotlib, so only their own tasks import them.
     match task.kind:
         case "check":
-            size = _measure_job(task)
+            world = build_world(_load_task_scenario(task), Path(task.cache_directory))
+            size = measure_job_size(world)
         case "plan":
             from orbitsplit.experiment.preview import preview_scenario
 
@@ -89,17 +91,6 @@ def _dispatch_task(task: Task, pool: HostPool) -> TaskResult:
 
 def _load_task_scenario(task: Task) -> Scenario:
     return load_scenario(Path(task.directory) / SCENARIO_FILE_NAME)
-
-
-def _measure_job(task: Task) -> JobSize:
-    world = build_world(_load_task_scenario(task), Path(task.cache_directory))
-    satellite_count, relay_count = world.plan.satellite_count, world.relays.count
-    return JobSize(
-        satellite_count=satellite_count,
-        relay_count=relay_count,
-        version_byte_count=len(world.learner.initial_version),
-        default_process_count=count_default_processes(satellite_count, relay_count),
-    )
 
 
 def _execute_job_task(task: Task, pool: HostPool) -> None:
