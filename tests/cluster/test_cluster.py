@@ -89,7 +89,7 @@ def test_job_survives_the_aggregators_machine(cluster, scenario_path, tmp_path, 
     kill_tree(cluster.find_worker(find_aggregator_pid(status)).pid, signal_number)
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     summary = read_json(tmp_path / "run/summary.json")
-    assert summary["unplanned_faults"]
+    assert "empty" in {fault["disk"] for fault in summary["unplanned_faults"]}
     assert summary["cold_start_count"] == 0
     assert summary["lost_machine_count"] == 1
 

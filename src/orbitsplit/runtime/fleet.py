@@ -26,8 +26,8 @@ class Fleet(Protocol):
     def kill_processes(self, time_us: int, nodes: Collection[int]) -> None:
         """SIGKILL and replace each process that hosts nothing but one of `nodes`."""
 
-    def replace_dead_hosts(self, time_us: int) -> list[NodeRanges]:
-        """Replace the hosts that died unplanned, and return the nodes of each."""
+    def replace_dead_hosts(self, time_us: int) -> list[tuple[NodeRanges, str]]:
+        """Replace the hosts that died unplanned. Return each fault's nodes, and their disks' state."""
 
     def describe_processes(self) -> list[dict[str, Any]]: ...
 
@@ -63,7 +63,7 @@ class LocalFleet:
     def kill_processes(self, time_us: int, nodes: Collection[int]) -> None:
         """No node has a process of its own."""
 
-    def replace_dead_hosts(self, time_us: int) -> list[NodeRanges]:
+    def replace_dead_hosts(self, time_us: int) -> list[tuple[NodeRanges, str]]:
         return []
 
     def describe_processes(self) -> list[dict[str, Any]]:

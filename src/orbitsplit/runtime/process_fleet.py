@@ -100,7 +100,7 @@ class ProcessFleet:
             self.apply_commands(time_us, [])  # what is due by now is stored and sent
             self._replace_hosts([host for host in victims if host in self._connections])
 
-    def replace_dead_hosts(self, time_us: int) -> list[NodeRanges]:
+    def replace_dead_hosts(self, time_us: int) -> list[tuple[NodeRanges, str]]:
         if not self._dead_hosts:
             return []
         self.apply_commands(time_us, [])  # nothing more is on its way to the dead
@@ -108,7 +108,12 @@ class ProcessFleet:
         for tokens in self._tokens:
             tokens[:] = [token for token in tokens if control.get_token_sender(token) not in hosts]
         self._replace_hosts(hosts)
-        return [self._placement.list_ranges(host) for host in hosts]
+        moved_hosts = self._spawner.take_moved_hosts()
+        ranges = {host: self._placement.list_ranges(host) for host in hosts}
+        # A lost machine's hosts are one fault, which also saves a barrier for each.
+        erased = sorted(entry for host in hosts if host in moved_hosts for entry in ranges[host])
+        faults = [(ranges[host], "intact") for host in hosts if host not in moved_hosts]
+        return [*faults, (erased, "empty")] if erased else faults
 
     def describe_processes(self) -> list[dict[str, Any]]:
         return self._spawner.describe_processes()

@@ -227,8 +227,8 @@ class Simulation:
         """Treat the nodes of each host that died as crashed. Return whether there was one."""
         time_us = self.now_us + self._timing.slot_us
         dead_hosts = self._fleet.replace_dead_hosts(time_us)
-        for ranges in dead_hosts:
-            self.crash_unplanned(list(control.unpack_nodes(ranges)))
+        for ranges, disk in dead_hosts:
+            self.crash_unplanned(list(control.unpack_nodes(ranges)), disk)
         return bool(dead_hosts)
 
     def crash_unplanned(self, nodes: list[int], disk: str = "intact") -> None:

@@ -21,6 +21,9 @@ class Spawner(Protocol):
 
     def list_stopped_hosts(self) -> list[int]: ...
 
+    def take_moved_hosts(self) -> set[int]:
+        """Return the hosts that have restarted on another machine since the last call."""
+
     def describe_processes(self) -> list[dict[str, Any]]: ...
 
     def close(self) -> None: ...
@@ -50,6 +53,9 @@ class ForkSpawner:
 
     def list_stopped_hosts(self) -> list[int]:
         return self._pool.children.list_stopped()
+
+    def take_moved_hosts(self) -> set[int]:
+        return set()
 
     def describe_processes(self) -> list[dict[str, Any]]:
         return [self._descriptions[host] for host in sorted(self._descriptions)]

@@ -39,6 +39,7 @@ class ClusterSpawner:
         self._endpoints: dict[int, frames.Endpoint] = {}
         self._connections: dict[int, tuple[socket.socket, Connection]] = {}  # control and logs
         self._descriptions: dict[int, dict[str, Any]] = {}
+        self._moved_hosts: set[int] = set()
         self._agents = agents = AgentPool(group, self._timeout_s, self._fence_machine)
         self._disks = ClusterDisks(run_directory, agents)
         self._disks.collect_inherited()
@@ -75,6 +76,10 @@ class ClusterSpawner:
         replies = self._agents.call_all(frames.ListStopped(), list[int], self._timeout_s)
         lost = [host for host in self._connections if not self._is_reachable(host)]
         return lost + [host for hosts in replies.values() for host in hosts]
+
+    def take_moved_hosts(self) -> set[int]:
+        hosts, self._moved_hosts = self._moved_hosts, set()
+        return hosts
 
     def describe_processes(self) -> list[dict[str, Any]]:
         return [self._descriptions[host] for host in sorted(self._connections)]
@@ -125,6 +130,8 @@ class ClusterSpawner:
         for host in hosts:
             if not self._agents.is_live(self._machines[host]):
                 self._machine_placement.move_host(host, self._agents.list_live_machines())
+                if host in self._descriptions:  # it has run before
+                    self._moved_hosts.add(host)
         placement, hosts_by_machine = self.placement, self._group_hosts(hosts)
         requests = {
             machine: frames.StartHosts(
