@@ -29,7 +29,7 @@ def create_model(input_shape: tuple[int, int, int], class_count: int) -> nn.Sequ
     """Return the model for clips of `input_shape`: channels, height and width."""
     channel_count, height, width = input_shape
     return nn.Sequential(
-        # This block matches the native kernel; the other layers run in PyTorch.
+        # This block matches a native kernel. Layers that match none run in PyTorch.
         nn.Sequential(nn.Conv2d(channel_count, 16, 3, padding=1), nn.ReLU(), nn.MaxPool2d(2)),
         nn.Sequential(
             nn.Conv2d(16, 32, 3, padding=1, bias=False),
