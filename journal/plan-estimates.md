@@ -17,9 +17,9 @@ wildlife30 with one change each. Each cell is: measured / first estimate / prese
 | Default (12) | 4.1 / 4.1 / 3.9 | 23 / 31 / 26 | 51 / 154 / 49 |
 | Default on 2 cores (3) | 3.9 / 4.1 / 3.9 | 20 and 29 / 22 / 19 | 28 / 131 / 27 |
 | 256 hidden units (3) | 6.9 / 7.1 / 6.9 | 16 / 12 / 10 | 90 / 698 / 82 |
-| 10 steps of batch 16 (3) | 5.2 / 4.1 / 4.6 | 13 / 29 / 19 | 29 / 133 / 29 |
+| 10 steps of batch 16 (3) | 5.2 / 4.1 / 4.7 | 13 / 29 / 19 | 29 / 133 / 29 |
 | Batch 64 (2) | 7.5 / 4.1 / 9.0 | 17 / 28 / 16 | 22 / 129 / 24 |
-| `examples/model.py`, in PyTorch (3) | 4.9 / 3.9 / 4.9 | 29 / 11 / 24 | 24 / 96 / 23 |
+| `examples/model.py`, in PyTorch (3) | 4.9 / 3.9 / 5.0 | 29 / 11 / 24 | 24 / 96 / 23 |
 | The same, batch 32 (2) | 10.9 / 3.9 / 10.8 | 41 / 17 / 40 | 19 / 94 / 21 |
 | Central (4) | 0.2 / 1.1 / 0.4 | 13 / 31 / 23 | 2 / 1 / 1 |
 | Ten times the fleet (3) | 16.0 / 17.8 / 18.5 | 67 / 69 / 61 | 162 / 2,085 / 184 |
@@ -30,7 +30,7 @@ wildlife30 with one change each. Each cell is: measured / first estimate / prese
 
 - Memory ignored activations. At batch 64 it was 12.7 GiB, and 25.3 GiB for the PyTorch model at batch 32,
   so a sweep could start six times too many jobs. Relays then began to release their heaps between rounds,
-  and the table and the constants are from after that change.
+  and the memory column and the constants are from after that change.
 - A model with one native layer counted as native. Any PyTorch stage now selects the slower rate.
 - A tenth of all work counted as serial. Only the protocol has a serial part; arithmetic has none.
 - One disk figure was between two real ones. Write-ahead logs make the running default job 11 times larger
@@ -38,6 +38,6 @@ wildlife30 with one change each. Each cell is: measured / first estimate / prese
 
 ## Limits
 
-The wall time assumes idle cores: with other programs on the same cores it was up to 4 times longer. Nothing
+The wall times above are from runs in which the cores were otherwise idle. With other programs on the same cores it was up to 4 times longer. Nothing
 was measured above 8 cores. Over 200 versions in 32 processes, memory rose from 1.36 GiB at about a sixth of
 the job to 1.59 GiB at its end.
