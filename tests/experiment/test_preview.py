@@ -72,7 +72,7 @@ def test_coverage_and_wait_follow_from_a_contact_plan(tmp_path):
     assert preview["waits"]["relays_over_staleness_limit"] == []
     # A start in the first 200 s of a gap has no contact within W.
     assert preview["three_window_promise"]["eligible_fraction"] == pytest.approx(0.8, abs=0.02)
-    assert "the contact plan ends at 12,000 s" in preview["warnings"][0]
+    assert "the contact plan ends at 11,400 s" in preview["warnings"][0]  # the last pass
 
 
 def test_slow_relay_is_listed_and_an_unserved_one_is_warned_of(tmp_path):

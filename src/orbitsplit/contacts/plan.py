@@ -72,6 +72,13 @@ class ContactPlan:
         source = self.blocks.source
         return int(source.contacts["end_us"].max()) if isinstance(source, TableSource) else None
 
+    def get_coverage_end_us(self) -> int | None:
+        """Return the end of a plan file's last uplink, or None if the plan has no end."""
+        source = self.blocks.source
+        if not isinstance(source, TableSource):
+            return None
+        return int(select_uplinks(source.contacts, self.satellite_count)["end_us"].max())
+
     def prepare(self, until_us: int) -> None:
         """Compute the plan through `until_us`, so that other processes find it in the cache."""
         while self._prepared_block_count * BLOCK_US <= until_us:
@@ -123,6 +130,18 @@ class ContactPlan:
                 if region_pass.end_us > start_us and earliest_us <= region_pass.start_us < end_us
             ]
         return passes
+
+    def list_ground_contacts(self, start_us: int, end_us: int) -> Rows:
+        """Return the uplinks and downlinks that overlap the range."""
+        batches = []
+        for index in range(start_us // BLOCK_US, (end_us - 1) // BLOCK_US + 1):
+            contacts = self.blocks.get_block(index).contacts
+            is_ground = (
+                np.maximum(contacts["source"], contacts["destination"]) >= self.satellite_count
+            )
+            batches.append(select_overlapping(select_rows(contacts, is_ground), start_us, end_us))
+        contacts = concatenate_contacts(batches)
+        return merge_overlapping(contacts) if len(contacts) else contacts
 
     def find_components(self, time_us: int) -> list[list[int]]:
         """Return the sets of satellites that crosslinks connect at `time_us`, largest first."""

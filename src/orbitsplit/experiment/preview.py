@@ -10,6 +10,7 @@ from orbitsplit.experiment.preview_contacts import (
     RelayCycles,
     choose_horizon_us,
     estimate_cycles,
+    find_tight_period,
     load_contacts,
     summarize_crosslinks,
     summarize_passes,
@@ -112,6 +113,13 @@ def _assess_promise(
             f"(the fastest needs {fastest}); raise the rates in [links], lower "
             "training.steps_per_round or use a smaller model"
         )
+    elif period_s := find_tight_period(world):
+        reasons.append(
+            f"if a round closes between {period_s[0]:,.0f} s and {period_s[1]:,.0f} s, the next "
+            f"version can be late: fetch, training, upload and fetch fit 3W = {3 * window_s:,.0f} s, "
+            "but leave no time for requests, the commit or stale work; add satellites, lower "
+            "constellation.min_elevation_deg, raise the rates in [links] or shorten the training"
+        )
     return {
         "feasible": not reasons,
         "reasons": reasons,
@@ -156,7 +164,7 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
         )
     if unheld := preview["skew"]["unheld_classes"]:
         warnings.append(f"no sensor holds {len(unheld)} of the species, first {unheld[0]!r}")
-    end_us = world.plan.get_end_us()
+    end_us = world.plan.get_coverage_end_us()
     if end_us is not None and end_us < preview["costs"]["version_count"] * world.timing.round_us:
         warnings.append(
             f"the contact plan ends at {to_seconds(end_us):,.0f} s, after at most "

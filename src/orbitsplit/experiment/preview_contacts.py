@@ -1,7 +1,6 @@
 """What the planned contacts allow: passes, coverage, crosslinks and each relay's cycle.
 
-Transfers resume in the next contact, so a relay's link is described by the cumulative bytes that
-it can carry. Faults, losses and control traffic are ignored.
+Faults, losses and control traffic are ignored.
 """
 
 from dataclasses import dataclass
@@ -10,10 +9,12 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.contacts.blocks import BLOCK_US
+from orbitsplit.contacts.capacity import GroundLinks
 from orbitsplit.contacts.graph import find_components
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.rows import Rows, concatenate_contacts, select_rows
-from orbitsplit.fleet.geodesy import FloatArray, IntArray
+from orbitsplit.fleet.geodesy import FloatArray
+from orbitsplit.protocol.closing import compute_forecast
 from orbitsplit.runtime.world import World
 from orbitsplit.units import SECOND_US, to_seconds
 
@@ -22,6 +23,8 @@ MAX_CONTACT_COUNT = 1_500_000  # shortens the horizon of a large fleet
 MIN_HORIZON_WINDOW_COUNT = 12
 CROSSLINK_SAMPLE_COUNT = 48
 START_SAMPLE_COUNT = 1500
+MAX_FORECAST_RELAY_WINDOW_COUNT = 20_000  # relays times pass windows; about 1 s of CPU
+MAX_AVOIDED_WINDOW_FRACTION = 0.25
 
 
 @dataclass(frozen=True)
@@ -36,75 +39,50 @@ class RelayCycles:
     eligible_interval_fraction: float  # and one of those completes its cycle within 3W
 
 
-class _Capacity:
-    """The bytes that one relay's link can carry from time 0 on."""
-
-    def __init__(self, edges_s: FloatArray, rates: FloatArray) -> None:
-        """`rates[i]` is in bytes per second, between `edges_s[i]` and `edges_s[i + 1]`."""
-        self._edges_s, self._rates = edges_s, rates
-        self._totals = np.concatenate(([0.0], np.cumsum(rates * np.diff(edges_s))))
-
-    def compute_end_s(self, start_s: FloatArray, byte_count: float) -> FloatArray:
-        """Return when a transfer from each of `start_s` ends, or infinity after the horizon."""
-        totals = np.interp(start_s, self._edges_s, self._totals) + byte_count
-        indices = np.searchsorted(self._totals, totals)
-        end_s = np.full(len(start_s), np.inf)
-        is_finite = indices < len(self._totals)
-        indices, totals = indices[is_finite], totals[is_finite]
-        surplus = self._totals[indices] - totals
-        end_s[is_finite] = self._edges_s[indices] - surplus / self._rates[indices - 1]
-        return end_s
-
-
-class _GroundLinks:
-    """One direction of all relays' contacts."""
-
-    def __init__(
-        self, contacts: Rows, relay_end: str, world: World, budget_kbit_s: float, horizon_us: int
-    ) -> None:
-        first_relay = world.plan.satellite_count
-        contacts = select_rows(contacts, contacts[relay_end] >= first_relay)
-        contacts = select_rows(contacts, np.argsort(contacts[relay_end], kind="stable"))
-        nodes = np.arange(first_relay, first_relay + world.relays.count + 1)
-        self._offsets = np.searchsorted(contacts[relay_end], nodes)
-        self._horizon_s = to_seconds(horizon_us)
-        start_us, end_us = contacts["start_us"], contacts["end_us"].clip(max=horizon_us)
-        self._start_s, self._end_s = start_us / SECOND_US, end_us / SECOND_US
-        self._rates = contacts["kbit_s"].clip(max=budget_kbit_s) * 125
-        satellites = contacts["destination" if relay_end == "source" else "source"]
-        user_counts = _count_concurrent(satellites.astype(np.int64), start_us, end_us, horizon_us)
-        self._shared_rates = budget_kbit_s * 125 / user_counts
-
-    def build_capacities(self, relay: int) -> tuple[_Capacity, _Capacity]:
-        """Return the relay's capacity on idle links, and with an equal share of each budget."""
-        rows = slice(self._offsets[relay], self._offsets[relay + 1])
-        edges_s, contact_counts = self._sum_open_contacts(rows, np.ones(rows.stop - rows.start))
-        # A relay uses one gateway at a time, at the mean rate of those in view.
-        rates = self._sum_open_contacts(rows, self._rates[rows])[1] / contact_counts.clip(min=1)
-        rates[contact_counts == 0] = 0
-        shared_rates = self._sum_open_contacts(rows, self._shared_rates[rows])[1].clip(0, rates)
-        return _Capacity(edges_s, rates), _Capacity(edges_s, shared_rates)
-
-    def list_gaps(self, relay: int) -> tuple[FloatArray, FloatArray]:
-        """Return the starts and ends of the times at which the relay has no contact."""
-        rows = slice(self._offsets[relay], self._offsets[relay + 1])
-        edges_s, contact_counts = self._sum_open_contacts(rows, np.ones(rows.stop - rows.start))
-        indices = np.flatnonzero(contact_counts == 0)
-        return edges_s[indices], edges_s[indices + 1]
-
-    def _sum_open_contacts(self, rows: slice, values: FloatArray) -> tuple[FloatArray, FloatArray]:
-        """Return sorted edges, and between them the sum of `values` over the open contacts."""
-        edges_s = np.concatenate(([0], self._start_s[rows], self._end_s[rows], [self._horizon_s]))
-        order = np.argsort(edges_s, kind="stable")
-        return edges_s[order], np.cumsum(np.concatenate(([0], values, -values, [0]))[order])[:-1]
-
-
 def choose_horizon_us(world: World) -> int:
     """Return how much of the plan to examine: what the job can use, within a cost limit."""
     stop, plan = world.scenario.stop, world.plan
     horizon_us = (stop.max_versions + 1) * world.timing.round_us
     if stop.max_time_s is not None:
         horizon_us = min(horizon_us, int(stop.max_time_s * SECOND_US))
+    return _limit_horizon_us(plan, horizon_us)
+
+
+def find_tight_period(world: World) -> tuple[float, float] | None:
+    """Return the first period in which no close leaves the next round enough time, in seconds.
+
+    A close can be moved out of a period that is shorter than `MAX_AVOIDED_WINDOW_FRACTION` of W.
+    """
+    timing, stop = world.timing, world.scenario.stop
+    window_us = timing.pass_window_us
+    horizon_us = min(
+        int(stop.max_time_s * SECOND_US) if stop.max_time_s else MAX_HORIZON_US,
+        window_us * MAX_FORECAST_RELAY_WINDOW_COUNT // world.relays.count,
+    )
+    horizon_us = _limit_horizon_us(world.plan, horizon_us)
+    forecast = compute_forecast(world, 0, horizon_us + 4 * window_us)
+    # Rounds wait for coverage, so the job can last much longer than `choose_horizon_us` assumes.
+    end_s = 0.0
+    for _ in range(stop.max_versions):
+        index = np.searchsorted(forecast.close_s, end_s)
+        if index == len(forecast.close_s):
+            break
+        end_s = max(end_s + to_seconds(timing.round_us), forecast.merge_s[index])
+    # Work on an older version can close the next round, unless it is refused as stale.
+    accepts_stale = world.scenario.round.max_staleness_versions > 0
+    reception_s = forecast.reception_s if accepts_stale else forecast.delayed_reception_s
+    is_tight = reception_s > forecast.deadline_s
+    is_tight &= forecast.close_s < min(end_s, to_seconds(horizon_us))
+    edges_s = forecast.close_s[np.flatnonzero(np.diff(is_tight, prepend=False))].tolist()
+    # Without handoffs, the aggregator's setting forces a close.
+    avoided_fraction = MAX_AVOIDED_WINDOW_FRACTION if world.scenario.round.handoff else 0
+    for first_s, last_s in zip(edges_s[::2], edges_s[1::2], strict=True):
+        if first_s == 0 or last_s - first_s > avoided_fraction * to_seconds(window_us):
+            return first_s, last_s
+    return None
+
+
+def _limit_horizon_us(plan: ContactPlan, horizon_us: int) -> int:
     block_count = MAX_CONTACT_COUNT // max(len(plan.blocks.get_block(0).contacts), 1)
     horizon_us = max(
         min(horizon_us, block_count * BLOCK_US), MIN_HORIZON_WINDOW_COUNT * plan.pass_window_us
@@ -151,9 +129,10 @@ def summarize_crosslinks(contacts: Rows, plan: ContactPlan, horizon_us: int) -> 
 
 def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycles:
     links, learner, relay_count = world.scenario.links, world.learner, world.relays.count
-    uplinks = _GroundLinks(contacts, "source", world, links.satellite_uplink_kbit_s, horizon_us)
-    downlinks = _GroundLinks(
-        contacts, "destination", world, links.satellite_downlink_kbit_s, horizon_us
+    nodes = range(world.plan.satellite_count, world.plan.satellite_count + relay_count)
+    uplinks = GroundLinks(contacts, "source", nodes, links.satellite_uplink_kbit_s, horizon_us)
+    downlinks = GroundLinks(
+        contacts, "destination", nodes, links.satellite_downlink_kbit_s, horizon_us
     )
     version_bytes, update_bytes = len(learner.initial_version), learner.update_byte_count
     horizon_s, window_s = to_seconds(horizon_us), to_seconds(world.timing.pass_window_us)
@@ -162,8 +141,9 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
     covered_counts, has_cycle = np.zeros(len(start_s)), np.zeros(len(start_s), dtype=bool)
     columns = np.empty((4, relay_count))
     for relay in range(relay_count):
-        uplink, shared_uplink = uplinks.build_capacities(relay)
-        downlink, shared_downlink = downlinks.build_capacities(relay)
+        uplink, downlink = uplinks.build_capacity(relay), downlinks.build_capacity(relay)
+        shared_uplink = uplinks.build_capacity(relay, is_shared=True)
+        shared_downlink = downlinks.build_capacity(relay, is_shared=True)
         trained_s = downlink.compute_end_s(start_s, version_bytes) + training_s
         uploaded_s = uplink.compute_end_s(trained_s, update_bytes)
         cycle_s = downlink.compute_end_s(uploaded_s, version_bytes) - start_s
@@ -188,13 +168,3 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
         covered_interval_fraction=float(is_half_covered.mean()),
         eligible_interval_fraction=float((is_half_covered & has_cycle).mean()),
     )
-
-
-def _count_concurrent(
-    satellites: IntArray, start_us: IntArray, end_us: IntArray, horizon_us: int
-) -> IntArray:
-    """Return how many contacts of the same satellite are open in the middle of each contact."""
-    offsets = satellites * (horizon_us + 1)
-    middles = offsets + (start_us + end_us) // 2
-    started_counts = np.searchsorted(np.sort(offsets + start_us), middles, side="right")
-    return started_counts - np.searchsorted(np.sort(offsets + end_us), middles, side="right")

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from orbitsplit.protocol.archive import ArchiveIndex
+from orbitsplit.protocol.closing import RoundSchedule
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.election import Campaign
 from orbitsplit.protocol.ledger import Ledger
@@ -60,11 +61,11 @@ class Aggregator:
         self._replicator = Replicator(context, network, self._monitor, adopted, others)
         self._archive = ArchiveIndex(context, network, self._monitor, adopted)
         self._succession = Succession(context, self._monitor, campaign.handoff)
-        self.responder = Responder(context, network, self._ledger)
+        self._schedule = RoundSchedule(environment)
+        self.responder = Responder(context, network, self._ledger, self._schedule)
         self._is_writing = False
         self._is_dirty = False  # the ledger, or a nonce, needs a write
         self._has_flushed_for_handoff = False
-        self._first_merge_us = 0  # in the open round, if this aggregator merged it
         # The adopted record is written back under this term before anything else.
         self._write_record(
             replace(
@@ -85,7 +86,7 @@ class Aggregator:
         self._is_dirty |= self._ledger.apply_submission(submission)
         self.responder.add_request(gateway, submission.header)
         if was_empty and self._ledger.manifest:
-            self._first_merge_us = self._context.now_us
+            self._schedule.note_first_merge(self._ledger.get_latest(), self._context.now_us)
             self._advance()
         if not self._is_dirty and not self._is_writing:
             self.responder.reply_immediately()
@@ -166,10 +167,7 @@ class Aggregator:
         if not self._ledger.manifest:
             return NEVER_US
         context = self._context
-        close_us = self._ledger.get_latest().closed_us + context.timing.round_us
-        if self._first_merge_us > close_us:
-            # After an outage, uploads arrive in a burst. One of them alone makes a poor version.
-            close_us = self._first_merge_us + 2 * context.timing.tick_us
+        close_us = self._schedule.get_close_us(self._ledger.get_latest())
         if not context.environment.scenario.round.handoff and not self._has_flushed_for_handoff:
             close_us = min(close_us, self._succession.get_handoff_us())
         return close_us
@@ -261,6 +259,6 @@ class Aggregator:
                 record.holders,
                 latest.number,
                 len(self._ledger.manifest),
-                latest.closed_us + self._context.timing.round_us,
+                self._schedule.get_close_us(latest),
             )
         )

@@ -18,10 +18,10 @@ from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.policies import AdmissionRequest, rank_option
 from orbitsplit.protocol.record import VersionInfo
 from orbitsplit.protocol.submitter import Submitter
+from orbitsplit.protocol.timing import RATE_MARGIN
 from orbitsplit.units import compute_transmission_us, to_seconds
 
 CACHED_VERSION_COUNT = 2
-RATE_MARGIN = 0.9  # control traffic and retransmitted chunks share the link
 
 
 @dataclass(order=True, slots=True)

@@ -88,6 +88,8 @@ class UploadGrant(Message, frozen=True):
 
 class OutcomeReply(Message, frozen=True):
     outcome: Outcome
+    latest_version: int
+    next_version_us: int  # no version after the base is scheduled before this time
 
 
 class BootReply(Message, frozen=True):

@@ -18,7 +18,7 @@ from orbitsplit.protocol.contribution import (
 from orbitsplit.protocol.gateway_selection import GatewaySelector
 from orbitsplit.protocol.ledger import SUPERSEDED, UNKNOWN
 from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
-from orbitsplit.protocol.record import Outcome, VersionInfo, compute_digest
+from orbitsplit.protocol.record import VersionInfo, compute_digest
 from orbitsplit.protocol.trainer import TrainingJob, TrainingResult
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
@@ -63,7 +63,7 @@ class Relay:
             case m.UploadGrant():
                 self._upload_part(sender, message)
             case m.OutcomeReply():
-                self._receive_outcome(message.outcome)
+                self._receive_outcome(message)
             case m.BootReply() if not self._is_confirmed and message.nonce == self._confirmed_us:
                 self._is_confirmed = True
                 self._minimum_version = max(
@@ -188,7 +188,7 @@ class Relay:
         return m.UploadRequest(self._last_served_us, header, self._offset, fresh_until_us)
 
     def _estimate_close_us(self, closed_us: int, round_count: int) -> int:
-        """Return the earliest close of the round that is `round_count` after `closed_us`."""
+        """Return the close of the round that is `round_count` full rounds after `closed_us`."""
         if not self._context.environment.scenario.round.handoff:
             return closed_us
         return closed_us + round_count * self._context.timing.round_us
@@ -253,8 +253,8 @@ class Relay:
             grant.finish_us + (context.timing.outcome_timeout_us if is_last_part else 0)
         )
 
-    def _receive_outcome(self, outcome: Outcome) -> None:
-        context, contribution = self._context, self.contribution
+    def _receive_outcome(self, reply: m.OutcomeReply) -> None:
+        context, contribution, outcome = self._context, self.contribution, reply.outcome
         if contribution is None or not self._is_sent_recorded:
             if outcome.version is not None and context.incarnation:
                 context.count_branch("late_acknowledgement_after_restart")
@@ -272,7 +272,8 @@ class Relay:
         if outcome.version is not None:
             context.record(events.ContributionAcknowledged(*key, outcome.version))
             self._last_served_us = context.now_us
-            next_request_us = self._estimate_close_us(contribution.base_closed_us, 1)
+            if context.environment.scenario.round.handoff:
+                next_request_us = reply.next_version_us
         elif outcome.reason == SUPERSEDED:
             context.count_branch("contribution_superseded")
             context.record(events.ContributionSuperseded(*key, SUPERSEDED))
@@ -281,6 +282,8 @@ class Relay:
             context.record(events.ContributionRefused(*key, str(outcome.reason)))
         self.contribution, self._payload = None, b""
         delete_contribution(context)
-        self._minimum_version = max(self._minimum_version, header.base_version + 1)
+        self._minimum_version = max(
+            self._minimum_version, header.base_version + 1, reply.latest_version
+        )
         self._report_activity()
         self._schedule_request(next_request_us)

@@ -5,6 +5,7 @@ served from the confirmed record only. So a deposed aggregator can say nothing t
 contradicts.
 """
 
+from orbitsplit.protocol.closing import RoundSchedule
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.ledger import Ledger
 from orbitsplit.protocol.messages import (
@@ -26,10 +27,13 @@ RepliesByGateway = dict[int, list[OutcomeReply | BootReply]]
 
 
 class Responder:
-    def __init__(self, context: NodeContext, network: Network, ledger: Ledger) -> None:
+    def __init__(
+        self, context: NodeContext, network: Network, ledger: Ledger, schedule: RoundSchedule
+    ) -> None:
         self._context = context
         self._network = network
         self._ledger = ledger
+        self._schedule = schedule
         self.confirmed: Record | None = None  # the last record of this term that a quorum stored
         self.confirmed_blobs: dict[bytes, bytes] = {}
         self._requests: list[tuple[int, ContributionHeader | BootQuery]] = []
@@ -88,11 +92,9 @@ class Responder:
     def _send_version(self, info: VersionInfo, gateways: list[int], includes_file: bool) -> None:
         context = self._context
         current_until_us = context.now_us + context.timing.round_trip_us + context.timing.tick_us
-        if (
-            context.environment.scenario.round.handoff
-            and context.now_us < info.closed_us + context.timing.round_us
-        ):
-            current_until_us = info.closed_us + context.timing.round_us
+        close_us = self._schedule.get_earliest_close_us(info)
+        if context.environment.scenario.round.handoff and context.now_us < close_us:
+            current_until_us = close_us
         file = self.confirmed_blobs[info.digest] if includes_file else None
         self._network.multicast(
             gateways, VersionReply(info, file, current_until_us), "version" if file else "control"
@@ -104,10 +106,16 @@ class Responder:
             replies.setdefault(gateway, []).append(
                 self._ledger.answer_boot_query(request)
                 if isinstance(request, BootQuery)
-                else OutcomeReply(self._ledger.get_outcome(request))
+                else self._create_outcome_reply(request)
             )
         self._requests = []
         return replies
+
+    def _create_outcome_reply(self, header: ContributionHeader) -> OutcomeReply:
+        latest = self._ledger.get_latest()
+        is_current = header.base_version == latest.number
+        next_version_us = self._schedule.get_earliest_close_us(latest) if is_current else 0
+        return OutcomeReply(self._ledger.get_outcome(header), latest.number, next_version_us)
 
     def _release_replies(self, replies: RepliesByGateway) -> None:
         outcomes = []

@@ -14,14 +14,19 @@ STEP_HEADER_BYTES = 48
 LABEL_BYTES = 2
 RECORD_BYTES_PER_RELAY = 100
 STEP_TIMEOUT_FACTOR = 1.25
+RATE_MARGIN = 0.9  # control traffic and retransmitted chunks share the link
+POLLS_PER_TICK = 4
 
 
 @dataclass(frozen=True)
 class Timing:
     slot_us: int
     pass_window_us: int
-    round_us: int  # from one round's close to the next
+    round_us: int  # from one round's close to the next, where coverage allows
     tick_us: int  # between an aggregator's writes or heartbeats
+    # Relays collect a trained round, and gateways finished uploads, at the multiples of this
+    # period, so that their events share slots.
+    poll_us: int
     round_trip_us: int  # across the constellation, carrying a whole record one way
     failure_timeout_us: int  # of silence, before a replica campaigns or is replaced
     campaign_timeout_us: int  # for each phase of a takeover
@@ -32,6 +37,7 @@ class Timing:
     suspicion_us: int  # for which a silent node is avoided
     link_timeout_us: int  # before a missing link-layer acknowledgement is noticed
     training_us: int  # a relay's round with median sensors and no loss
+    expected_training_us: int  # with the slowest sensor of a typical selection
     max_training_us: int  # with the slowest sensors, when every step times out
 
 
@@ -109,6 +115,13 @@ def derive_timing(
     median_phases = compute_step_durations(
         scenario, learner, float(np.median(sensors.kbit_s)), int(np.median(sensors.step_us))
     ).list_phases(step_count)
+    quantile = 1 / (scenario.training.sensors_per_round + 1)
+    expected_phases = compute_step_durations(
+        scenario,
+        learner,
+        float(np.quantile(sensors.kbit_s, quantile)),
+        int(np.quantile(sensors.step_us, 1 - quantile)),
+    ).list_phases(step_count)
     slowest_phases = compute_step_durations(
         scenario, learner, float(sensors.kbit_s.min()), int(sensors.step_us.max())
     ).list_phases(step_count)
@@ -117,6 +130,7 @@ def derive_timing(
         pass_window_us=window_us,
         round_us=min(duration_us, deadline_us),
         tick_us=tick_us,
+        poll_us=round_up(tick_us // POLLS_PER_TICK, slot_us),
         round_trip_us=round_trip_us,
         failure_timeout_us=failure_timeout_us,
         campaign_timeout_us=2 * round_trip_us,
@@ -127,5 +141,6 @@ def derive_timing(
         suspicion_us=max(6 * tick_us, 4 * round_trip_us),
         link_timeout_us=round_up(max(2 * slot_us, SECOND_US), slot_us),
         training_us=sum(median_phases),
+        expected_training_us=sum(expected_phases),
         max_training_us=sum(compute_step_timeout_us(scenario, phase) for phase in slowest_phases),
     )

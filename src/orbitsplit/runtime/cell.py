@@ -89,7 +89,9 @@ class Cell:
         pending_us, limit_us = self.get_pending_us(), self.get_limit_us(now_us, horizon_us)
         if pending_us > limit_us:
             return min(pending_us, self.result_us)
-        hold_us = min(limit_us, round_up(self.trainer.earliest_result_us, self._world.poll_us))
+        hold_us = min(
+            limit_us, round_up(self.trainer.earliest_result_us, self._world.timing.poll_us)
+        )
         for link in self._links.values():
             if link.end_us > pending_us:
                 hold_us = min(hold_us, link.end_us - self._slot_us)
@@ -150,7 +152,9 @@ class Cell:
             self._transmit_message(time_us, sensor, compute_us, message, buffer)
         trainer.sends.clear()
         if was_training and not trainer.is_training():
-            self.result_us = round_up(max(time_us, trainer.earliest_result_us), self._world.poll_us)
+            self.result_us = round_up(
+                max(time_us, trainer.earliest_result_us), self._world.timing.poll_us
+            )
 
     def _get_kbit_s(self, sensor: int, time_us: int) -> float:
         """Return the rate of the link to `sensor`, which is 0 if the link is closed."""

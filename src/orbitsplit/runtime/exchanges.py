@@ -44,7 +44,7 @@ class Exchanges:
         self._groups = groups
         self._send_frame = send_frame
         self._arena = world.arena
-        self._poll_us = world.poll_us  # a cell may lag by this much more than its round
+        self._poll_us = world.timing.poll_us  # a cell may lag by this much more than its round
         self._first_relay = world.names.satellite_count
         relays = [
             node - self._first_relay

@@ -106,7 +106,7 @@ class SatelliteLinks(Links):
             outgoing_us = min(outgoing_us, channel.next_event_us)
         incoming_us = self._uplink.next_event_us
         if self._uplink.has_only("upload"):
-            incoming_us = round_up(incoming_us, self._world.poll_us)
+            incoming_us = round_up(incoming_us, self._world.timing.poll_us)
         event_us = min(outgoing_us - self._slot_us, incoming_us)
         return event_us if event_us < NEVER_US // 2 else NEVER_US
 
@@ -236,7 +236,7 @@ class SatelliteLinks(Links):
             if not delays_us:
                 self._report_undelivered(now_us, source, destination, transfer.message)
             is_polled = transfer.kind == "upload" and source >= self._satellite_count
-            period_us = self._world.poll_us if is_polled else self._slot_us
+            period_us = self._world.timing.poll_us if is_polled else self._slot_us
             for index, delay_us in enumerate(delays_us):
                 arrival_us = round_up(finish_us + transfer.light_us + delay_us, period_us)
                 arrival_us += index * self._slot_us

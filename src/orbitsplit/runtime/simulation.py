@@ -344,9 +344,12 @@ class Simulation:
             )
         if has_timed_out and not (self._is_stopped and self._is_round_empty()):
             cause = f"the round was waiting for {self.describe_wait()}"
-            end_us = self._world.plan.get_end_us()
+            end_us = self._world.plan.get_coverage_end_us()
             if end_us is not None and end_us < self.now_us:
-                cause = f"the contact plan in constellation.path ends at {end_us // 10**6:,} s"
+                cause = (
+                    f"the contact plan in constellation.path ends at {end_us // 10**6:,} s, "
+                    "with the last contact of a relay"
+                )
             raise JobError(
                 f"no version committed for stop.max_commit_gap_s = {limit_s:g} s after version "
                 f"{progress.version}; {cause}"

@@ -1,7 +1,6 @@
 """Everything that a job derives from its scenario before any process starts."""
 
 from dataclasses import dataclass
-from functools import cached_property
 from pathlib import Path
 
 from orbitsplit.contacts.plan import build_contact_plan
@@ -19,9 +18,6 @@ from orbitsplit.records.names import NodeNames
 from orbitsplit.runtime.fault_targets import check_fault_targets
 from orbitsplit.runtime.shared_buffers import BufferArena
 from orbitsplit.scenario import Scenario
-from orbitsplit.units import round_up
-
-POLLS_PER_TICK = 4
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -30,17 +26,9 @@ class World(Environment):
     names: NodeNames
     arena: BufferArena
 
-    @cached_property
-    def poll_us(self) -> int:
-        """The period at which relays collect a trained round, and gateways finished uploads.
-
-        All nodes poll at its multiples, so that their events share slots.
-        """
-        return round_up(self.timing.tick_us // POLLS_PER_TICK, self.timing.slot_us)
-
     def prepare(self, time_us: int) -> None:
         """Compute the contacts and moves that nodes will look up until some time after `time_us`."""
-        self.plan.prepare(time_us + self.timing.round_us + 5 * self.timing.pass_window_us)
+        self.plan.prepare(time_us + 2 * self.timing.round_us + 5 * self.timing.pass_window_us)
         self.mobility.prepare(time_us + self.timing.round_us + self.timing.max_training_us)
 
 

@@ -1,0 +1,112 @@
+"""Small fault-free jobs over random geometries and settings.
+
+`python -m tests.faults.geometries --seeds 200 --workers 8` prints one JSON line for each seed.
+It exits with 1 if a job that `plan` called feasible fails or violates a promise.
+"""
+
+import argparse
+import json
+import random
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from orbitsplit.scenario import format_scenario, load_scenario
+
+TINY_PATH = Path(__file__).parents[1] / "scenarios/tiny.toml"
+COMMAND_TIMEOUT_S = 240
+
+
+def draw_overrides(seed):
+    generator = random.Random(seed)
+    choose = generator.choice
+    inclination_deg = choose([30, 53, 53, 70, 87, 98])
+    max_latitude_deg = min(inclination_deg, 80)
+    regions = [
+        {
+            "name": f"region{index}",
+            "latitude_deg": round(generator.uniform(-max_latitude_deg, max_latitude_deg), 1),
+            "longitude_deg": round(generator.uniform(-180, 180), 1),
+            "radius_km": choose([20, 100, 600]),
+            "relay_count": choose([1, 2, 3, 6]),
+        }
+        for index in range(choose([1, 2, 2, 3, 4]))
+    ]
+    satellite_count, plane_count = choose([(24, 4), (30, 3), (40, 5), (40, 5), (48, 6), (66, 6)])
+    return {
+        "seed": seed,
+        "fleet.regions": regions,
+        "fleet.sensors_per_relay": 4,
+        "constellation.kind": choose(["walker_delta", "walker_delta", "walker_star"]),
+        "constellation.satellite_count": satellite_count,
+        "constellation.plane_count": plane_count,
+        "constellation.altitude_km": choose([700, 1000, 1200, 1200, 2000]),
+        "constellation.inclination_deg": inclination_deg,
+        "constellation.min_elevation_deg": choose([10, 25, 40, 50, 60]),
+        "constellation.min_pass_s": choose([0, 30, 120]),
+        "links.crosslink_range_km": 9000,
+        "links.crosslink_kbit_s": choose([100, 10000, 10000]),
+        "links.relay_uplink_kbit_s": choose([0.25, 2, 256, 256]),
+        "links.relay_downlink_kbit_s": choose([0.5, 4, 1000, 1000]),
+        "links.satellite_uplink_kbit_s": choose([2, 768, 768]),
+        "training.sensor_step_s": choose([4, 4, 4, 20, 100]),
+        "sensors.step_time_sigma": choose([0, 0, 0.5]),
+        "round.duration_s": choose([60, 120, 480, 480, 1000, 3000]),
+        "round.handoff": generator.random() < 0.85,
+        "round.max_staleness_versions": choose([0, 1, 4, 4]),
+        "stop.max_versions": 10,
+    }
+
+
+def run_command(*arguments):
+    command = [sys.executable, "-m", "orbitsplit", *map(str, arguments)]
+    return subprocess.run(
+        command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S, check=False
+    )
+
+
+def run_geometry(overrides, directory):
+    """Plan, run and verify one job. Return the plan's judgement, and the job's problems."""
+    path, output_directory = directory / "job.toml", directory / "run"
+    path.write_text(format_scenario(load_scenario(TINY_PATH, overrides)))
+    planned = run_command("plan", path, "--json")
+    if not planned.stdout:
+        return {"feasible": False, "reasons": [planned.stderr], "problems": []}
+    promise = json.loads(planned.stdout)["three_window_promise"]
+    result = {"feasible": promise["feasible"], "reasons": promise["reasons"]}
+    try:
+        run_command("run", path, "--processes", 1, "--no-report", "--output", output_directory)
+    except subprocess.TimeoutExpired as error:
+        return result | {"problems": [str(error)]}
+    summary = json.loads((output_directory / "summary.json").read_text())
+    verdict = json.loads((output_directory / "verdict.json").read_text())
+    problems = [summary["reason"]] if summary["status"] == "failed" else []
+    for check in verdict["checks"]:
+        problems += [f"{check['promise']}: {violation}" for violation in check["violations"]]
+    return result | {"problems": problems}
+
+
+def run_seed(seed):
+    with tempfile.TemporaryDirectory() as directory:
+        return {"seed": seed} | run_geometry(draw_overrides(seed), Path(directory))
+
+
+def run_search():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--seeds", type=int, default=200)
+    parser.add_argument("--workers", type=int, default=2)
+    arguments = parser.parse_args()
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
+    has_failed = False
+    with ThreadPoolExecutor(arguments.workers) as executor:
+        for result in executor.map(run_seed, seeds):
+            print(json.dumps(result), flush=True)
+            has_failed |= result["feasible"] and bool(result["problems"])
+    return int(has_failed)
+
+
+if __name__ == "__main__":
+    sys.exit(run_search())

@@ -1,0 +1,60 @@
+"""Fault-free jobs whose coverage has gaps."""
+
+import json
+
+import pytest
+from tests.faults.geometries import TINY_PATH, draw_overrides, run_command, run_geometry
+
+from orbitsplit.experiment.preview import preview_scenario
+from orbitsplit.scenario import load_scenario
+
+KEPT = {"feasible": True, "reasons": [], "problems": []}
+
+
+def test_p4_round_closes_before_a_coverage_gap(tmp_path):
+    overrides = {
+        "constellation.min_elevation_deg": 60,
+        "constellation.min_pass_s": 30,
+        "stop.max_versions": 30,
+    }
+    assert run_geometry(overrides, tmp_path) == KEPT
+
+
+def test_continuous_coverage_keeps_the_round_duration(tmp_path):
+    assert run_geometry({"links.always_connected": True}, tmp_path) == KEPT
+    paths = sorted(tmp_path.glob("run/versions/*.json"))
+    closes_s = [json.loads(path.read_text())["time_s"] for path in paths]
+    assert closes_s[:5] == [0, 480, 960, 1440, 1920]
+
+
+def test_contact_plan_that_ends_during_the_job_fails_without_a_violation(tmp_path):
+    path = tmp_path / "contacts.csv"
+    exported = run_command("export-contacts", TINY_PATH, "--duration-s", 900, "--output", path)
+    assert exported.returncode == 0, exported.stderr
+    overrides = {
+        "constellation.kind": "contact_plan",
+        "constellation.format": "csv",
+        "constellation.path": str(path),
+        "stop.max_versions": 30,
+    }
+    (problem,) = run_geometry(overrides, tmp_path)["problems"]
+    assert "constellation.path ends at 1,420 s, with the last contact of a relay" in problem
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(34, id="slow_crosslinks"),
+        pytest.param(78, id="long_round"),
+        pytest.param(90, id="gap_after_version_0"),
+    ],
+)
+def test_p4_holds_on_a_random_geometry(seed, tmp_path):
+    assert run_geometry(draw_overrides(seed), tmp_path)["problems"] == []
+
+
+@pytest.mark.parametrize("seed", [45, 55, 59, 69, 81, 83, 116])
+def test_plan_reports_a_cycle_that_leaves_no_time_for_the_commit(seed):
+    preview = preview_scenario(load_scenario(TINY_PATH, draw_overrides(seed)))
+    (reason,) = preview["three_window_promise"]["reasons"]
+    assert "leave no time for requests" in reason
