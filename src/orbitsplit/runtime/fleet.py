@@ -1,5 +1,6 @@
 """The hosts as the simulation sees them, and the fleet that runs in the caller's own process."""
 
+import functools
 import os
 import socket
 from collections.abc import Collection, Sequence
@@ -67,10 +68,14 @@ class LocalFleet:
         return []
 
     def describe_processes(self) -> list[dict[str, Any]]:
-        return [describe_process(self._world, self._placement, 0, os.getpid())]
+        return [self._description]
 
     def close(self) -> None:
         self._files.close()
+
+    @functools.cached_property
+    def _description(self) -> dict[str, Any]:
+        return describe_process(self._world, self._placement, 0, os.getpid())
 
 
 def format_ranges(world: World, ranges: NodeRanges) -> list[str]:
