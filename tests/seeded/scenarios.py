@@ -32,6 +32,8 @@ def write_contact_plan(generator, path, satellite_count, region_relays):
                 PLAN_DURATION_S,
                 crosslink_kbit_s,
             )
+    # With the long gaps, both regions lose coverage at times, and rounds close early.
+    gaps_s = [-20, 0, 0, 10, 40] if generator.random() < 0.85 else [0, 40, 200, 280]
     for relays in region_relays:
         start_s, satellite = 0, generator.randrange(satellite_count)
         kbit_s = generator.choice([1.5, 8, 64])  # at the slowest, an upload spans passes
@@ -45,7 +47,7 @@ def write_contact_plan(generator, path, satellite_count, region_relays):
                     start_s + duration_s,
                     kbit_s,
                 )
-            start_s += duration_s + generator.choice([-20, 0, 0, 10, 40])
+            start_s += duration_s + generator.choice(gaps_s)
             satellite = (satellite + generator.randint(1, 2)) % satellite_count
     path.write_text("\n".join(rows))
 
