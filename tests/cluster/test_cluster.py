@@ -52,14 +52,23 @@ def find_aggregator_pid(status):
     )
 
 
+@pytest.mark.parametrize(
+    ("placement", "targets", "cold_start_count"),
+    [
+        ("spread", '"aggregator", "successor"', 0),
+        ("compact", '"aggregator", "replica", "replica"', 1),
+    ],
+    ids=["spread", "compact, with a cold start"],
+)
 def test_spanning_job_has_the_digest_of_one_machine(
-    cluster, scenario_path, repository_directory, tmp_path
+    cluster, scenario_path, repository_directory, tmp_path, placement, targets, cold_start_count
 ):
     overrides = [
         f"training.selector_factory={repository_directory}/examples/policies.py:LargeSensorsFirst",
         "mobility.mobile_fraction=0.5",
         "mobility.mean_dwell_s=200",
-        'faults=[{at_s=700, targets=["aggregator", "successor"], disk="empty", duration_s=300}]',
+        f'faults=[{{at_s=700, targets=[{targets}], disk="empty", duration_s=300}}]',
+        f"runtime.satellite_placement={placement}",
     ]
     launcher = cluster.start_command(
         "run",
@@ -75,6 +84,7 @@ def test_spanning_job_has_the_digest_of_one_machine(
     summary = read_json(tmp_path / "spanning/summary.json")
     assert summary["final_digest"] == local.summary["final_digest"]
     assert summary["unplanned_faults"] == []
+    assert summary["cold_start_count"] == cold_start_count
     assert summary["digests_may_differ"] is False
     assert summary["machine_count"] == 3
     assert not list(cluster.directory.glob("**/orbitsplit/*/*/*"))
@@ -125,17 +135,19 @@ def test_sweep_sends_its_inputs_again_to_a_worker_restarted_at_its_address(
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
 
 
-def test_sweep_reruns_the_jobs_of_a_lost_machine(cluster, scenario_path, tmp_path):
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["lost", "paused"])
+def test_sweep_reruns_the_jobs_of_a_lost_machine(cluster, scenario_path, tmp_path, signal_number):
     (tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\n[grid]\nseed = [1, 2, 3, 4]\n')
+    options = ["--processes=1", "--set=runtime.hang_timeout_s=15"]
     launcher = cluster.start_command(
-        "sweep", tmp_path / "sweep.toml", "--output", tmp_path / "sweep", "--processes=1"
+        "sweep", tmp_path / "sweep.toml", "--output", tmp_path / "sweep", *options
     )
     victim = wait_until(
         lambda: next(
             (worker for worker in cluster.workers if psutil.Process(worker.pid).children()), None
         )
     )
-    kill_tree(victim.pid)
+    kill_tree(victim.pid, signal_number)
     local = orbitsplit.run_job(scenario_path, tmp_path / "local", process_limit=1, report=False)
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     summaries = [read_json(path) for path in sorted(tmp_path.glob("sweep/jobs/*/summary.json"))]

@@ -6,9 +6,8 @@ Checks, verification of a spanning job and reports run on the launcher's machine
 import os
 import tempfile
 import threading
-import time
 import uuid
-from concurrent.futures import CancelledError, Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -18,8 +17,9 @@ import msgspec
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment import cluster_tasks
-from orbitsplit.experiment.capacity import Resources, can_fit, estimate_resources
+from orbitsplit.experiment.capacity import can_fit, estimate_resources
 from orbitsplit.experiment.cluster_inputs import relocate_inputs
+from orbitsplit.experiment.cluster_workers import WorkerTable
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import CLUSTER_ID_FILE_NAME, SCENARIO_FILE_NAME
@@ -29,8 +29,8 @@ from orbitsplit.runtime.cluster.agent_pool import AgentGroup
 from orbitsplit.runtime.cluster.archive import Archive, unpack_files
 from orbitsplit.scenario import load_scenario
 
-WORKER_TIMEOUT_S = 600.0  # a batch system may take a while to start the first one
-WORKER_POLL_INTERVAL_S = 1.0
+TRANSFER_TIMEOUT_S = 600.0
+MIN_SILENCE_TIMEOUT_S = 5 * cluster_tasks.PROGRESS_INTERVAL_S
 RESULT_POLL_INTERVAL_S = 0.05
 MAX_TRANSFER_THREAD_COUNT = 1024
 
@@ -42,6 +42,10 @@ class _Attempt:
     attempt_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     is_computed: bool = False  # only its verification and transfer are left
     unwritten_files: dict[str, bytes] = field(default_factory=dict)
+    silent_s: float = 0.0  # since its last progress, without the launcher's own pauses
+
+    def is_silent(self) -> bool:
+        return self.silent_s > max(self.task.hang_timeout_s, MIN_SILENCE_TIMEOUT_S)
 
 
 class ClusterExecutor:
@@ -60,8 +64,7 @@ class ClusterExecutor:
         self._pool = ThreadPoolExecutor(MAX_TRANSFER_THREAD_COUNT)
         self._attempts: dict[str, _Attempt] = {}
         self._futures: dict[str, Future[TaskResult]] = {}
-        self._machines: dict[str, Resources] = {}  # by worker address
-        self._polled_s = 0.0
+        self._workers = WorkerTable(self._client)
         self._scattered: dict[tuple[str, Path], Any] = {}
         self._scatter_locks: dict[str, threading.Lock] = {}
         self._unpack_lock = threading.Lock()  # threads that compete for the GIL are slower
@@ -71,13 +74,15 @@ class ClusterExecutor:
     def has_capacity(self, task: Task) -> bool:
         if task.kind != "job" or self._spans_machines:
             return self._local.has_capacity(task)
-        if not self._attempts:
-            self._wait_for_workers()
+        if not self._attempts and not self._workers.machines:
+            self._workers.wait_for_workers()
         return self._choose_worker(task) is not None
 
     def start_task(self, task: Task) -> None:
         if task.kind == "job" and not self._spans_machines:
-            attempt = _Attempt(task, self._choose_worker(task) or self._wait_for_workers()[0])
+            attempt = _Attempt(
+                task, self._choose_worker(task) or self._workers.wait_for_workers()[0]
+            )
             self._attempts[attempt.attempt_id] = attempt
             self._futures[attempt.attempt_id] = self._pool.submit(self._run_remotely, attempt)
             return
@@ -90,11 +95,13 @@ class ClusterExecutor:
             msgspec.structs.replace(result, task=self._local_tasks.pop(result.task))
             for result in self._local.wait_for_results(timeout_s)
         ]
-        if self._attempts and time.monotonic() - self._polled_s > WORKER_POLL_INTERVAL_S:
-            self._update_machines()
+        if self._attempts:
+            self._workers.update_workers()
         for attempt_id, future in list(self._futures.items()):
             if future.done():
-                del self._futures[attempt_id], self._attempts[attempt_id]
+                del self._futures[attempt_id]
+                if (attempt := self._attempts.pop(attempt_id)).is_silent():
+                    self._workers.suspend_worker(attempt.worker)
                 results.append(future.result())
         return results
 
@@ -104,54 +111,20 @@ class ClusterExecutor:
         self._client.close()
         self._pool.shutdown()
 
-    def _update_machines(self) -> None:
-        self._polled_s = time.monotonic()
-        try:
-            workers = self._client.nthreads()
-            new_workers = [worker for worker in workers if worker not in self._machines]
-            sizes = (
-                self._client.run(cluster_tasks.measure_worker, workers=new_workers)
-                if new_workers
-                else {}
-            )
-        except (OSError, ImportError) as error:
-            raise JobError(
-                f"the Dask cluster failed, or a worker lacks orbitsplit: {error}"
-            ) from error
-        known = dict(self._machines)
-        for worker, (source_digest, size) in sizes.items():
-            if source_digest != cluster_tasks.SOURCE_DIGEST:
-                raise JobError(
-                    f"worker {worker} runs another version of orbitsplit than the launcher: "
-                    "install the same one, and restart the worker"
-                )
-            known[worker] = Resources(*size)
-        self._machines = {worker: known[worker] for worker in sorted(workers)}
-
-    def _wait_for_workers(self) -> list[str]:
-        deadline_s = time.monotonic() + WORKER_TIMEOUT_S
-        self._update_machines()
-        while not self._machines:
-            if time.monotonic() > deadline_s:
-                raise JobError(f"the Dask cluster has had no worker for {WORKER_TIMEOUT_S:g} s")
-            time.sleep(WORKER_POLL_INTERVAL_S)
-            self._update_machines()
-        return list(self._machines)
-
     def _choose_worker(self, task: Task) -> str | None:
         """Return the least busy worker that has room for `task`.
 
         The last jobs wait for the first machines that become free, instead of sharing busy ones.
         """
-        tasks: dict[str, list[Task]] = {worker: [] for worker in self._machines}
+        tasks: dict[str, list[Task]] = {worker: [] for worker in self._workers.machines}
         for attempt in self._attempts.values():
             if attempt.worker in tasks and not attempt.is_computed:
                 tasks[attempt.worker].append(attempt.task)
         options = []
-        for worker, machine in self._machines.items():
+        for worker, machine in self._workers.machines.items():
             demands = [estimate_resources(other, machine) for other in (task, *tasks[worker])]
             is_busy = sum(demand.core_count for demand in demands[1:]) > machine.core_count / 2
-            if is_busy and task.pending_count < len(self._machines):
+            if is_busy and task.pending_count < len(self._workers.machines):
                 continue
             if not tasks[worker] or can_fit(demands, machine):
                 options.append((len(tasks[worker]), worker))
@@ -161,6 +134,7 @@ class ClusterExecutor:
         if attempt := self._attempts.get(event[1]["attempt_id"]):
             attempt.unwritten_files = dict(event[1]["files"])
             attempt.is_computed |= event[1]["is_computed"]
+            attempt.silent_s = 0.0
 
     def _pack_inputs(self, task: Task, worker: str) -> tuple[str, dict[str, Any]]:
         """Return the scenario with relative paths, and its files as data on `worker`."""
@@ -181,16 +155,18 @@ class ClusterExecutor:
                 function, *self._pack_inputs(task, worker), *arguments, workers=[worker], pure=False
             )
             while not future.done():
-                if self._is_closed.wait(RESULT_POLL_INTERVAL_S) or worker not in self._machines:
+                attempt.silent_s += RESULT_POLL_INTERVAL_S
+                is_lost = attempt.is_silent() or worker not in self._workers.machines
+                if is_lost or self._is_closed.wait(RESULT_POLL_INTERVAL_S):
                     future.cancel()
-                    raise OSError(f"worker {worker} has left the cluster")
+                    raise OSError("it has left the cluster, or is silent")
                 files, attempt.unwritten_files = attempt.unwritten_files, {}
                 for name in files.keys() & cluster_tasks.PROGRESS_FILE_NAMES:
                     write_atomically(Path(task.directory) / name, files[name])
             attempt.is_computed = True
-            return future.result(timeout=WORKER_TIMEOUT_S)
-        except (CancelledError, distributed.KilledWorker, KeyError) as error:
-            raise OSError(f"worker {worker} was lost: {error!r}") from error
+            return future.result(timeout=TRANSFER_TIMEOUT_S)
+        except cluster_tasks.WORKER_LOSS_ERRORS as error:
+            raise OSError(f"worker {worker} was lost: {error}") from error
 
     def _run_remotely(self, attempt: _Attempt) -> TaskResult:
         task = attempt.task
@@ -219,16 +195,18 @@ class ClusterExecutor:
         return result
 
     def _start_agents(self, task: Task) -> Task:
+        if load_scenario(Path(task.directory) / SCENARIO_FILE_NAME).training.scheme == "central":
+            return task  # it has no nodes
         id_path, secret = Path(task.directory) / CLUSTER_ID_FILE_NAME, os.urandom(wire.TOKEN_BYTES)
         if not id_path.exists():
             write_atomically(id_path, uuid.uuid4().hex.encode(), sync=True)
         arguments = (cluster_tasks.start_agent, id_path.read_text(), uuid.uuid4().hex, secret)
         futures = [
             self._pool.submit(self._call_worker, _Attempt(task, worker), *arguments)
-            for worker in self._wait_for_workers()
+            for worker in self._workers.wait_for_workers()
         ]
-        while wait(futures, WORKER_POLL_INTERVAL_S).not_done:
-            self._update_machines()
+        while wait(futures, RESULT_POLL_INTERVAL_S).not_done:
+            self._workers.update_workers()
         addresses = tuple(tuple(future.result()) for future in futures if not future.exception())
         if not addresses:
             raise JobError(f"no worker could start an agent: {futures[0].exception()!r}")

@@ -10,6 +10,7 @@ import threading
 import time
 import uuid
 from collections.abc import Callable
+from concurrent.futures import CancelledError
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -31,6 +32,7 @@ from orbitsplit.runtime.cluster.tls import TlsSettings
 SCRATCH_NAME = "orbitsplit"
 PROGRESS_TOPIC = "orbitsplit-progress"
 PROGRESS_INTERVAL_S = 2.0
+WORKER_LOSS_ERRORS = (OSError, KeyError, CancelledError, distributed.KilledWorker)
 PROGRESS_FILE_NAMES = ("status.json", "metrics.csv")
 
 
@@ -88,7 +90,8 @@ def run_remote_job(
         result = _run_task(session, local_task, partial(publish_progress, is_computed=False))
         publish_progress(is_computed=True)
         if verify and result.outcome == "completed":
-            _run_task(session, msgspec.structs.replace(local_task, kind="verify"), lambda: None)
+            verify_task = msgspec.structs.replace(local_task, kind="verify")
+            _run_task(session, verify_task, partial(publish_progress, is_computed=True))
         names = set(os.listdir(directory)) - {SCENARIO_FILE_NAME, "sockets"}
         archive = pack_files(directory, names if result.outcome != "lost" else [])
     return msgspec.msgpack.encode((msgspec.structs.replace(result, task=task), archive))
