@@ -185,3 +185,14 @@ def test_gradient_of_another_attachment(run):
 def test_gradient_applied_twice(run):
     edit_rows(run.glob("history/sensors-*"), events.StepApplied, lambda row: [row, row])
     assert "F3" in list_violated(run)
+
+
+def test_pass_window_above_every_recorded_pass_is_rejected(repository_directory, tmp_path):
+    run_tiny_job(repository_directory, tmp_path, "stop.max_versions=20")
+    facts = json.loads((tmp_path / "run.json").read_text())
+    check = verify_run(tmp_path).get_check("P4")
+    assert check.passed
+    assert check.measures["median_pass_s"] == pytest.approx(facts["pass_window_s"], rel=0.1)
+    facts["pass_window_s"] *= 1.5
+    (tmp_path / "run.json").write_text(json.dumps(facts))
+    assert "pass_window_s" in verify_run(tmp_path).get_check("P4").violations[0]

@@ -7,12 +7,17 @@ eligible, unexcused interval to the gap's end, so the promise is that no such pa
 import itertools
 import statistics
 
+import numpy as np
+
 from orbitsplit.units import to_microseconds, to_seconds
 from orbitsplit.verify.eligibility import Eligibility
 from orbitsplit.verify.evidence import Evidence, format_time
 from orbitsplit.verify.excuses import list_excused_periods, sample_partitions
 from orbitsplit.verify.intervals import Interval, merge_intervals
+from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.verdict import Check
+
+_MIN_PASS_COUNT = 30  # Each is below the median with probability 1/2.
 
 
 def check_progress(evidence: Evidence, check: Check) -> None:
@@ -21,6 +26,7 @@ def check_progress(evidence: Evidence, check: Check) -> None:
     if contacts is None:
         report_missing_contacts(evidence, check, "commit gaps")
         return
+    _check_pass_window(evidence, check, contacts)
     limit_us, stop_us = 3 * evidence.pass_window_us, evidence.stop_us
     commit_times_us, excuses = evidence.commit_times_us, list_excused_periods(evidence)
     eligibility = Eligibility(evidence, contacts)
@@ -86,6 +92,32 @@ def report_missing_contacts(evidence: Evidence, check: Check, subject: str) -> N
         check.add_violation(f"contacts.csv is missing, so nothing supports the {subject}")
     else:
         check.omissions.append(f"{subject}, because the job has not written contacts.csv")
+
+
+def _check_pass_window(evidence: Evidence, check: Check, contacts: Contacts) -> None:
+    """Require that W, a median over the plan's first hours, is not above every recorded pass.
+
+    A job can end within those hours, so the median itself cannot be recomputed.
+    """
+    scenario, satellite_count = evidence.scenario, evidence.names.satellite_count
+    uplinks = contacts.select_rows((contacts.source >= satellite_count) & (contacts.start_us > 0))
+    durations_us = uplinks.end_us - uplinks.start_us
+    if len(durations_us) == 0:
+        return
+    check.measures["median_pass_s"] = to_seconds(float(np.median(durations_us)))
+    # The relays of a region see the same pass, so they are not independent samples.
+    regions = np.array(evidence.facts.relay_regions)[uplinks.source - satellite_count]
+    pass_count = len(np.unique(regions * satellite_count + uplinks.destination))
+    if (
+        pass_count >= _MIN_PASS_COUNT
+        and scenario.constellation.kind != "contact_plan"  # Its W is that of the whole file.
+        and not (scenario.links.always_connected or scenario.links.contact_early_end_fraction)
+        and evidence.pass_window_us > durations_us.max() + evidence.slot_us
+    ):
+        check.add_violation(
+            f"run.json has pass_window_s = {evidence.facts.pass_window_s:g}, but the longest of "
+            f"{len(durations_us):,} passes in contacts.csv is {format_time(durations_us.max())}"
+        )
 
 
 def _check_uploads(evidence: Evidence, check: Check) -> None:
