@@ -51,6 +51,11 @@ def test_finishing_job_leaves_capacity_for_the_next():
     assert can_fit([finishing, running, running, running], machine)
 
 
+def test_estimate_includes_the_processes_that_fork_the_hosts():
+    machine = Resources(998, 32, 1000 * GIB)
+    assert estimate_resources(create_task(247), machine).process_count == 247 + 2 + 16
+
+
 def test_process_limit_includes_launcher_server_coordinator_and_evaluator():
     assert limit_process_count(1000) == 996
 

@@ -29,6 +29,12 @@ class JobRunner:
         self._executor, self._directory, self._job_count = executor, directory, 0
 
     def run_job(self, overrides, process_limit=None):
+        result = self.wait_for_result(self.start_job(overrides, process_limit))
+        assert result.outcome == "completed", result.reason
+        assert orbitsplit.verify_run(result.task.directory).passed
+        return Run(Path(result.task.directory)).summary
+
+    def start_job(self, overrides, process_limit=None, hang_timeout_s=60):
         self._job_count += 1
         directory = self._directory / str(self._job_count)
         directory.mkdir()
@@ -37,15 +43,17 @@ class JobRunner:
             kind="job",
             directory=str(directory),
             cache_directory=str(self._directory / "cache"),
-            hang_timeout_s=60,
+            hang_timeout_s=hang_timeout_s,
             process_limit=process_limit,
         )
         self._executor.start_task(task)
+        return task
+
+    def wait_for_result(self, task):
         while not (results := self._executor.wait_for_results(1)):
             pass
-        assert results[0].outcome == "completed", results[0].reason
-        assert orbitsplit.verify_run(directory).passed
-        return Run(directory).summary
+        assert results[0].task == task
+        return results[0]
 
 
 @pytest.fixture
@@ -115,6 +123,52 @@ def test_host_that_died_while_idle_is_replaced_and_listed(runner):
     summary = runner.run_job(["seed=2"])
     assert summary["status"] == "finished"
     assert len(summary["unplanned_faults"]) == 1
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("victim", ["host", "coordinator", "server"])
+def test_signal_between_two_jobs_leaves_no_process_and_no_hang(runner, victim, signal_number):
+    overrides = ["runtime.hang_timeout_s=2"]
+    expected_digest = runner.run_job(overrides, 3)["final_digest"]
+    host = next(iter(list_idle_hosts(runner)))
+    server = host.parent().parent()
+    processes = [server, *server.children(recursive=True)]
+    {"host": host, "coordinator": host.parent(), "server": server}[victim].send_signal(
+        signal_number
+    )
+    result = runner.wait_for_result(runner.start_job(overrides, 3, hang_timeout_s=2))
+    assert result.outcome in ("completed", "lost")
+    assert runner.run_job(overrides, 3)["final_digest"] == expected_digest
+    runner._executor.close()
+    assert not psutil.wait_procs(filter(is_alive, processes), timeout=60)[1]
+
+
+def is_alive(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def test_smaller_job_starts_only_after_the_idle_hosts_have_exited(runner):
+    """The launcher counts only the new job's processes from the moment that it starts."""
+    runner.run_job([])
+    hosts = list_idle_hosts(runner)
+    coordinator = next(iter(hosts)).parent()
+    coordinator.suspend()  # as if it were building a large world
+    runner.start_job([], process_limit=2)
+    while not any(task.pid for task in runner._executor._running.values()):
+        if runner._executor.wait_for_results(0.01):
+            break
+    assert not any(host.is_running() for host in hosts)
+
+
+def test_coordinator_keeps_no_descriptor_of_an_earlier_job(runner):
+    descriptor_counts = []
+    for seed in range(8):
+        runner.run_job([f"seed={seed}", "stop.max_versions=1"], 3)
+        (coordinator,) = psutil.Process(runner._executor._server.pid).children()
+        descriptor_counts.append(coordinator.num_fds())
+    assert max(descriptor_counts[2:]) <= descriptor_counts[1]
 
 
 def test_every_kind_of_input_file_reaches_reused_hosts(runner, tmp_path):

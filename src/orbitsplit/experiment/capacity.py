@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.experiment.executor import Task
+from orbitsplit.runtime.forking import count_forkers
 from orbitsplit.scenario import Scenario
 
 MAX_PROCESS_COUNT = 1000
@@ -62,7 +63,9 @@ def estimate_resources(task: Task, machine: Resources, is_finishing: bool = Fals
     )
     step_byte_count = copy_count * size.step_clip_count * size.activation_byte_count
     return Resources(
-        process_count + JOB_SERVICE_PROCESS_COUNT,
+        process_count
+        + JOB_SERVICE_PROCESS_COUNT
+        + count_forkers(process_count, int(machine.core_count)),
         max(1.0, min(process_count, size.relay_count, machine.core_count) / JOBS_PER_CORE),
         TASK_BYTE_COUNT
         + process_count * PROCESS_BYTE_COUNT

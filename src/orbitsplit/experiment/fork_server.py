@@ -5,8 +5,8 @@ It starts this module in a fresh interpreter instead, with the arguments SOCKET_
 LAUNCHER_PID. Each child leads its own process group, which the server kills and reaps before it
 reports the child's result: a resumed job never meets a process of the previous attempt.
 
-The exception is a job that completes and leaves its hosts idle. Its child takes the next job, unless
-the launcher first sends `KillIdle`.
+The exception is a job that completes and leaves its hosts idle. Its child takes the next job if
+that has the same size, unless the launcher first sends `KillIdle`.
 """
 
 import contextlib
@@ -48,7 +48,8 @@ class KillIdle(msgspec.Struct, tag=True):
 @dataclass
 class _Child:
     channel: socket.socket
-    task: Task | None  # None while it is idle.
+    task: Task  # While it is idle, the last one.
+    is_idle: bool = False
     result: TaskResult | None = None
     has_closed_channel: bool = False
 
@@ -98,17 +99,25 @@ class ForkServer:
         return True
 
     def _handle_request(self, request: StartTask | KillIdle) -> None:
-        idle_pids = [pid for pid, child in self._children.items() if child.task is None]
+        idle_pids = [pid for pid, child in self._children.items() if child.is_idle]
         if isinstance(request, KillIdle):
             self._kill_children(idle_pids)
         elif idle_pids and request.task.kind == "job":
-            child = self._children[idle_pids[0]]
-            child.task = request.task
-            with contextlib.suppress(ConnectionError):  # Reaping it reports the task as lost.
-                child.channel.send(msgspec.msgpack.encode(request.task))
-            self._send(TaskStarted(request.task, idle_pids[0]))
+            self._replace_idle_child(idle_pids[0], request.task)
         else:
             self._fork_task(request.task)
+
+    def _replace_idle_child(self, pid: int, task: Task) -> None:
+        """The launcher now counts only `task`, so processes of another size must exit first."""
+        child = self._children[pid]
+        if (child.task.size, child.task.process_limit) != (task.size, task.process_limit):
+            self._kill_children([pid])
+            self._fork_task(task)
+            return
+        child.task, child.is_idle = task, False
+        with contextlib.suppress(ConnectionError):  # Reaping it reports the task as lost.
+            child.channel.send(msgspec.msgpack.encode(task))
+        self._send(TaskStarted(task, pid))
 
     def _fork_task(self, task: Task) -> None:
         self._tasks.preload_inputs(task)
@@ -160,7 +169,7 @@ class ForkServer:
         if data:
             message = msgspec.msgpack.decode(data, type=TaskEnded)
             if message.is_idle:
-                child.task = None
+                child.is_idle = True
                 self._children[pid] = self._children.pop(pid)  # The launcher's order of reuse.
                 self._send(message)
             else:
@@ -179,7 +188,7 @@ class ForkServer:
                 _reap_process_group(pid)
                 self._receive_result(pid)
                 self._children.pop(pid).channel.close()
-                if child.task:
+                if not child.is_idle:
                     self._send(
                         TaskEnded(child.result or _report_loss(child.task, pid, wait_status))
                     )

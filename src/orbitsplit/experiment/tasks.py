@@ -1,6 +1,7 @@
 """The body of each kind of task. Importing this module imports the whole simulator."""
 
 import contextlib
+import gc
 import importlib
 import traceback
 from collections.abc import Callable, Iterator
@@ -44,6 +45,8 @@ def execute_tasks(
     while True:
         result = _execute_task(task, pool)
         is_idle = result.outcome == "completed" and bool(pool.idle_streams)
+        if is_idle:
+            gc.collect()  # The job's objects form cycles, which hold its memory and descriptors.
         yield result, is_idle
         if not is_idle:
             return

@@ -20,6 +20,10 @@ CPU_CLOCK_TYPE = 2  # the low bits of the ids that clock_getcpuclockid(3) return
 ChildMain = Callable[[int, socket.socket], None]
 
 
+def count_forkers(child_count: int, core_count: int) -> int:
+    return min(core_count, MAX_FORKER_COUNT, -(-child_count // CHILDREN_PER_FORKER))
+
+
 def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, socket.socket]]:
     """Run `main(index, stream)` in a new process for each index. Return each pid and other end.
 
@@ -29,9 +33,7 @@ def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, so
     _check_descriptor_limit(len(indices))
     become_subreaper()
     parent_pid = os.getpid()
-    forker_count = min(
-        len(os.sched_getaffinity(0)), MAX_FORKER_COUNT, -(-len(indices) // CHILDREN_PER_FORKER)
-    )
+    forker_count = count_forkers(len(indices), len(os.sched_getaffinity(0)))
     forkers = []
     for first in range(forker_count):
         channel, forker_channel = socket.socketpair(type=socket.SOCK_SEQPACKET)
