@@ -45,21 +45,22 @@ def check_progress(evidence: Evidence, check: Check) -> None:
         if is_late(start_us, end_us):
             partitions = list(sample_partitions(evidence, contacts, previous_us, end_us))
             start_us = find_start_us(previous_us, end_us, excuses + partitions)
-        if start_us is not None:
-            eligible_gaps_us.append(end_us - start_us)
         if start_us is not None and is_late(start_us, end_us):
-            # Only the part of the gap outside the unsynced periods is known to hold no reception.
-            periods = excuses + partitions + evidence.interruptions.periods
-            check.add_finding(
+            message = (
                 f"no relay received a new version from {format_time(previous_us)} to "
                 f"{format_time(end_us)}, although the interval of 3W = {format_time(limit_us)} "
-                f"from {format_time(start_us)} was eligible",
-                not is_late(find_start_us(previous_us, end_us, periods), end_us),
+                f"from {format_time(start_us)} was eligible"
             )
+            # Only the part of the gap outside the unsynced periods is known to hold no reception.
+            periods = excuses + partitions + evidence.interruptions.periods
+            start_us = find_start_us(previous_us, end_us, periods)
+            check.add_finding(message, not is_late(start_us, end_us))
         elif is_late(find_start_us(previous_us, end_us, []), end_us):
             excused_count += 1
         elif is_late(previous_us, end_us):
             ineligible_count += 1
+        if start_us is not None:
+            eligible_gaps_us.append(end_us - start_us)
 
     median_s = worst_s = None
     if eligible_gaps_us:
