@@ -7,8 +7,8 @@ inside any of them.
 
 ## Decision
 
-Each script in `benchmarks/campaigns/` starts jobs through the command line, attacks them only from
-outside, and takes `verify`'s verdict. CI runs the same scripts on the tiny fleet, so the small and the
+Each script in `benchmarks/campaigns/` starts jobs through the command line, injects faults only
+from outside, and takes `verify`'s verdict. CI runs the same scripts on the tiny fleet, so the small and the
 full versions cannot drift apart. `docs/guarantees.md` has the current figures.
 
 ## What each found
@@ -46,9 +46,9 @@ them. In one process, with two sensors a round, we counted 28,800 busy slots aga
 wake-ups of satellites and relays against 81,000. Most of the extra ones belong to the scenario's links,
 not to its faults: at 2 Mbit/s an upload takes more than one slot on each hop (22,000 more), and
 2.6 times as many record bytes cross links, with its shorter tick and more handoffs. Requests repeated
-during the outage and the partition add about 11,000.
+during the outage and the partition add about 14,000.
 
-Attempts, one job each; the unchanged job took 335 to 366 core-s in five runs:
+Attempts, one job each; the unchanged job took 335 to 366 core-s in four runs:
 
 | Change | Total | Effect on its tier | Kept |
 |---|---|---|---|
