@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from tests.seeded.trial import Trial
 
 from orbitsplit.errors import JobError
+from orbitsplit.protocol.record import Member
 from orbitsplit.records.events import FaultFired
 from orbitsplit.units import SECOND_US
 
@@ -32,3 +33,22 @@ def test_cold_start_refuses_a_version_with_the_same_weights_and_another_manifest
     trial.versions[-1] = replace(seen, version=replace(seen.version, info=info))
     with pytest.raises(JobError, match=f"a client saw version {info.number},"):
         trial._start_simulation(trial._reserved_us)
+
+
+def test_quorum_is_lost_with_that_of_a_joint_record_below_the_highest_write():
+    trial = Trial(0)
+    trial._crash_fraction = 0
+    trial._start_simulation(0)
+    simulation = trial._simulation
+    first = simulation.progress.started
+    term = first.position[0]
+    restarted = tuple(Member(satellite, -1) for satellite, _ in first.members[:3])
+    joint = replace(
+        first, position=(term, 1), members=restarted + first.members[3:], old_members=first.members
+    )
+    assert not simulation._is_quorum_lost()
+    for write in (joint, replace(first, position=(term._replace(counter=1), 0))):
+        simulation.progress.handle_observation(write)
+    assert simulation._is_quorum_lost()
+    simulation.progress.handle_observation(replace(write, is_confirmed=True))
+    assert not simulation._is_quorum_lost()

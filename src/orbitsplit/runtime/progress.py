@@ -8,6 +8,8 @@ class Progress:
     def __init__(self) -> None:
         self.started: o.WriteObserved | None = None  # the highest write that began
         self.confirmed: o.WriteObserved | None = None  # the highest that reached a quorum
+        # Those above `confirmed`. A candidate may adopt any of them, not only the highest.
+        self.unconfirmed: list[o.WriteObserved] = []
         self.relay_activities: dict[int, str] = {}
         self._successors: dict[int, int] = {}
         self.version = -1
@@ -25,6 +27,12 @@ class Progress:
                     self.confirmed.position if self.confirmed else NO_POSITION
                 ):
                     self.confirmed = observation
+                confirmed = self.confirmed.position if self.confirmed else NO_POSITION
+                self.unconfirmed = [
+                    write
+                    for write in (*self.unconfirmed, observation)
+                    if write.position > confirmed
+                ]
             case o.SuccessorChosen():
                 self._successors[observation.satellite] = observation.successor
             case o.OutcomesReleased():

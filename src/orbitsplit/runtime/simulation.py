@@ -262,7 +262,8 @@ class Simulation:
             )
 
     def _is_quorum_lost(self) -> bool:
-        writes = [write for write in (self.progress.started, self.progress.confirmed) if write]
+        progress = self.progress
+        writes = [write for write in (*progress.unconfirmed, progress.confirmed) if write]
         replica_sets = [
             members for write in writes for members in (write.members, write.old_members) if members
         ]
@@ -316,6 +317,7 @@ class Simulation:
         self.progress.started = o.WriteObserved(
             now_us, record.get_position(), False, record.members, (), (), -1, 0, 0
         )
+        self.progress.unconfirmed = [self.progress.started]
         supervisor.end_due_faults(now_us, [control.InstallRecord(write)])
 
     def _reserve_time(self) -> None:
