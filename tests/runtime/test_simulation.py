@@ -11,7 +11,8 @@ from orbitsplit.units import SECOND_US
 
 
 def test_resume_waits_until_enough_satellites_are_up():
-    trial = Trial(0)
+    # The past fault needs an index in the scenario's schedule.
+    trial = next(trial for trial in map(Trial, range(20)) if trial.world.scenario.faults)
     trial._crash_fraction = 0
     satellites = list(range(3, trial.world.names.satellite_count))
     trial.events.append(FaultFired(0, 0, "crash", satellites, "intact", 600 * SECOND_US, 0.0))
