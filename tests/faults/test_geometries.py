@@ -46,6 +46,7 @@ def test_contact_plan_that_ends_during_the_job_fails_without_a_violation(tmp_pat
     [
         pytest.param(34, id="slow_crosslinks"),
         pytest.param(78, id="long_round"),
+        pytest.param(256, id="acknowledgement_just_before_the_close"),
         pytest.param(90, id="gap_after_version_0"),
     ],
 )

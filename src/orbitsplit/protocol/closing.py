@@ -61,6 +61,14 @@ class RoundSchedule:
     def get_close_us(self, parent: VersionInfo) -> int:
         return self._late_closes_us.get(parent.number) or self.get_earliest_close_us(parent)
 
+    def is_close_imminent(self, parent: VersionInfo, now_us: int) -> bool:
+        """Return whether a close that the contacts determined precedes a training begun now."""
+        timing, close_us = self._environment.timing, self.get_close_us(parent)
+        return (
+            close_us != parent.closed_us + timing.round_us
+            and close_us < now_us + timing.expected_training_us + BURST_TICK_COUNT * timing.tick_us
+        )
+
     def note_first_merge(self, parent: VersionInfo, merge_us: int) -> None:
         if merge_us > self.get_earliest_close_us(parent):
             close_us = schedule_late_close(self._environment, parent.closed_us, merge_us)

@@ -88,7 +88,7 @@ class UploadGrant(Message, frozen=True):
 
 class OutcomeReply(Message, frozen=True):
     outcome: Outcome
-    latest_version: int
+    minimum_version: int  # that the relay should fetch next
     next_version_us: int  # no version after the base is scheduled before this time
 
 

@@ -283,7 +283,7 @@ class Relay:
         self.contribution, self._payload = None, b""
         delete_contribution(context)
         self._minimum_version = max(
-            self._minimum_version, header.base_version + 1, reply.latest_version
+            self._minimum_version, header.base_version + 1, reply.minimum_version
         )
         self._report_activity()
         self._schedule_request(next_request_us)

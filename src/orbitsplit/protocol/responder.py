@@ -115,7 +115,11 @@ class Responder:
         latest = self._ledger.get_latest()
         is_current = header.base_version == latest.number
         next_version_us = self._schedule.get_earliest_close_us(latest) if is_current else 0
-        return OutcomeReply(self._ledger.get_outcome(header), latest.number, next_version_us)
+        outcome, minimum_version = self._ledger.get_outcome(header), latest.number
+        is_in_open_round = outcome.version == latest.number + 1
+        if is_in_open_round and self._schedule.is_close_imminent(latest, self._context.now_us):
+            minimum_version += 1  # a relay that trains cannot receive the version that is due
+        return OutcomeReply(outcome, minimum_version, next_version_us)
 
     def _release_replies(self, replies: RepliesByGateway) -> None:
         outcomes = []

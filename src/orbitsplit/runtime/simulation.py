@@ -354,7 +354,7 @@ class Simulation:
                 )
             raise JobError(
                 f"no version committed for stop.max_commit_gap_s = {limit_s:g} s after version "
-                f"{progress.version}; {cause}"
+                f"{max(progress.version, 0)}; {cause}"
             )
 
     def _is_round_empty(self) -> bool:
