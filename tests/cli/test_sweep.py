@@ -3,10 +3,11 @@
 import csv
 import json
 import os
+import shutil
 
 import pytest
 
-from orbitsplit import load_run, read_status
+from orbitsplit import InputError, load_run, read_status, run_sweep
 
 
 @pytest.fixture
@@ -67,6 +68,44 @@ def test_rerun_skips_finished_jobs_and_refuses_changed_settings(
     assert (first / "summary.json").read_bytes() == first_summary
     assert read_digests(second) == read_digests(reference_run[0])
     assert [row["status"] for row in read_results(directory)] == ["finished", "finished"]
+
+
+def test_rerun_accepts_added_jobs_and_corrected_failed_jobs(write_sweep, tmp_path):
+    directory, strategy_path = tmp_path / "output", tmp_path / "strategy.py"
+    source = (
+        "class Strategy:\n"
+        "    def create_state(self, parameters): return {{}}\n"
+        "    def update_parameters(self, parameters, change, state, summary): return {}, state\n"
+    )
+
+    def run_seeds(seeds):
+        variants = (
+            '[variants.default]\n[variants.custom]\nstrategy.factory = "strategy.py:Strategy"'
+        )
+        path = write_sweep(f"seed = {seeds}\n{variants}")
+        options = {"process_limit": 1, "verify": False, "report": False}
+        result = run_sweep(path, directory, overrides={"stop.max_versions": 1}, **options)
+        return {row["job"]: row["status"] for row in result.rows}
+
+    strategy_path.write_text(source.format("1 / 0"))
+    assert run_seeds([1]) == {"default_seed-1": "finished", "custom_seed-1": "failed"}
+    summary_path = directory / "jobs" / "default_seed-1" / "summary.json"
+    modification_time_ns = summary_path.stat().st_mtime_ns
+
+    strategy_path.write_text(source.format("parameters"))
+    assert list(run_seeds([1, 2]).values()) == ["finished"] * 4
+    assert summary_path.stat().st_mtime_ns == modification_time_ns
+
+    with pytest.raises(InputError, match="job default_seed-2, which the sweep no longer defines"):
+        run_seeds([1])
+    for name in ("default_seed-2", "custom_seed-2"):
+        shutil.rmtree(directory / "jobs" / name)
+    strategy_path.write_text(source.format("dict(parameters)"))
+    with pytest.raises(InputError, match=r'Strategy" has changed.*delete jobs/custom_seed-1'):
+        run_seeds([1])
+    shutil.rmtree(directory / "jobs" / "custom_seed-1")
+    assert list(run_seeds([1]).values()) == ["finished"] * 2
+    assert len(read_results(directory)) == 2
 
 
 def test_job_with_unplanned_fault_runs_again(

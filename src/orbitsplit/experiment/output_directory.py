@@ -146,19 +146,27 @@ def describe_inputs(scenario: Scenario) -> dict[str, str]:
 
 
 def require_same_inputs(
-    recorded: Mapping[str, str], current: Mapping[str, str], subject: str
+    recorded: Mapping[str, str],
+    current: Mapping[str, str],
+    subject: str,
+    remedy: str = "Restore them, or choose another output directory.",
 ) -> None:
     """Raise InputError, naming the keys and values, if two input descriptions differ."""
-    differences = [
-        f"{key} was {recorded.get(key, 'absent')} and is now {current.get(key, 'absent')}"
-        for key in sorted({*recorded, *current})
-        if recorded.get(key) != current.get(key)
-    ]
+    differences = []
+    for key in sorted({*recorded, *current}):
+        if recorded.get(key) == current.get(key):
+            continue
+        file_key = key.removeprefix("sha256(").removesuffix(")")
+        if file_key == key:
+            differences.append(
+                f"{key} was {recorded.get(key, 'absent')} and is now {current.get(key, 'absent')}"
+            )
+        elif recorded.get(file_key) == current.get(file_key):
+            differences.append(f"the file of {file_key} = {current.get(file_key)} has changed")
     if differences:
         raise InputError(
             f"{subject} was started with other settings or input files: "
-            f"{'; '.join(differences[:MAX_LISTED_DIFFERENCE_COUNT])}. "
-            "Restore them, or choose another output directory."
+            f"{'; '.join(differences[:MAX_LISTED_DIFFERENCE_COUNT])}. {remedy}"
         )
 
 

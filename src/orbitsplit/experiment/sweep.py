@@ -78,7 +78,8 @@ def run_sweep(
     """Run the jobs that `output_directory` does not yet hold. A failed job spares the others.
 
     Raises InputError, leaving no new directory behind, if a job's scenario is invalid, or if
-    `output_directory` holds anything but a sweep with the same jobs and inputs.
+    `output_directory` holds anything but a sweep. An earlier sweep may gain jobs, and its
+    incomplete jobs may change; it cannot lose a job, or change the inputs of a complete one.
     """
     if not isinstance(sweep, Sweep):
         sweep, overrides = load_sweep(Path(sweep), overrides), ()
@@ -101,8 +102,6 @@ def run_sweep(
         record = SweepRecord(
             {job.name: JobRecord(job.settings, describe_inputs(job.scenario)) for job in jobs}
         )
-        if (directory / SWEEP_FILE_NAME).exists():
-            _require_same_sweep(directory, record)
         scheduler = Scheduler(
             executor,
             jobs,
@@ -112,6 +111,8 @@ def run_sweep(
             verify=verify,
             progress_callback=table.update,
         )
+        if (directory / SWEEP_FILE_NAME).exists():
+            _require_compatible_sweep(directory, record, jobs)
         _check_jobs(scheduler, [job for job in jobs if job.state == "pending"])
         write_json(directory / SWEEP_FILE_NAME, msgspec.to_builtins(record))
         scheduler.run_jobs()
@@ -176,15 +177,27 @@ def _combine_verdicts(directory: Path, jobs: Sequence[Job]) -> "SweepVerdict":
     )
 
 
-def _require_same_sweep(directory: Path, current: SweepRecord) -> None:
+def _require_compatible_sweep(directory: Path, current: SweepRecord, jobs: Sequence[Job]) -> None:
+    """Raise InputError if results in `directory` would be orphaned or mixed with other inputs.
+
+    A pending job starts from scratch, so its recorded inputs do not matter.
+    """
     recorded = read_json(directory / SWEEP_FILE_NAME, SweepRecord)
-    require_same_inputs(
-        {f"job {name}": "present" for name in recorded.jobs},
-        {f"job {name}": "present" for name in current.jobs},
-        str(directory),
-    )
-    for name, job in current.jobs.items():
-        require_same_inputs(recorded.jobs[name].inputs, job.inputs, f"job {name} of {directory}")
+    for name in recorded.jobs:
+        if name not in current.jobs and (directory / "jobs" / name).exists():
+            raise InputError(
+                f"{directory} holds job {name}, which the sweep no longer defines. "
+                f"Restore it, delete jobs/{name}, or choose another output directory."
+            )
+    for job in jobs:
+        if job.state != "pending":
+            require_same_inputs(
+                recorded.jobs[job.name].inputs if job.name in recorded.jobs else {},
+                current.jobs[job.name].inputs,
+                f"job {job.name} of {directory}",
+                f"Restore them, delete jobs/{job.name} to run that job again, "
+                "or choose another output directory.",
+            )
 
 
 def _check_jobs(scheduler: Scheduler, jobs: Sequence[Job]) -> None:
