@@ -1,4 +1,8 @@
-"""Exceptions that the command line maps to exit statuses."""
+"""Exceptions that the command line maps to exit statuses, and the text of a user's exception."""
+
+import sysconfig
+import traceback
+from pathlib import Path
 
 
 class InputError(ValueError):
@@ -7,3 +11,21 @@ class InputError(ValueError):
 
 class JobError(RuntimeError):
     """A job cannot continue (exit status 1). The message gives the reason."""
+
+
+def format_user_error(error: BaseException) -> str:
+    """Return the type and message of `error`, and its innermost line in the user's own files."""
+    text = f"{type(error).__name__}: {error}"
+    for frame in reversed(traceback.extract_tb(error.__traceback__)):
+        if _is_user_file(Path(frame.filename)):
+            return f"{text} ({frame.filename}, line {frame.lineno}, in {frame.name})"
+    return text
+
+
+def _is_user_file(path: Path) -> bool:
+    return (
+        path.suffix == ".py"
+        and {"site-packages", "dist-packages"}.isdisjoint(path.parts)
+        and not path.is_relative_to(Path(__file__).parent)
+        and not path.is_relative_to(sysconfig.get_path("stdlib"))
+    )

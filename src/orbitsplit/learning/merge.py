@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitsplit.errors import InputError, JobError
+from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.checksums import compute_checksums
 from orbitsplit.learning.codecs import (
     MAX_FIXED_POINT_VALUE,
@@ -161,18 +161,19 @@ class Merger:
         summary = RoundSummary(version, contribution_count, total_weight, self._relay_count)
         try:
             with np.errstate(all="ignore"):
-                new_parameters, new_state = self._create_strategy().update_parameters(
+                result = self._create_strategy().update_parameters(
                     parameters,
                     {name: change[name] for name in self._parameter_names},
                     parse_tensors(state),
                     summary,
                 )
+                new_parameters, new_state = _unpack_update(result)
                 tensors.update(self._convert_parameters(new_parameters))
             state_file = format_tensors(_convert_finite_tensors(new_state, "state tensor", None))
         except Exception as error:
             raise JobError(
                 f"{self._describe_strategy()} failed at version {version}: "
-                f"{type(error).__name__}: {error}"
+                f"{format_user_error(error)}"
             ) from error
         return format_tensors(tensors), state_file
 
@@ -183,7 +184,7 @@ class Merger:
             return format_tensors(_convert_finite_tensors(state, "state tensor", None))
         except Exception as error:
             raise InputError(
-                f"{self._describe_strategy()}: create_state failed: {type(error).__name__}: {error}"
+                f"{self._describe_strategy()}: create_state failed: {format_user_error(error)}"
             ) from error
 
     def _convert_parameters(self, parameters: Mapping[str, Array]) -> Tensors:
@@ -204,7 +205,7 @@ class Merger:
             strategy: Any = self._create_strategy()
             weight = float(strategy.get_weight(clip_count, staleness))
         except Exception as error:
-            raise JobError(f"{call} failed: {type(error).__name__}: {error}") from error
+            raise JobError(f"{call} failed: {format_user_error(error)}") from error
         if not math.isfinite(weight):
             raise JobError(f"{call} returned {weight}, expected a finite number")
         return weight
@@ -235,7 +236,7 @@ def _load_strategy_factory(scenario: Scenario) -> Callable[[], MergeStrategy]:
     except Exception as error:
         raise InputError(
             f"strategy.factory = {specification!r} failed when called without arguments: "
-            f"{type(error).__name__}: {error}"
+            f"{format_user_error(error)}"
         ) from error
     if not callable(getattr(strategy, "update_parameters", None)):
         raise InputError(
@@ -245,9 +246,21 @@ def _load_strategy_factory(scenario: Scenario) -> Callable[[], MergeStrategy]:
     return factory
 
 
+def _unpack_update(result: object) -> tuple[Mapping[str, Array], Mapping[str, Array]]:
+    match result:
+        case (Mapping() as parameters, state):
+            return parameters, state
+    raise TypeError(
+        f"update_parameters returned a {type(result).__name__}, "
+        "expected the pair (parameters, state) of dictionaries"
+    )
+
+
 def _convert_finite_tensors(
     tensors: Mapping[str, Array], kind: str, dtype: type[np.float32] | None
 ) -> Tensors:
+    if not isinstance(tensors, Mapping):
+        raise TypeError(f"expected a dictionary of {kind}s, not a {type(tensors).__name__}")
     converted = {name: np.asarray(tensor, dtype) for name, tensor in tensors.items()}
     for name, tensor in converted.items():
         if not np.isfinite(tensor).all():

@@ -7,7 +7,7 @@ from typing import Any
 import torch
 from torch import nn
 
-from orbitsplit.errors import InputError
+from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.learning import kernels
 from orbitsplit.learning.architecture import Child, check_cut
 from orbitsplit.learning.layout import Tensors
@@ -49,7 +49,7 @@ def create_user_module(
     except Exception as error:
         raise InputError(
             f"model.factory = {specification!r} failed when called with {input_shape} and "
-            f"{class_count}: {type(error).__name__}: {error}"
+            f"{class_count}: {format_user_error(error)}"
         ) from error
     torch.set_num_threads(1)  # The factory may have raised it.
     if not isinstance(model, nn.Sequential) or type(model).forward is not nn.Sequential.forward:
@@ -156,7 +156,7 @@ def _trace_layers(
                 values = module(values)
         except Exception as error:
             raise InputError(
-                f"{description} fails on clips of shape {input_shape}: {type(error).__name__}: {error}"
+                f"{description} fails on clips of shape {input_shape}: {format_user_error(error)}"
             ) from error
         for handle in handles:
             handle.remove()

@@ -8,7 +8,7 @@ import torch
 from torch import nn
 from torch.autograd.graph import get_gradient_edge
 
-from orbitsplit.errors import JobError
+from orbitsplit.errors import JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.stages import Batch, concatenate_batch
 
@@ -131,7 +131,7 @@ class TorchStage:
                 values = module(values)
         except Exception as error:
             raise JobError(
-                f"the model's {type(module).__name__} layer failed: {type(error).__name__}: {error}"
+                f"the model's {type(module).__name__} layer failed: {format_user_error(error)}"
             ) from error
         return values
 

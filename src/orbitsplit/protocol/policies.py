@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
-from orbitsplit.errors import InputError, JobError
+from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.scenario import Scenario, load_factory
 
 
@@ -80,7 +80,7 @@ def rank_option(policy: Policy, option: tuple[Any, ...]) -> tuple[float, int]:
         priority = float(policy.get_priority(option))
     except Exception as error:
         raise JobError(
-            f"{type(policy).__name__}.get_priority({option}) raised {error!r}"
+            f"{type(policy).__name__}.get_priority({option}) raised {format_user_error(error)}"
         ) from error
     if math.isnan(priority):
         raise JobError(f"{type(policy).__name__}.get_priority({option}) returned NaN")
@@ -115,7 +115,7 @@ def _load_policy(key: str, factory: str | None) -> Policy | None:
     try:
         policy: Policy = create_policy()
     except Exception as error:
-        raise InputError(f"{key} = {factory!r} raised {error!r}") from error
+        raise InputError(f"{key} = {factory!r} raised {format_user_error(error)}") from error
     if not callable(getattr(policy, "get_priority", None)):
         raise InputError(f"{key} = {factory!r} returned an object without get_priority()")
     return policy

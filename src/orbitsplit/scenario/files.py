@@ -9,7 +9,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from orbitsplit.errors import InputError
+from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.scenario.keys import Key, create_value_error, format_key, walk_values
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
 
@@ -75,7 +75,7 @@ def load_factory(spec: str) -> Callable[..., Any]:
         module = _import_file(Path(source)) if is_file else importlib.import_module(source)
     except (Exception, SystemExit) as error:
         raise InputError(
-            f"factory {spec!r}: importing {source} raised {type(error).__name__}: {error}"
+            f"factory {spec!r}: importing {source} raised {format_user_error(error)}"
         ) from error
     # The module may have raised the thread count, and OpenMP's threads do not survive a fork.
     if torch := sys.modules.get("torch"):
