@@ -9,7 +9,6 @@ import pytest
 
 import orbitsplit
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.cluster_inputs import list_imported_files
 from orbitsplit.protocol.record import get_domain
 from orbitsplit.records.events import RelayAdopted
 from orbitsplit.runtime.cluster import frames, wire
@@ -21,6 +20,7 @@ from orbitsplit.runtime.cluster.tcp_peers import TcpPeers
 from orbitsplit.runtime.control import EnvelopeBatch
 from orbitsplit.runtime.transport import Poller
 from orbitsplit.runtime.world import build_world
+from orbitsplit.scenario import list_imported_files
 
 
 @pytest.fixture

@@ -1,16 +1,13 @@
 """The files that travel with a job: those that its scenario names, and the modules that they import."""
 
-import ast
-import contextlib
 import hashlib
 import tomllib
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import tomli_w
 
-from orbitsplit.scenario import Scenario, format_scenario, list_input_files
+from orbitsplit.scenario import Scenario, format_scenario, list_imported_files, list_input_files
 
 
 def relocate_inputs(scenario: Scenario) -> tuple[str, dict[str, Path]]:
@@ -41,24 +38,3 @@ def relocate_inputs(scenario: Scenario) -> tuple[str, dict[str, Path]]:
         return value
 
     return tomli_w.dumps(relocate_value("", tomllib.loads(format_scenario(scenario)))), files
-
-
-def list_imported_files(path: Path) -> set[Path]:
-    """Return `path`, and the modules and packages beside it that its imports reach."""
-    files, pending = {path}, [path]
-    while pending:
-        for name in _list_imported_names(pending.pop()):
-            candidates = [path.with_name(f"{name}.py"), *(path.parent / name).glob("**/*.py")]
-            found = [entry for entry in candidates if entry.is_file() and entry not in files]
-            files.update(found)
-            pending += found
-    return files
-
-
-def _list_imported_names(path: Path) -> Iterator[str]:
-    with contextlib.suppress(SyntaxError, ValueError):  # the job reports it, if it imports the file
-        for node in ast.walk(ast.parse(path.read_bytes())):
-            if isinstance(node, ast.Import):
-                yield from (alias.name.partition(".")[0] for alias in node.names)
-            elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
-                yield node.module.partition(".")[0]

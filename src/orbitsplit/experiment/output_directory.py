@@ -18,7 +18,7 @@ import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.files import sync_directory, write_atomically
-from orbitsplit.scenario import Scenario, format_scenario, list_input_files
+from orbitsplit.scenario import Scenario, format_scenario, list_imported_files, list_input_files
 
 SCENARIO_FILE_NAME = "scenario.toml"
 INPUTS_FILE_NAME = "inputs.json"
@@ -134,12 +134,18 @@ def write_scenario(directory: Path, scenario: Scenario) -> None:
 
 
 def describe_inputs(scenario: Scenario) -> dict[str, str]:
-    """Return every setting by its dotted key, and the SHA-256 of every input file."""
+    """Return every setting by its dotted key, and the SHA-256 of every input file and module."""
     description = dict(_flatten_table(tomllib.loads(format_scenario(scenario))))
     for key, path in list_input_files(scenario).items():
         try:
-            stat = path.stat()
-            description[f"sha256({key})"] = _hash_file(path, stat.st_size, stat.st_ctime_ns)
+            files = {key: path}
+            if key.endswith("factory"):
+                source = path.resolve()
+                for module in sorted(list_imported_files(source) - {source}):
+                    files[f"{key}:{module.relative_to(source.parent)}"] = module
+            for name, file in files.items():
+                stat = file.stat()
+                description[f"sha256({name})"] = _hash_file(file, stat.st_size, stat.st_ctime_ns)
         except OSError as error:
             raise InputError(f"{key} = {str(path)!r}: {error.strerror}") from error
     return description
@@ -156,13 +162,14 @@ def require_same_inputs(
     for key in sorted({*recorded, *current}):
         if recorded.get(key) == current.get(key):
             continue
-        file_key = key.removeprefix("sha256(").removesuffix(")")
+        file_key, _, module = key.removeprefix("sha256(").removesuffix(")").partition(":")
         if file_key == key:
             differences.append(
                 f"{key} was {recorded.get(key, 'absent')} and is now {current.get(key, 'absent')}"
             )
         elif recorded.get(file_key) == current.get(file_key):
-            differences.append(f"the file of {file_key} = {current.get(file_key)} has changed")
+            file = f"the module {module}" if module else "the file"
+            differences.append(f"{file} of {file_key} = {current.get(file_key)} has changed")
     if differences:
         raise InputError(
             f"{subject} was started with other settings or input files: "

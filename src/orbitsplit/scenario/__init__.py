@@ -1,6 +1,7 @@
 """Scenarios and sweeps: schema, loading, overrides and validation."""
 
 from orbitsplit.scenario.files import has_factory, list_input_files, load_factory
+from orbitsplit.scenario.imports import list_imported_files
 from orbitsplit.scenario.loading import apply_overrides, format_scenario, load_scenario
 from orbitsplit.scenario.overrides import Overrides
 from orbitsplit.scenario.schema import Scenario
@@ -14,6 +15,7 @@ __all__ = [
     "apply_overrides",
     "format_scenario",
     "has_factory",
+    "list_imported_files",
     "list_input_files",
     "load_factory",
     "load_scenario",
