@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from orbitsplit.errors import InputError, JobError
     from orbitsplit.experiment.launcher import plan_job, run_job
+    from orbitsplit.experiment.preview_sweep import plan_sweep
     from orbitsplit.experiment.report import write_report
     from orbitsplit.experiment.status import read_status
     from orbitsplit.experiment.sweep import SweepResult, run_sweep
@@ -26,6 +27,7 @@ __all__ = [
     "load_scenario",
     "load_sweep",
     "plan_job",
+    "plan_sweep",
     "read_status",
     "run_job",
     "run_sweep",
@@ -43,6 +45,7 @@ _MODULE_NAMES = {
     "load_scenario": "scenario",
     "load_sweep": "scenario",
     "plan_job": "experiment.launcher",
+    "plan_sweep": "experiment.preview_sweep",
     "read_status": "experiment.status",
     "run_job": "experiment.launcher",
     "run_sweep": "experiment.sweep",

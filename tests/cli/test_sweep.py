@@ -136,5 +136,30 @@ def test_invalid_job_is_refused_before_any_job_starts(start_command, write_sweep
     assert not (tmp_path / "output").exists()
 
 
+def test_plan_covers_each_setting_of_a_sweep(start_command, write_sweep):
+    path = write_sweep('"stop.max_versions" = [2, 4]\nseed = [1, 2, 3]')
+    text, content, job, misspelt = (
+        start_command("plan", path, *options)
+        for options in (
+            (),
+            ("--json",),
+            ("--json", "--job", "max_versions-4_seed-1"),
+            ("--job", "max_version-4_seed-1"),
+        )
+    )
+    assert "Total for 6 jobs" in text.expect_exit(0).stdout
+    preview = json.loads(content.expect_exit(0).stdout)
+    costs = [setting["plan"]["costs"] for setting in preview["settings"]]
+    assert [cost["version_count"] for cost in costs] == [2, 4]
+    assert preview["disk_byte_count"] == 3 * sum(cost["disk_byte_count"] for cost in costs)
+    assert json.loads(job.expect_exit(0).stdout) == preview["settings"][1]["plan"]
+    assert "did you mean max_versions-4_seed-1" in misspelt.expect_exit(2).stderr
+
+
+def test_plan_names_the_invalid_job(start_command, write_sweep):
+    command = start_command("plan", write_sweep('"data.species_per_relay" = [3, 5]'))
+    assert "job species_per_relay-5: " in command.expect_exit(2).stderr
+
+
 def pin_to_one_core():
     return f"exec taskset -c {max(os.sched_getaffinity(0))}"

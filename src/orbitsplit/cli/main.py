@@ -62,14 +62,33 @@ def write_starting_files(
 
 @app.command("plan")
 def print_plan(
-    scenario: ScenarioPath, overrides: Overrides = None, as_json: JsonFlag = False
+    path: Annotated[
+        Path, typer.Argument(metavar="SCENARIO", help="The TOML file of a scenario or a sweep.")
+    ],
+    overrides: Overrides = None,
+    job_name: Annotated[
+        str | None, typer.Option("--job", metavar="NAME", help="Only this job of a sweep.")
+    ] = None,
+    as_json: JsonFlag = False,
 ) -> None:
     """Dry run: passes, gaps, skew, bytes, memory and feasibility."""
     from orbitsplit.experiment.launcher import plan_job
+    from orbitsplit.experiment.preview_sweep import (
+        format_sweep_preview,
+        load_job_scenario,
+        plan_sweep,
+    )
     from orbitsplit.experiment.preview_text import format_preview
+    from orbitsplit.scenario import is_sweep_file
 
-    preview = plan_job(scenario, overrides=overrides or ())
-    print(_format_json(preview) if as_json else format_preview(preview))
+    format_text = format_preview
+    if job_name is not None:
+        preview = plan_job(load_job_scenario(path, job_name, overrides or ()))
+    elif is_sweep_file(path):
+        preview, format_text = plan_sweep(path, overrides=overrides or ()), format_sweep_preview
+    else:
+        preview = plan_job(path, overrides=overrides or ())
+    print(_format_json(preview) if as_json else format_text(preview))
 
 
 @app.command("run")

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import tempfile
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -21,7 +22,13 @@ from orbitsplit.experiment.output_directory import (
     require_same_inputs,
     write_scenario,
 )
-from orbitsplit.experiment.scheduler import Job, ProgressCallback, Scheduler, run_task
+from orbitsplit.experiment.scheduler import (
+    Job,
+    ProgressCallback,
+    Scheduler,
+    require_completion,
+    run_tasks,
+)
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Overrides, Scenario, apply_overrides, load_scenario
 
@@ -61,7 +68,8 @@ def run_job(
     check_process_limit(process_limit)
     directory = Path(output_directory).absolute()
     marker_name = INPUTS_FILE_NAME if resume else None
-    hint = "; it is not a run directory" if resume else "; use --resume to continue its run"
+    is_run = (directory / INPUTS_FILE_NAME).exists()
+    hint = "; use --resume to continue its run" if is_run else "; it is not a run directory"
     with (
         contextlib.closing(create_executor(cluster, is_sweep=False, verify=verify)) as executor,
         open_output_directory(directory, marker_name, hint) as cache_directory,
@@ -91,20 +99,33 @@ def run_job(
 
 def plan_job(scenario: Scenario | PathLike, *, overrides: Overrides = ()) -> dict[str, Any]:
     """Return the dry run of `orbitsplit plan --json`: passes, gaps, skew, bytes and memory."""
-    scenario = _resolve_scenario(scenario, overrides)
+    return plan_scenarios({"": _resolve_scenario(scenario, overrides)})[""]
+
+
+def plan_scenarios(scenarios: Mapping[str, Scenario]) -> dict[str, dict[str, Any]]:
+    """Return the dry runs by job name, computed in parallel. An error gives a non-empty name."""
     with (
         contextlib.closing(LocalExecutor()) as executor,
-        tempfile.TemporaryDirectory(prefix="orbitsplit-plan-") as directory,
+        tempfile.TemporaryDirectory(prefix="orbitsplit-plan-") as cache_directory,
     ):
-        write_scenario(Path(directory), scenario)
-        task = Task(
-            kind="plan",
-            directory=directory,
-            cache_directory=directory,
-            hang_timeout_s=scenario.runtime.hang_timeout_s,
-        )
-        run_task(executor, task)
-        return read_json(Path(directory) / PLAN_FILE_NAME, dict[str, Any])
+        tasks = {}
+        for index, (name, scenario) in enumerate(scenarios.items()):
+            directory = Path(cache_directory, f"plan-{index}")
+            directory.mkdir()
+            write_scenario(directory, scenario)
+            tasks[name] = Task(
+                kind="plan",
+                directory=str(directory),
+                cache_directory=cache_directory,
+                hang_timeout_s=scenario.runtime.hang_timeout_s,
+            )
+        results = run_tasks(executor, tasks.values())
+        for name, task in tasks.items():
+            require_completion(results[task], f"job {name}: " if name else "")
+        return {
+            name: read_json(Path(task.directory, PLAN_FILE_NAME), dict[str, Any])
+            for name, task in tasks.items()
+        }
 
 
 def create_executor(cluster: str | None, *, is_sweep: bool, verify: bool) -> Executor:

@@ -72,11 +72,16 @@ def run_tasks(executor: Executor, tasks: Iterable[Task]) -> dict[Task, TaskResul
 def run_task(executor: Executor, task: Task) -> TaskResult:
     """Run one task. Raise InputError or JobError unless it completes."""
     result = run_tasks(executor, [task])[task]
-    if result.outcome == "invalid_input":
-        raise InputError(result.reason)
-    if result.outcome != "completed":
-        raise JobError(f"the {task.kind} task failed: {result.reason}")
+    require_completion(result)
     return result
+
+
+def require_completion(result: TaskResult, message_prefix: str = "") -> None:
+    """Raise InputError or JobError unless the task has completed."""
+    if result.outcome == "invalid_input":
+        raise InputError(f"{message_prefix}{result.reason}")
+    if result.outcome != "completed":
+        raise JobError(f"{message_prefix}the {result.task.kind} task failed: {result.reason}")
 
 
 @dataclass

@@ -5,9 +5,10 @@ from orbitsplit.scenario.imports import list_imported_files
 from orbitsplit.scenario.loading import apply_overrides, format_scenario, load_scenario
 from orbitsplit.scenario.overrides import Overrides
 from orbitsplit.scenario.schema import Scenario
-from orbitsplit.scenario.sweep import Sweep, SweepJob, load_sweep
+from orbitsplit.scenario.sweep import SEED_KEYS, Sweep, SweepJob, is_sweep_file, load_sweep
 
 __all__ = [
+    "SEED_KEYS",
     "Overrides",
     "Scenario",
     "Sweep",
@@ -15,6 +16,7 @@ __all__ = [
     "apply_overrides",
     "format_scenario",
     "has_factory",
+    "is_sweep_file",
     "list_imported_files",
     "list_input_files",
     "load_factory",

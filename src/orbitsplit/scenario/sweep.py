@@ -20,6 +20,7 @@ from orbitsplit.scenario.schema import Scenario, convert_to_toml
 MAX_JOB_COUNT = 10_000
 MAX_JOB_NAME_LENGTH = 120
 VARIANT_KEY: Key = ("variant",)
+SEED_KEYS = ("seed", "world_seed")
 
 
 @dataclass(frozen=True)
@@ -97,6 +98,10 @@ def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
         settings = {format_key(choice.key): choice.value for choice in choices}
         jobs.append(SweepJob(name, settings, scenario))
     return Sweep(path, jobs)
+
+
+def is_sweep_file(path: Path) -> bool:
+    return not {"grid", "variants"}.isdisjoint(read_toml(path))
 
 
 def _pop_table(path: Path, table: dict[str, Any], name: str) -> dict[str, Any]:

@@ -13,9 +13,8 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.output_directory import SWEEP_FILE_NAME, read_json
 from orbitsplit.experiment.report.states import COMPLETE_STATES, read_state
 from orbitsplit.records.run import Run
+from orbitsplit.scenario import SEED_KEYS
 from orbitsplit.scenario.keys import format_value
-
-SEED_KEYS = ("seed", "world_seed")
 
 
 @dataclass(frozen=True)
