@@ -144,3 +144,20 @@ def test_larger_batches_and_pytorch_layers_raise_the_estimated_costs(tmp_path):
         for overrides in ({}, large_batches, pytorch_layers)
     )
     assert small < large < pytorch
+
+
+def test_sensors_without_clips_are_a_warning(tmp_path):
+    path = tmp_path / "partition.csv"
+    path.write_text("sensor,clip_index\n" + "".join(f"{i % 3},{i}\n" for i in range(32)))
+    (warning,) = preview_small_scenario({"data.partition_path": str(path)})["warnings"]
+    assert warning.startswith("5 of 8 sensors hold no clip")
+
+
+@pytest.mark.parametrize(("layer", "warning_count"), [("Softmax(1)", 1), ("LogSoftmax(1)", 0)])
+def test_probability_output_is_a_warning(tmp_path, layer, warning_count):
+    (tmp_path / "model.py").write_text(
+        "from torch import nn\n"
+        f"create = lambda shape, count: nn.Sequential(nn.Flatten(), nn.Linear(64, count), nn.{layer})"
+    )
+    preview = preview_small_scenario({"model.factory": f"{tmp_path}/model.py:create"})
+    assert sum("expects logits" in warning for warning in preview["warnings"]) == warning_count

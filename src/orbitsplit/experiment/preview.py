@@ -164,6 +164,16 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
         )
     if unheld := preview["skew"]["unheld_classes"]:
         warnings.append(f"no sensor holds {len(unheld)} of the species, first {unheld[0]!r}")
+    if empty_count := preview["skew"]["empty_sensor_count"]:
+        warnings.append(
+            f"{empty_count:,} of {preview['sensor_count']:,} sensors hold no clip and never train; "
+            "match [fleet] to the sensors of data.partition_path"
+        )
+    if preview["model"]["has_probability_output"]:
+        warnings.append(
+            "the last layer of model.factory is a Softmax or a Sigmoid, but the loss expects "
+            "logits; remove that layer"
+        )
     end_us = world.plan.get_coverage_end_us()
     if end_us is not None and end_us < preview["costs"]["version_count"] * world.timing.round_us:
         warnings.append(

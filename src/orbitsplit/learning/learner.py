@@ -88,6 +88,7 @@ class Learner:
             "kernel": kernels.get_instruction_set() if uses_kernels else _describe_torch_path(),
             "front_stages": stage_names[0],
             "back_stages": stage_names[1],
+            "has_probability_output": model.has_probability_output,
             "batch_norm_policy": BATCH_NORM_POLICY
             if model.has_batch_norm
             else "no BatchNorm layer",

@@ -229,6 +229,7 @@ class SplitModel:
     child_count: int
     has_channels_last_input: bool
     has_batch_norm: bool
+    has_probability_output: bool = False
 
     def __post_init__(self) -> None:
         for previous, stage in itertools.pairwise(self.front.stages + self.back.stages):

@@ -112,6 +112,7 @@ def split_module(
         back_forward_flops=back_flops,
         child_count=len(model),
         has_channels_last_input=True,
+        has_probability_output=isinstance(back_layers[-1].module, nn.Softmax | nn.Sigmoid),
         has_batch_norm=any(
             isinstance(module, nn.modules.batchnorm._BatchNorm) for module in model.modules()
         ),
