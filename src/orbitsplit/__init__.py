@@ -7,6 +7,7 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from orbitsplit.data.audio import import_audio
     from orbitsplit.errors import InputError, JobError
     from orbitsplit.experiment.launcher import plan_job, run_job
     from orbitsplit.experiment.preview_sweep import plan_sweep
@@ -23,6 +24,7 @@ __all__ = [
     "Run",
     "Scenario",
     "SweepResult",
+    "import_audio",
     "load_run",
     "load_scenario",
     "load_sweep",
@@ -41,6 +43,7 @@ _MODULE_NAMES = {
     "Run": "records.run",
     "Scenario": "scenario",
     "SweepResult": "experiment.sweep",
+    "import_audio": "data.audio",
     "load_run": "records.run",
     "load_scenario": "scenario",
     "load_sweep": "scenario",

@@ -4,11 +4,12 @@ import numpy as np
 import pytest
 import soundfile
 
+from orbitsplit import import_audio
 from orbitsplit.data import spectrogram
-from orbitsplit.data.audio import import_audio
+from orbitsplit.data.clip_settings import ClipSettings
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.data.recordings import find_recordings
-from orbitsplit.data.spectrogram import ClipSettings, extract_clips
+from orbitsplit.data.spectrogram import extract_clips
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import load_scenario
 from orbitsplit.tables import read_table
@@ -174,3 +175,10 @@ def test_unusable_source_is_refused(source, tmp_path, name, message):
 def test_field_recordings_load(shared_directory, tmp_path):
     report = import_audio(shared_directory / "data" / "audio_sample", tmp_path / "calls.npz")
     assert (report.found_count, report.loaded_count, len(report.class_names)) == (9, 9, 3)
+
+
+def test_mixed_sample_rates_are_a_warning_until_all_bands_are_covered(source, tmp_path):
+    (warning,) = import_audio(source, tmp_path / "default.npz").warnings
+    assert "2 of 6 recordings" in warning and "--max-frequency-hz 11025 " in warning
+    settings = ClipSettings(max_frequency_hz=11025)
+    assert import_audio(source, tmp_path / "limited.npz", settings=settings).warnings == []

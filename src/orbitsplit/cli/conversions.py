@@ -6,11 +6,12 @@ import sys
 import tempfile
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import typer
 
 from orbitsplit.cli.parameters import Overrides, ScenarioPath
+from orbitsplit.data.clip_settings import ClipSettings
 from orbitsplit.errors import InputError
 
 MAX_EXPORT_DURATION_S = 366 * 86400
@@ -30,32 +31,42 @@ def import_recordings(
             help="One directory per species, or a CSV of file, species and optionally sensor.",
         ),
     ],
-    output_path: Annotated[Path, typer.Option("--output", metavar="DATA.npz")],
-    clip_duration_s: Annotated[float | None, typer.Option(help="Length of a clip.")] = None,
-    band_count: Annotated[int | None, typer.Option(help="Height of a spectrogram.")] = None,
-    frame_count: Annotated[int | None, typer.Option(help="Width of a spectrogram.")] = None,
-    min_frequency_hz: Annotated[float | None, typer.Option(help="Lowest frequency.")] = None,
-    max_frequency_hz: Annotated[float | None, typer.Option(help="Highest frequency.")] = None,
+    output_path: Annotated[
+        Path, typer.Option("--output", metavar="DATA.npz", help="Never overwritten.")
+    ],
+    clip_duration_s: Annotated[
+        float, typer.Option(help="Length of a clip.")
+    ] = ClipSettings.clip_duration_s,
+    band_count: Annotated[
+        int, typer.Option(help="Height of a spectrogram.")
+    ] = ClipSettings.band_count,
+    frame_count: Annotated[
+        int, typer.Option(help="Width of a spectrogram.")
+    ] = ClipSettings.frame_count,
+    min_frequency_hz: Annotated[
+        float, typer.Option(help="Lowest frequency.")
+    ] = ClipSettings.min_frequency_hz,
+    max_frequency_hz: Annotated[
+        float, typer.Option(help="Highest frequency.")
+    ] = ClipSettings.max_frequency_hz,
     max_clips_per_recording: Annotated[
-        int | None, typer.Option(help="The most active clips are kept.")
-    ] = None,
+        int, typer.Option(help="The most active clips are kept.")
+    ] = ClipSettings.max_clips_per_recording,
     test_fraction: Annotated[float, typer.Option(help="Of each species' recordings.")] = 0.2,
     seed: Annotated[int, typer.Option(min=0, help="Selects the test recordings.")] = 0,
 ) -> None:
-    """Convert WAV, FLAC and MP3 recordings into a data set."""
+    """Convert audio recordings into a data set."""
     from orbitsplit.cli.progress import show_file_progress
     from orbitsplit.data.audio import import_audio
-    from orbitsplit.data.spectrogram import ClipSettings
 
-    options: dict[str, Any] = {
-        "clip_duration_s": clip_duration_s,
-        "band_count": band_count,
-        "frame_count": frame_count,
-        "min_frequency_hz": min_frequency_hz,
-        "max_frequency_hz": max_frequency_hz,
-        "max_clips_per_recording": max_clips_per_recording,
-    }
-    settings = ClipSettings(**{key: value for key, value in options.items() if value is not None})
+    settings = ClipSettings(
+        clip_duration_s=clip_duration_s,
+        band_count=band_count,
+        frame_count=frame_count,
+        min_frequency_hz=min_frequency_hz,
+        max_frequency_hz=max_frequency_hz,
+        max_clips_per_recording=max_clips_per_recording,
+    )
     with show_file_progress() as progress_callback:
         report = import_audio(
             source,
@@ -75,6 +86,8 @@ def import_recordings(
     )
     if report.partition_path is not None:
         print(f"Wrote {report.partition_path}, for data.partition_path")
+    for warning in report.warnings:
+        print(f"Warning: {warning}")
 
 
 def export_contacts(

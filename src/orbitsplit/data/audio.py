@@ -14,8 +14,9 @@ import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
+from orbitsplit.data.clip_settings import ClipSettings
 from orbitsplit.data.recordings import AUDIO_SUFFIXES, Recording, find_recordings
-from orbitsplit.data.spectrogram import ClipSettings, extract_clips
+from orbitsplit.data.spectrogram import extract_clips, read_sample_rate
 from orbitsplit.errors import InputError
 
 ProgressCallback = Callable[[int, int], None]
@@ -39,6 +40,7 @@ class ImportReport:
     train_clip_count: int
     test_clip_count: int
     partition_path: Path | None
+    warnings: list[str]
 
 
 @dataclass(frozen=True, eq=False)
@@ -46,6 +48,7 @@ class _Decoded:
     recording: Recording
     digest: bytes
     clips: NDArray[np.uint8]
+    sample_rate_hz: int
 
 
 def import_audio(
@@ -75,7 +78,8 @@ def import_audio(
     if recordings[0].sensor is not None:
         partition_path = output.with_suffix(".partition.csv")
         _check_output(partition_path)
-    results = _decode_all(recordings, settings or ClipSettings(), worker_count, progress_callback)
+    settings = settings or ClipSettings()
+    results = _decode_all(recordings, settings, worker_count, progress_callback)
     loaded, skipped = _select_usable(results)
     class_names = sorted({decoded.recording.species for decoded in loaded})
     if len(class_names) < 2:
@@ -97,7 +101,20 @@ def import_audio(
         train_clip_count=len(arrays["train_labels"]),
         test_clip_count=len(arrays["test_labels"]),
         partition_path=partition_path,
+        warnings=_list_warnings(loaded, settings),
     )
+
+
+def _list_warnings(loaded: list[_Decoded], settings: ClipSettings) -> list[str]:
+    limits_hz = [min(decoded.sample_rate_hz / 2, settings.max_frequency_hz) for decoded in loaded]
+    if min(limits_hz) == max(limits_hz):
+        return []
+    limited_count = sum(limit_hz < settings.max_frequency_hz for limit_hz in limits_hz)
+    return [
+        f"the sample rates differ, and {limited_count} of {len(loaded)} recordings end below "
+        f"max_frequency_hz = {settings.max_frequency_hz:g}, so a model can recognise the recorder "
+        f"by its empty bands; --max-frequency-hz {min(limits_hz):g} prevents that"
+    ]
 
 
 def _check_output(path: Path) -> None:
@@ -140,7 +157,7 @@ def _decode_file(recording: Recording, settings: ClipSettings) -> _Decoded | Ski
             return Skip(recording.name, "empty file")
         with path.open("rb") as stream:
             digest = hashlib.file_digest(stream, "sha256").digest()
-        return _Decoded(recording, digest, extract_clips(path, settings))
+        return _Decoded(recording, digest, extract_clips(path, settings), read_sample_rate(path))
     except OSError as error:
         return Skip(recording.name, f"cannot be read: {error.strerror}")
     except InputError as error:

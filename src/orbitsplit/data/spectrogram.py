@@ -4,8 +4,9 @@ Window lengths are defined in seconds and bands in hertz, so files with differen
 comparable clips without resampling. A file is decoded in blocks, so its length is not limited.
 """
 
+import contextlib
 import math
-from dataclasses import dataclass
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +14,7 @@ import soundfile
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
+from orbitsplit.data.clip_settings import ClipSettings
 from orbitsplit.errors import InputError
 
 DYNAMIC_RANGE_DB = 45.0
@@ -20,30 +22,6 @@ ACTIVITY_RANGE_DB = 10.0
 _BLOCK_SAMPLE_COUNT = 2**19
 
 Floats = NDArray[np.float64]
-
-
-@dataclass(frozen=True, kw_only=True)
-class ClipSettings:
-    """A clip is `band_count` x `frame_count`; row 0 is the lowest band."""
-
-    clip_duration_s: float = 1.0
-    band_count: int = 32
-    frame_count: int = 32
-    min_frequency_hz: float = 300.0
-    max_frequency_hz: float = 16000.0
-    max_clips_per_recording: int = 200
-
-    def __post_init__(self) -> None:
-        for key, low, high in (
-            ("clip_duration_s", 0.01, 600),
-            ("band_count", 4, 1024),
-            ("frame_count", 4, 1024),
-            ("min_frequency_hz", 0, 500_000),
-            ("max_frequency_hz", self.min_frequency_hz + 1, 500_000),
-            ("max_clips_per_recording", 1, 10**9),
-        ):
-            if not low <= getattr(self, key) <= high:
-                raise InputError(f"{key} = {getattr(self, key)} must be between {low} and {high}")
 
 
 def extract_clips(path: Path, settings: ClipSettings) -> NDArray[np.uint8]:
@@ -74,29 +52,41 @@ def extract_clips(path: Path, settings: ClipSettings) -> NDArray[np.uint8]:
     return images
 
 
-def _compute_band_power(path: Path, settings: ClipSettings) -> Floats:
-    """Return frames x bands. Channels are averaged, and Hann windows overlap by half."""
-    parts = [np.empty((0, settings.band_count))]
+def read_sample_rate(path: Path) -> int:
+    """Return the file's sample rate in hertz."""
+    with _open_audio(path) as audio:
+        return int(audio.samplerate)
+
+
+@contextlib.contextmanager
+def _open_audio(path: Path) -> Iterator[soundfile.SoundFile]:
     try:
         with (
             path.open("rb") as stream,
             soundfile.SoundFile(stream.fileno(), closefd=False) as audio,
         ):
-            if audio.samplerate / 2 <= settings.min_frequency_hz:
-                raise InputError(
-                    f"sample rate {audio.samplerate} Hz is too low for "
-                    f"min_frequency_hz = {settings.min_frequency_hz:g}"
-                )
-            hop = max(round(audio.samplerate * settings.clip_duration_s / settings.frame_count), 1)
-            samples = np.empty(0)
-            while len(block := audio.read(_BLOCK_SAMPLE_COUNT, always_2d=True)):
-                samples = np.concatenate([samples, block.mean(axis=1)])
-                if len(samples) >= 2 * hop:
-                    frames = sliding_window_view(samples, 2 * hop)[::hop]
-                    parts.append(_transform_frames(frames, audio.samplerate, settings))
-                    samples = samples[len(frames) * hop :]
+            yield audio
     except soundfile.LibsndfileError as error:
         raise InputError(f"cannot be decoded: {error.error_string}") from error
+
+
+def _compute_band_power(path: Path, settings: ClipSettings) -> Floats:
+    """Return frames x bands. Channels are averaged, and Hann windows overlap by half."""
+    parts = [np.empty((0, settings.band_count))]
+    with _open_audio(path) as audio:
+        if audio.samplerate / 2 <= settings.min_frequency_hz:
+            raise InputError(
+                f"sample rate {audio.samplerate} Hz is too low for "
+                f"min_frequency_hz = {settings.min_frequency_hz:g}"
+            )
+        hop = max(round(audio.samplerate * settings.clip_duration_s / settings.frame_count), 1)
+        samples = np.empty(0)
+        while len(block := audio.read(_BLOCK_SAMPLE_COUNT, always_2d=True)):
+            samples = np.concatenate([samples, block.mean(axis=1)])
+            if len(samples) >= 2 * hop:
+                frames = sliding_window_view(samples, 2 * hop)[::hop]
+                parts.append(_transform_frames(frames, audio.samplerate, settings))
+                samples = samples[len(frames) * hop :]
     return np.concatenate(parts)
 
 

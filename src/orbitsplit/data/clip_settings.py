@@ -1,0 +1,29 @@
+"""The shape of imported clips. This module imports no NumPy, so that `--help` can show the defaults."""
+
+from dataclasses import dataclass
+
+from orbitsplit.errors import InputError
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClipSettings:
+    """A clip is `band_count` x `frame_count`; row 0 is the lowest band."""
+
+    clip_duration_s: float = 1.0
+    band_count: int = 32
+    frame_count: int = 32
+    min_frequency_hz: float = 300.0
+    max_frequency_hz: float = 16000.0
+    max_clips_per_recording: int = 200
+
+    def __post_init__(self) -> None:
+        for key, low, high in (
+            ("clip_duration_s", 0.01, 600),
+            ("band_count", 4, 1024),
+            ("frame_count", 4, 1024),
+            ("min_frequency_hz", 0, 500_000),
+            ("max_frequency_hz", self.min_frequency_hz + 1, 500_000),
+            ("max_clips_per_recording", 1, 10**9),
+        ):
+            if not low <= getattr(self, key) <= high:
+                raise InputError(f"{key} = {getattr(self, key)} must be between {low} and {high}")
