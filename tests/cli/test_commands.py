@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import soundfile
 
+import orbitsplit
 from orbitsplit.cli.formatting import describe_status
 from orbitsplit.cli.main import get_exit_status
 
@@ -175,3 +176,27 @@ def test_import_audio_names_the_skipped_files(start_command, tmp_path):
     assert "Found 7 files: 6 loaded, 1 skipped" in command.expect_exit(0).stdout
     assert "empty.wav" in command.stdout
     assert np.load(output_path)["train_images"].shape[1:] == (16, 32)
+
+
+def test_help_is_not_truncated_and_version_is_printed(start_command):
+    help_text = start_command("--help").expect_exit(0).stdout
+    assert "..." not in help_text.partition("Commands:")[2]
+    assert "default: 16000" in " ".join(
+        start_command("import-audio", "--help").expect_exit(0).stdout.split()
+    )
+    assert start_command("--version").expect_exit(0).stdout.startswith("orbitsplit 0.")
+
+
+def test_wrong_run_path_is_explained(reference_run):
+    directory = reference_run[0]
+    for path, message in (
+        (directory / "absent", "it does not exist"),
+        (directory / "scenario.toml", "it is a file"),
+        (directory.parent, f"did you mean {directory}"),
+    ):
+        with pytest.raises(orbitsplit.InputError, match=message):
+            orbitsplit.write_report(path)
+    run = orbitsplit.load_run(directory)
+    assert orbitsplit.read_status(run)["state"] == "finished"
+    with pytest.raises(orbitsplit.InputError, match="no version 99; the run's last is 4"):
+        run.load_version(99)

@@ -161,6 +161,11 @@ def test_string_overrides():
     assert (scenario.fleet.regions[0].name, scenario.fleet.regions[1].relay_count) == ("a=b", 3)
 
 
+def test_overrides_accept_python_literals():
+    scenario = load_scenario(None, ["round.handoff=False", "training.learning_rate=.1"])
+    assert (scenario.round.handoff, scenario.training.learning_rate) == (False, 0.1)
+
+
 def test_python_overrides(write_file):
     data_path = write_file("calls.npz")
     original = load_scenario(None, {"seed": np.int64(4), "model": {"cut": 2}})

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Annotated, Any, NoReturn
 
 import typer
 
+import orbitsplit
 from orbitsplit.cli.conversions import export_contacts, import_recordings
 from orbitsplit.cli.formatting import describe_outcome, format_status
 from orbitsplit.cli.parameters import (
@@ -49,6 +50,21 @@ app = typer.Typer(
 )
 
 
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"orbitsplit {orbitsplit.__version__}")
+        raise typer.Exit
+
+
+@app.callback()
+def accept_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Show the version and exit.")
+    ] = False,
+) -> None:
+    pass
+
+
 @app.command("init")
 def write_starting_files(
     directory: Annotated[Path, typer.Argument(metavar="[DIRECTORY]")] = Path(),
@@ -71,7 +87,7 @@ def print_plan(
     ] = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Dry run: passes, gaps, skew, bytes, memory and feasibility."""
+    """Estimate coverage, skew and costs without training."""
     from orbitsplit.experiment.launcher import plan_job
     from orbitsplit.experiment.preview_sweep import (
         format_sweep_preview,
@@ -136,7 +152,7 @@ def launch_sweep(
     verify: VerifyFlag = True,
     report: ReportFlag = True,
 ) -> None:
-    """Run a grid of jobs; run again, it skips those that are complete."""
+    """Run a grid of jobs, skipping those that are complete."""
     from orbitsplit.cli.progress import show_progress
     from orbitsplit.experiment.sweep import run_sweep
 
@@ -159,7 +175,7 @@ def launch_sweep(
 
 @app.command("status")
 def print_status(path: RunOrSweepPath, as_json: JsonFlag = False) -> None:
-    """Show the state of a live, interrupted or ended run or sweep."""
+    """Show the state of a run or sweep, live or not."""
     from orbitsplit.experiment.status import read_status
 
     status = read_status(path)

@@ -63,6 +63,9 @@ class SweepResult:
     verdict: "SweepVerdict | None"
     report_path: Path | None
 
+    def __fspath__(self) -> str:
+        return str(self.path)
+
 
 def run_sweep(
     sweep: Sweep | PathLike,

@@ -30,6 +30,9 @@ class Run:
     def __repr__(self) -> str:
         return f"Run({str(self.path)!r})"
 
+    def __fspath__(self) -> str:
+        return str(self.path)
+
     @cached_property
     def info(self) -> dict[str, Any]:
         """The content of `run.json`: the facts that are fixed before the job starts."""
@@ -107,6 +110,9 @@ class Run:
         import safetensors.numpy  # Imported here to keep `import orbitsplit` fast.
 
         path = self.get_version_path(number)
+        if not path.exists():
+            last_number = len(self.list_manifest_paths()) - 1
+            raise InputError(f"{path}: no version {number}; the run's last is {last_number}")
         try:
             return safetensors.numpy.load(path.read_bytes())
         except (OSError, safetensors.SafetensorError) as error:
@@ -124,8 +130,7 @@ def load_run(path: str | os.PathLike[str]) -> Run:
     run = Run(Path(path))
     info_path = run.path / "run.json"
     if not info_path.is_file():
-        hint = "; it is a sweep, whose runs are in jobs/" if is_sweep_directory(run.path) else ""
-        raise InputError(f"{run.path} is not a run directory: it has no run.json{hint}")
+        raise InputError(f"{run.path} is not a run directory: {_explain_missing_run(run.path)}")
     format_version = run.info.get("format_version")
     if format_version != FORMAT_VERSION:
         raise InputError(
@@ -136,6 +141,16 @@ def load_run(path: str | os.PathLike[str]) -> Run:
         if not isinstance(run.info.get(key), int):
             raise InputError(f"{info_path}: {key} must be an integer, not {run.info.get(key)!r}")
     return run
+
+
+def _explain_missing_run(path: Path) -> str:
+    if not path.is_dir():
+        return "it is a file" if path.exists() else "it does not exist"
+    if is_sweep_directory(path):
+        return "it is a sweep, whose runs are in jobs/"
+    if nested_paths := sorted([*path.glob("*/run.json"), *path.glob("*/jobs")]):
+        return f"it has no run.json; did you mean {nested_paths[0].parent}?"
+    return "it has no run.json"
 
 
 def is_sweep_directory(path: Path) -> bool:

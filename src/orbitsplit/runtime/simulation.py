@@ -159,7 +159,7 @@ class Simulation:
         if not progress.confirmed.contribution_count:
             return f"a first contribution ({relays})"
         remaining_s = max(to_seconds(progress.confirmed.close_us - self.now_us), 0)
-        return f"its close in {remaining_s:.0f} s ({progress.confirmed.contribution_count} merged, {relays})"
+        return f"the round to close in {remaining_s:.0f} s ({progress.confirmed.contribution_count} merged, {relays})"
 
     def _run_scheduled_actions(self) -> None:
         now_us = self.now_us

@@ -1,5 +1,6 @@
 """Overrides from `--set KEY=VALUE` or from Python."""
 
+import re
 import tomllib
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -10,6 +11,7 @@ Overrides = Mapping[str, object] | Sequence[str]
 """Values by dotted key, or `KEY=VALUE` strings. Paths are relative to the working directory."""
 
 OVERRIDE_SOURCE = "--set"
+_BARE_POINT_NUMBER = re.compile(r"[+-]?(\.\d+|\d+\.)([eE][+-]?\d+)?")
 
 
 def parse_overrides(overrides: Overrides) -> list[dict[str, Any]]:
@@ -32,5 +34,12 @@ def _parse_override(text: str) -> dict[str, Any]:
                 f"{OVERRIDE_SOURCE}: {key} = {value[:200]}: invalid TOML value; strings inside "
                 "arrays and tables need quotes, which the shell must not remove"
             ) from None
-        return {key: value}
+        return {key: _parse_bare_word(value)}
     return {key: parsed_value}
+
+
+def _parse_bare_word(word: str) -> str | bool | float:
+    """Accept Python's spelling of the booleans and numbers that TOML rejects."""
+    if word in ("True", "False"):
+        return word == "True"
+    return float(word) if _BARE_POINT_NUMBER.fullmatch(word) else word
