@@ -90,7 +90,7 @@ def test_changed_input_file_is_refused(tmp_path):
     recorded = describe_inputs(scenario)
     require_same_inputs(recorded, describe_inputs(scenario), "run")
     path.write_text("time_s,sensor,relay\n100,0,1\n")
-    with pytest.raises(InputError, match=r"sha256\(mobility.trace_path\) was"):
+    with pytest.raises(InputError, match=r"mobility.trace_path = .*moves.csv. has changed"):
         require_same_inputs(recorded, describe_inputs(scenario), "run")
 
 

@@ -246,7 +246,7 @@ def _load_strategy_factory(scenario: Scenario) -> Callable[[], MergeStrategy]:
     return factory
 
 
-def _unpack_update(result: object) -> tuple[Mapping[str, Array], Mapping[str, Array]]:
+def _unpack_update(result: Any) -> tuple[Mapping[str, Array], Mapping[str, Array]]:
     match result:
         case (Mapping() as parameters, state):
             return parameters, state

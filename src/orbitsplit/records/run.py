@@ -110,8 +110,8 @@ class Run:
         import safetensors.numpy  # Imported here to keep `import orbitsplit` fast.
 
         path = self.get_version_path(number)
-        if not path.exists():
-            last_number = len(self.list_manifest_paths()) - 1
+        if not path.exists() and (manifest_paths := self.list_manifest_paths()):
+            last_number = int(manifest_paths[-1].stem)
             raise InputError(f"{path}: no version {number}; the run's last is {last_number}")
         try:
             return safetensors.numpy.load(path.read_bytes())
