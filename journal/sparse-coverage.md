@@ -30,7 +30,9 @@ So a close must also leave the next round either enough time or no eligible inte
 ## Search
 
 `python -m tests.faults.geometries` runs fault-free jobs of 10 versions on random geometries, rates,
-sensors and round settings. It found no hang, and no violation of another promise than P4. The table
+sensors and round settings. It found no hang. Seed 315 violated P5: the drain gave up after
+`stop.max_commit_gap_s` on relays that were only waiting for a pass. It now continues, for up to 48 h,
+until each such relay has had 3W of planned contact. All other violations were of P4. The table
 counts jobs with a violation among those that `plan` called feasible.
 
 | Step | Seeds | Jobs |

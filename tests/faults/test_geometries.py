@@ -54,6 +54,12 @@ def test_p4_holds_on_a_random_geometry(seed, tmp_path):
     assert run_geometry(draw_overrides(seed), tmp_path)["problems"] == []
 
 
+def test_p5_drain_waits_for_a_pass_after_the_commit_timeout(tmp_path):
+    problems = run_geometry(draw_overrides(315), tmp_path)["problems"]
+    assert [problem for problem in problems if not problem.startswith("P4")] == []
+    assert (tmp_path / "run/summary.json").exists()
+
+
 @pytest.mark.parametrize("seed", [45, 55, 59, 69, 81, 83, 116])
 def test_plan_reports_a_cycle_that_leaves_no_time_for_the_commit(seed):
     preview = preview_scenario(load_scenario(TINY_PATH, draw_overrides(seed)))

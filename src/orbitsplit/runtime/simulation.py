@@ -1,6 +1,6 @@
 """The main loop: it advances the clock, injects faults, and ends the job once it has drained."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from operator import itemgetter
 from typing import Protocol
 
@@ -23,10 +23,13 @@ from orbitsplit.runtime.progress import Progress
 from orbitsplit.runtime.recovery import find_highest_record
 from orbitsplit.runtime.supervisor import Supervisor
 from orbitsplit.runtime.world import World
-from orbitsplit.units import NEVER_US, round_up, to_microseconds, to_seconds
+from orbitsplit.units import NEVER_US, SECOND_US, round_up, to_microseconds, to_seconds
 
 UNPLANNED = -1
 REPAIR_WINDOW_COUNT = 6  # how long the end of a job waits for lost copies to be rebuilt
+# A drain continues beyond stop.max_commit_gap_s, in steps, for a relay in a coverage gap.
+DRAIN_EXTENSION_US = 3600 * SECOND_US
+MAX_DRAIN_US = 48 * DRAIN_EXTENSION_US
 MAX_DEATHS_PER_HOST = 25  # between two commits
 LOGGED_OBSERVATIONS = (
     events.HandoffStarted,
@@ -79,7 +82,7 @@ class Simulation:
         self._max_time_us = (
             round_up(to_microseconds(max_time_s), self._timing.slot_us) if max_time_s else NEVER_US
         )
-        self._reserved_us = self._check_us = 0
+        self._reserved_us = self._check_us = self._drain_extended_us = 0
         self._cold_start_us = self._drained_us = NEVER_US
         self._fault_end_us = 0  # stalls are counted from here
         self._seen_faults: set[int] = set()
@@ -329,7 +332,7 @@ class Simulation:
 
     def _check_liveness(self) -> None:
         progress = self.progress
-        gap_us = self.now_us - max(progress.commit_us, self._fault_end_us)
+        gap_us = self.now_us - max(progress.commit_us, self._fault_end_us, self._drain_extended_us)
         limit_s = self._world.scenario.stop.max_commit_gap_s
         has_timed_out = gap_us > to_microseconds(limit_s) + self._timing.round_us
         # A relay trains once per version, so nothing can commit once every relay has diverged.
@@ -373,8 +376,30 @@ class Simulation:
     def _are_relays_drained(self) -> bool:
         """A relay that stays out of reach is given up, and its contribution is recorded as lost."""
         since_us = max(self._stop_us, self._fault_end_us)
-        if self.now_us - since_us > to_microseconds(self._world.scenario.stop.max_commit_gap_s):
-            return True
+        timeout_us = to_microseconds(self._world.scenario.stop.max_commit_gap_s)
+        if self.now_us <= max(since_us + timeout_us, self._drain_extended_us):
+            return next(self._iterate_undrained_nodes(), None) is None
+        if self._is_drain_awaiting_pass(since_us):
+            self._drain_extended_us = self.now_us + DRAIN_EXTENSION_US
+            return False
+        return True
+
+    def _is_drain_awaiting_pass(self, since_us: int) -> bool:
+        """Return whether an undrained relay has had under 3W of planned contact since then."""
+        plan, nodes = self._world.plan, list(self._iterate_undrained_nodes())
+        end_us = min(since_us + MAX_DRAIN_US, plan.get_coverage_end_us() or NEVER_US)
+        if not nodes or self.now_us >= end_us or self._drained_us != NEVER_US:
+            return False
+        contacts = plan.list_ground_contacts(since_us, self.now_us)
+        durations_us = contacts["end_us"].clip(max=self.now_us) - contacts["start_us"].clip(
+            since_us
+        )
+        return any(
+            durations_us[contacts["source"] == node].sum() < 3 * plan.pass_window_us
+            for node in nodes
+        )
+
+    def _iterate_undrained_nodes(self) -> Iterator[int]:
         first_relay, activities = self._world.names.satellite_count, self.progress.relay_activities
         for relay in range(self._world.names.relay_count):
             activity = activities.get(relay, "submitting")  # unknown after a resume
@@ -382,8 +407,7 @@ class Simulation:
             if activity != "idle" and (
                 down_until_us is None or (activity == "submitting" and down_until_us != NEVER_US)
             ):
-                return False
-        return True
+                yield first_relay + relay
 
     def _is_repaired(self) -> bool:
         write = self.progress.confirmed
