@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from orbitsplit import run_sweep
 from orbitsplit.experiment.output_directory import lock_directory
 from orbitsplit.experiment.report import write_report
 from orbitsplit.experiment.report.sweep_charts import choose_styles, compute_band
@@ -48,6 +49,18 @@ def test_sweep_shows_jobs_in_every_state(finished_sweep, read_figure_rows, tmp_p
 def test_sweep_without_a_started_job_lists_its_jobs(finished_sweep, tmp_path):
     shutil.copy(finished_sweep.path / "sweep.json", tmp_path)
     assert write_report(tmp_path).read_text(encoding="utf-8").count(">pending<") == 6
+
+
+def test_sweep_without_a_target_has_no_target_columns(repository_directory, tmp_path):
+    result = run_sweep(
+        repository_directory / "tests/scenarios/tiny.toml",
+        tmp_path,
+        overrides={"stop.target_macro_recall": 0, "stop.max_versions": 1},
+        process_limit=1,
+    )
+    page = result.report_path.read_text(encoding="utf-8")
+    assert "Final macro recall" in page
+    assert "to target" not in page and "Not reached" not in page
 
 
 def test_band_interpolates_and_holds_the_last_value():

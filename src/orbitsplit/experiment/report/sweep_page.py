@@ -29,6 +29,16 @@ from orbitsplit.experiment.report.verdicts import (
     obtain_verdicts,
 )
 
+# These columns are omitted if no job has a target.
+TARGET_COLUMNS = (
+    "Reached",
+    "Not reached",
+    "Median time to target (h)",
+    "Min (h)",
+    "Max (h)",
+    "Time to target (h)",
+)
+
 
 def build_sweep_page(directory: Path, has_current_verdicts: bool) -> Page:
     """Save the sweep's figures, and return its page. No job's history is read except to verify."""
@@ -52,14 +62,18 @@ def build_sweep_page(directory: Path, has_current_verdicts: bool) -> Page:
     if verdicts:
         style = "good" if kept_count == len(verdicts) else "bad"
         facts["Checked, no violation"] = Cell(f"{kept_count} of {len(verdicts)}", style=style)
+    tables = [_build_group_table(groups), _build_job_table(jobs, verdicts)]
+    if not any(job.target or job.target_time_s is not None for job in jobs):
+        for row in (row for table in tables for row in table.rows):
+            for column in TARGET_COLUMNS:
+                row.pop(column, None)
     return Page(
         title=f"Sweep {directory.name}",
         description=f"Swept keys: {', '.join(list_swept_keys(jobs)) or 'none'}.",
         facts=facts,
         blocks=[
             *save_charts(charts, directory),
-            _build_group_table(groups),
-            _build_job_table(jobs, verdicts),
+            *tables,
             build_sweep_verdict_table(verdicts, len(jobs)),
         ],
         listings={},
@@ -92,7 +106,7 @@ def _build_group_table(groups: list[JobGroup]) -> Table:
             }
         )
     caption = (
-        "Statistics are over complete jobs, and the minimum and maximum over those that reached "
+        "Statistics are over complete jobs, and any minimum and maximum over those that reached "
         "the target. Select a header to sort by that column."
     )
     return Table("settings", "Results by setting", caption, rows)
