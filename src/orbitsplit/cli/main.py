@@ -136,9 +136,15 @@ def launch_job(
         )
     summary = result.summary or {}
     print(f"Job {describe_outcome(summary)}")
-    for key in ("unplanned_faults", "unfired_faults"):
+    for key, consequence in (
+        (
+            "unplanned_faults",
+            "after an interruption or a killed process, the results can differ from an uninterrupted run with this seed",
+        ),
+        ("unfired_faults", "these [[faults]] never fired, so the results do not show their effect"),
+    ):
         if summary.get(key):
-            print(f"Warning: summary.json lists {len(summary[key])} {key}")
+            print(f"Warning: summary.json lists {len(summary[key])} {key}; {consequence}")
     _exit_with_result([summary["status"]], result.verdict, result.report_path)
 
 
