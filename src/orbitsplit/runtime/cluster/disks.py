@@ -13,7 +13,7 @@ from pathlib import Path
 
 from orbitsplit.protocol.record import NO_POSITION, Position
 from orbitsplit.protocol.stored import read_record
-from orbitsplit.records.files import write_atomically
+from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.runtime.cluster import frames
 from orbitsplit.runtime.cluster.agent_pool import AgentPool
 from orbitsplit.runtime.cluster.archive import Archive, pack_files, unpack_files
@@ -55,9 +55,7 @@ class ClusterDisks:
                     ):
                         shutil.rmtree(target, ignore_errors=True)
                         source.rename(target)
-        descriptor = os.open(self._nodes_directory, os.O_RDONLY)
-        os.fsync(descriptor)  # the machines delete their copies next
-        os.close(descriptor)
+        sync_directory(self._nodes_directory)  # the machines delete their copies next
 
     def distribute_disks(self, machines_by_node: Mapping[str, int]) -> None:
         names: dict[int, list[str]] = {machine: [] for machine in self._agents.list_live_machines()}
@@ -93,6 +91,7 @@ class ClusterDisks:
                     if name.startswith("satellite-") == is_satellite
                 }
                 unpack_files(self._nodes_directory, part, sync=is_satellite)
+        sync_directory(self._nodes_directory)
         return sorted(replies) == self._recorded_machines
 
     def release_machines(self, machines_by_node: Mapping[str, int]) -> None:
