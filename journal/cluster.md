@@ -36,8 +36,8 @@ remained was serial: 3.7 s before the first job, and 11.8 s for the report of 64
 5. The report hashed every job's records again to see whether its verdict was current, which the
    launcher had just done. Without that (`cfd831c`), the report of 256 jobs takes 4 to 5 s.
 
-Syncing the results took the launcher from 0.3 to 1.5 cores, and up to nine results were in transfer at
-once. That process will be the next limit, not far beyond 16 machines.
+With the syncs, a sample in the middle of the run showed the launcher at 1.5 cores, with nine results in
+transfer. That process will be the next limit, not far beyond 16 machines.
 
 **The old baseline was wrong too.** It was one machine, whose 51,000 clips/s were as many as the fastest
 of the present 16 reaches. The reference is now the mean of all 16, each running the sweep alone.
