@@ -161,9 +161,12 @@ class Scheduler:
         return None if self.is_sweep and summary.get("unplanned_faults") else summary
 
     def _start_tasks(self) -> None:
+        # Jobs of one size follow each other, so that each takes over the previous one's processes.
+        sizes = list(dict.fromkeys(job.size for job in self.jobs))
+        jobs = sorted(self.jobs, key=lambda job: sizes.index(job.size))
         for kind, state in (("verify", "verifying"), ("job", "pending")):
             active_names = {job.name for job in self._active.values()}
-            for job in self.jobs:
+            for job in jobs:
                 if job.state != state or job.name in active_names:
                     continue
                 task = self.create_task("job" if kind == "job" else "verify", job.directory, job)
