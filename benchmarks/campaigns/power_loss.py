@@ -12,7 +12,7 @@ from pathlib import Path
 from harness import TINY_SCENARIO_PATH, Campaign, Job, create_parser, open_campaign, print_result
 
 import orbitsplit
-from orbitsplit.experiment.job import SYNCED_EVENTS
+from orbitsplit.experiment.job.coordinator import SYNCED_EVENTS
 from orbitsplit.records.log import encode_frame, read_rows
 from orbitsplit.records.watermark import LOG_PATTERNS, read_watermark
 

@@ -10,7 +10,7 @@ if TYPE_CHECKING:
     from orbitsplit.data.audio import import_audio
     from orbitsplit.errors import InputError, JobError
     from orbitsplit.experiment.launcher import plan_job, run_job
-    from orbitsplit.experiment.preview_sweep import plan_sweep
+    from orbitsplit.experiment.preview.sweep import plan_sweep
     from orbitsplit.experiment.report import write_report
     from orbitsplit.experiment.status import read_status
     from orbitsplit.experiment.sweep import SweepResult, run_sweep
@@ -48,7 +48,7 @@ _MODULE_NAMES = {
     "load_scenario": "scenario",
     "load_sweep": "scenario",
     "plan_job": "experiment.launcher",
-    "plan_sweep": "experiment.preview_sweep",
+    "plan_sweep": "experiment.preview.sweep",
     "read_status": "experiment.status",
     "run_job": "experiment.launcher",
     "run_sweep": "experiment.sweep",

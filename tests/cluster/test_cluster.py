@@ -211,7 +211,7 @@ def patch_environment(directory, source):
 
 
 def test_worker_with_other_source_is_refused(start_cluster, scenario_path, tmp_path):
-    source = "import orbitsplit.experiment.cluster_tasks as tasks\ntasks.SOURCE_DIGEST = 'old'\n"
+    source = "import orbitsplit.experiment.cluster.tasks as tasks\ntasks.SOURCE_DIGEST = 'old'\n"
     cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
     launcher = cluster.start_command(
         "run", scenario_path, "--output", tmp_path / "run", stderr=subprocess.PIPE

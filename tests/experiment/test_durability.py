@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.job_durability import LogSyncer
+from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.records import events
 from orbitsplit.records.log import decode_rows, encode_frame, read_rows
 
@@ -18,8 +18,8 @@ TRACED_JOB = """
 import json, os, sys
 from pathlib import Path
 from orbitsplit import load_scenario
-from orbitsplit.experiment import job_durability
-from orbitsplit.experiment.job import execute_job
+from orbitsplit.experiment.job import durability
+from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.runtime.host_pool import HostPool
 
 directory, synced_sizes, fsync, replace = Path(sys.argv[2]), {}, os.fsync, Path.replace
@@ -40,7 +40,7 @@ def trace_replace(source, target):
     return replace(source, target)
 
 os.fsync, Path.replace = trace_fsync, trace_replace
-job_durability.MIN_SYNC_INTERVAL_S = job_durability.SYNC_INTERVAL_FACTOR = 0
+durability.MIN_SYNC_INTERVAL_S = durability.SYNC_INTERVAL_FACTOR = 0
 execute_job(
     load_scenario(sys.argv[1], ["record.payloads=true"]), directory,
     process_limit=1, resume=False, cache_directory=None, pool=HostPool(),

@@ -2,7 +2,8 @@ import json
 
 import pytest
 
-from orbitsplit.experiment.preview import format_preview, preview_scenario
+from orbitsplit.experiment.preview.job import preview_scenario
+from orbitsplit.experiment.preview.text import format_preview
 from orbitsplit.scenario import load_scenario
 
 SMALL_SETTINGS = {

@@ -5,7 +5,7 @@ import json
 import pytest
 from tests.faults.geometries import TINY_PATH, draw_overrides, run_command, run_geometry
 
-from orbitsplit.experiment.preview import preview_scenario
+from orbitsplit.experiment.preview.job import preview_scenario
 from orbitsplit.scenario import load_scenario
 
 KEPT = {"feasible": True, "reasons": [], "problems": []}

@@ -89,12 +89,12 @@ def print_plan(
 ) -> None:
     """Estimate coverage, skew and costs without training."""
     from orbitsplit.experiment.launcher import plan_job
-    from orbitsplit.experiment.preview_sweep import (
+    from orbitsplit.experiment.preview.sweep import (
         format_sweep_preview,
         load_job_scenario,
         plan_sweep,
     )
-    from orbitsplit.experiment.preview_text import format_preview
+    from orbitsplit.experiment.preview.text import format_preview
     from orbitsplit.scenario import is_sweep_file
 
     format_text = format_preview

@@ -133,7 +133,7 @@ def create_executor(cluster: str | None, *, is_sweep: bool, verify: bool) -> Exe
     if cluster is None:
         return LocalExecutor()
     try:
-        from orbitsplit.experiment.cluster_executor import ClusterExecutor
+        from orbitsplit.experiment.cluster.executor import ClusterExecutor
     except ModuleNotFoundError as error:
         raise InputError(f"--cluster {cluster} needs the `cluster` extra: {error}") from error
     return ClusterExecutor(cluster, spans_machines=not is_sweep, verify=verify)

@@ -13,9 +13,9 @@ from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import limit_process_count
 from orbitsplit.experiment.executor import Task, TaskResult
-from orbitsplit.experiment.job import execute_job
+from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.experiment.output_directory import PLAN_FILE_NAME, SCENARIO_FILE_NAME, write_json
-from orbitsplit.experiment.preview_costs import measure_job_size
+from orbitsplit.experiment.preview.costs import measure_job_size
 from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.learning import kernels
 from orbitsplit.runtime.cluster.agent_pool import AgentGroup
@@ -76,7 +76,7 @@ def _dispatch_task(task: Task, pool: HostPool) -> TaskResult:
             world = build_world(_load_task_scenario(task), Path(task.cache_directory))
             size = measure_job_size(world)
         case "plan":
-            from orbitsplit.experiment.preview import preview_scenario
+            from orbitsplit.experiment.preview.job import preview_scenario
 
             write_json(directory / PLAN_FILE_NAME, preview_scenario(_load_task_scenario(task)))
         case "job":

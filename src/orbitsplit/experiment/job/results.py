@@ -10,7 +10,7 @@ import numpy as np
 import safetensors.numpy
 
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.job_evaluator import Evaluator
+from orbitsplit.experiment.job.evaluator import Evaluator
 from orbitsplit.experiment.tensorboard import open_metric_writer
 from orbitsplit.learning.learner import Evaluation
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished

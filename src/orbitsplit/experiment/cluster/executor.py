@@ -16,10 +16,10 @@ import distributed
 import msgspec
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.experiment import cluster_tasks
 from orbitsplit.experiment.capacity import can_fit, estimate_resources
-from orbitsplit.experiment.cluster_inputs import relocate_inputs
-from orbitsplit.experiment.cluster_workers import WorkerTable
+from orbitsplit.experiment.cluster import tasks
+from orbitsplit.experiment.cluster.inputs import relocate_inputs
+from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import CLUSTER_ID_FILE_NAME, SCENARIO_FILE_NAME
@@ -30,7 +30,7 @@ from orbitsplit.runtime.cluster.archive import Archive, unpack_files
 from orbitsplit.scenario import load_scenario
 
 TRANSFER_TIMEOUT_S = 600.0
-MIN_SILENCE_TIMEOUT_S = 5 * cluster_tasks.PROGRESS_INTERVAL_S
+MIN_SILENCE_TIMEOUT_S = 5 * tasks.PROGRESS_INTERVAL_S
 RESULT_POLL_INTERVAL_S = 0.05
 MAX_TRANSFER_THREAD_COUNT = 1024
 
@@ -69,7 +69,7 @@ class ClusterExecutor:
         self._scatter_locks: dict[str, threading.Lock] = {}
         self._unpack_lock = threading.Lock()  # threads that compete for the GIL are slower
         self._is_closed = threading.Event()
-        self._client.subscribe_topic(cluster_tasks.PROGRESS_TOPIC, self._receive_progress)
+        self._client.subscribe_topic(tasks.PROGRESS_TOPIC, self._receive_progress)
 
     def has_capacity(self, task: Task) -> bool:
         if task.kind != "job" or self._spans_machines:
@@ -161,11 +161,11 @@ class ClusterExecutor:
                     future.cancel()
                     raise OSError("it has left the cluster, or is silent")
                 files, attempt.unwritten_files = attempt.unwritten_files, {}
-                for name in files.keys() & cluster_tasks.PROGRESS_FILE_NAMES:
+                for name in files.keys() & tasks.PROGRESS_FILE_NAMES:
                     write_atomically(Path(task.directory) / name, files[name])
             attempt.is_computed = True
             return future.result(timeout=TRANSFER_TIMEOUT_S)
-        except cluster_tasks.WORKER_LOSS_ERRORS as error:
+        except tasks.WORKER_LOSS_ERRORS as error:
             raise OSError(f"worker {worker} was lost: {error}") from error
 
     def _run_remotely(self, attempt: _Attempt) -> TaskResult:
@@ -173,7 +173,7 @@ class ClusterExecutor:
         try:
             encoded = self._call_worker(
                 attempt,
-                cluster_tasks.run_remote_job,
+                tasks.run_remote_job,
                 msgspec.msgpack.encode(task),
                 self._verify,
                 self._session_id,
@@ -200,7 +200,7 @@ class ClusterExecutor:
         id_path, secret = Path(task.directory) / CLUSTER_ID_FILE_NAME, os.urandom(wire.TOKEN_BYTES)
         if not id_path.exists():
             write_atomically(id_path, uuid.uuid4().hex.encode(), sync=True)
-        arguments = (cluster_tasks.start_agent, id_path.read_text(), uuid.uuid4().hex, secret)
+        arguments = (tasks.start_agent, id_path.read_text(), uuid.uuid4().hex, secret)
         futures = [
             self._pool.submit(self._call_worker, _Attempt(task, worker), *arguments)
             for worker in self._workers.wait_for_workers()
@@ -211,6 +211,6 @@ class ClusterExecutor:
         if not addresses:
             raise JobError(f"no worker could start an agent: {futures[0].exception()!r}")
         client: Any = self._client
-        tls = cluster_tasks.read_tls_settings(client.security, "client", client.scheduler.address)
+        tls = tasks.read_tls_settings(client.security, "client", client.scheduler.address)
         agents = AgentGroup(addresses, wire.Credentials(secret, tls))
         return msgspec.structs.replace(task, encoded_agents=msgspec.msgpack.encode(agents))

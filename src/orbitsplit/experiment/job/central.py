@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from orbitsplit.experiment.job_results import Results
+from orbitsplit.experiment.job.results import Results
 from orbitsplit.learning.central import iterate_central_versions
 from orbitsplit.protocol.observations import VersionPublished
 from orbitsplit.protocol.record import VersionInfo, compute_digest, encode

@@ -6,7 +6,7 @@ from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.launcher import PathLike, plan_scenarios
-from orbitsplit.experiment.preview_text import format_bytes, format_duration
+from orbitsplit.experiment.preview.text import format_bytes, format_duration
 from orbitsplit.scenario import SEED_KEYS, Overrides, Scenario, SweepJob, load_sweep
 from orbitsplit.scenario.keys import format_suggestion
 

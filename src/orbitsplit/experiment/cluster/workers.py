@@ -6,8 +6,8 @@ from typing import Any
 import distributed
 
 from orbitsplit.errors import JobError
-from orbitsplit.experiment import cluster_tasks
 from orbitsplit.experiment.capacity import Resources
+from orbitsplit.experiment.cluster import tasks
 
 WORKER_TIMEOUT_S = 600.0  # a batch system may take a while to start the first one
 STRAGGLER_TIMEOUT_S = 30.0  # for the other workers, once one has answered
@@ -40,7 +40,7 @@ class WorkerTable:
                 machines[worker] = self.machines[worker]
             elif probe is None or probe.status in ("cancelled", "lost"):
                 probes[worker] = self._client.submit(
-                    cluster_tasks.measure_worker, workers=[worker], pure=False
+                    tasks.measure_worker, workers=[worker], pure=False
                 )
             elif probe.done() and (machine := _read_probe(worker, probe)):
                 machines[worker] = machine
@@ -69,11 +69,11 @@ def _read_probe(worker: str, probe: Any) -> Resources | None:
     """Return None if `worker` was lost meanwhile."""
     try:
         source_digest, size = probe.result(timeout=STRAGGLER_TIMEOUT_S)
-    except cluster_tasks.WORKER_LOSS_ERRORS:
+    except tasks.WORKER_LOSS_ERRORS:
         return None
     except Exception as error:
         raise JobError(f"worker {worker} cannot run orbitsplit: {error!r}") from error
-    if source_digest != cluster_tasks.SOURCE_DIGEST:
+    if source_digest != tasks.SOURCE_DIGEST:
         raise JobError(
             f"worker {worker} runs another version of orbitsplit than the launcher: "
             "install the same one, and restart the worker"

@@ -10,10 +10,10 @@ from typing import Any
 import msgspec
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.experiment.job_central import train_centrally
-from orbitsplit.experiment.job_durability import LogSyncer
-from orbitsplit.experiment.job_results import Results
-from orbitsplit.experiment.job_summary import describe_run, summarize_job
+from orbitsplit.experiment.job.central import train_centrally
+from orbitsplit.experiment.job.durability import LogSyncer
+from orbitsplit.experiment.job.results import Results
+from orbitsplit.experiment.job.summary import describe_run, summarize_job
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStopped
@@ -26,7 +26,7 @@ from orbitsplit.runtime.fleet import Fleet, LocalFleet
 from orbitsplit.runtime.host_files import RunFiles
 from orbitsplit.runtime.host_pool import HostPool, is_poolable
 from orbitsplit.runtime.host_process import count_free_descriptors
-from orbitsplit.runtime.placement import count_default_processes, place_nodes
+from orbitsplit.runtime.placement import place_nodes
 from orbitsplit.runtime.process_fleet import ProcessFleet
 from orbitsplit.runtime.recovery import list_satellite_disks
 from orbitsplit.runtime.simulation import Simulation
@@ -35,8 +35,6 @@ from orbitsplit.runtime.storage import check_path_length
 from orbitsplit.runtime.world import World, build_world
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import to_seconds
-
-__all__ = ["count_default_processes", "execute_job"]
 
 STATUS_INTERVAL_S = 0.25
 CLOCK_NAME = "clock.json"

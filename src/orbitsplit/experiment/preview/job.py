@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.data.skew import summarise_skew
-from orbitsplit.experiment.preview_contacts import (
+from orbitsplit.experiment.preview.contacts import (
     RelayCycles,
     choose_horizon_us,
     estimate_cycles,
@@ -15,14 +15,11 @@ from orbitsplit.experiment.preview_contacts import (
     summarize_crosslinks,
     summarize_passes,
 )
-from orbitsplit.experiment.preview_costs import estimate_costs, estimate_traffic
-from orbitsplit.experiment.preview_text import format_preview
+from orbitsplit.experiment.preview.costs import estimate_costs, estimate_traffic
 from orbitsplit.protocol.record import QUORUM_SIZE, REPLICA_COUNT
 from orbitsplit.runtime.world import World, build_world
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import to_seconds
-
-__all__ = ["format_preview", "preview_scenario"]
 
 
 def preview_scenario(scenario: Scenario) -> dict[str, Any]:

@@ -7,7 +7,7 @@ import itertools
 import platform
 from typing import Any
 
-from orbitsplit.experiment.job_results import Results, find_target_version
+from orbitsplit.experiment.job.results import Results, find_target_version
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import FORMAT_VERSION

@@ -19,7 +19,7 @@ import distributed
 import msgspec
 
 from orbitsplit.experiment.capacity import measure_machine
-from orbitsplit.experiment.cluster_session import Session, join_session
+from orbitsplit.experiment.cluster.session import Session, join_session
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
 from orbitsplit.experiment.output_directory import SCENARIO_FILE_NAME
@@ -37,7 +37,7 @@ PROGRESS_FILE_NAMES = ("status.json", "metrics.csv")
 
 
 def _compute_source_digest() -> str:
-    paths = sorted(Path(__file__).parent.parent.glob("**/*.py"))
+    paths = sorted(Path(__file__).parents[2].glob("**/*.py"))
     return hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()
 
 

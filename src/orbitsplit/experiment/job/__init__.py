@@ -1,0 +1,1 @@
+"""One job: its coordinator, evaluator and result files."""

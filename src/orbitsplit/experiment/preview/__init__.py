@@ -1,0 +1,1 @@
+"""What `orbitsplit plan` computes for a job or a sweep, without training."""
