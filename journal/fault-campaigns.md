@@ -30,7 +30,7 @@ was the cost.
 ## CPU per clip: a miss
 
 The aim is at most 1.3 times `lab.toml`'s. `fault_cost.py` measured 1.44: 185 us against 128 us a clip,
-as medians of three alternating jobs of 40 versions on 8 cores. One more job of each, by tier:
+as medians of three alternating jobs of 40 versions on 8 cores, and 1.46 at `e646b3d`. One more job of each, by tier:
 
 | | `lab.toml` | `faults.toml` |
 |---|---|---|

@@ -28,9 +28,10 @@ Every change of the protocol redraws the schedules, so a seed number holds only 
 | A replica with a corrupt blob, kept out of elections, left no quorum and no cold start | 3 of 9,400 | `89b8fbd` |
 | A deposed aggregator failed the job at a contribution to a later version | twice in all runs until then | `a5a2456` |
 | With three disks lost, a cold start installed a deposed aggregator's unconfirmed version. It had the committed one's weights but another closing time. | 2 of about 55,000 | `a94e963` |
+| An unconfirmed joint record below the highest write lost three members. Candidates adopted it, and the supervisor, which watched only the highest and the confirmed write, made no cold start. | 1 of about 55,000 | `58ea5de` |
 
-900 clean seeds had looked like enough, and the next failure was seed 953. The last two findings
-needed tens of thousands. The full campaign was started six times before it ran to its end.
+900 clean seeds had looked like enough, and the next failure was seed 953. The last three findings
+needed tens of thousands. The full campaign was abandoned seven times, each time for a fix.
 
 ## What it missed
 
