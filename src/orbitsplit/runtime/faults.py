@@ -74,9 +74,6 @@ class FaultSchedule:
         for state in self._states:
             state.armed_us = NEVER_US
 
-    def list_unfired(self) -> list[int]:
-        return [state.index for state in self._states if not state.fired_count]
-
     def get_next_us(self) -> int:
         times_us = [state.armed_us for state in self._states if state.fault.trigger is None]
         return min([self._pending[0][0] if self._pending else NEVER_US, *times_us])

@@ -1,7 +1,7 @@
 """What the experimenter knows of a job from the nodes' observations."""
 
 from orbitsplit.protocol import observations as o
-from orbitsplit.protocol.record import NO_POSITION
+from orbitsplit.protocol.record import NO_POSITION, Member, Record
 
 
 class Progress:
@@ -42,6 +42,25 @@ class Progress:
             case o.VersionPublished() if observation.version.info.number > self.version:
                 self.version, self.commit_us = observation.version.info.number, observation.time_us
                 self.diverged_relays.clear()
+
+    def start_epoch(self, now_us: int, record: Record) -> None:
+        """Replace the observed writes by `record`, which a start or a cold start installs."""
+        self.confirmed = None
+        self.started = o.WriteObserved(
+            now_us, record.get_position(), False, record.members, (), (), -1, 0, 0
+        )
+        self.unconfirmed = [self.started]
+
+    def is_round_empty(self) -> bool:
+        write = self.confirmed
+        return write is not None and write is self.started and not write.contribution_count
+
+    def list_replica_sets(self) -> list[tuple[Member, ...]]:
+        """Return the replica sets of every write that a candidate could adopt."""
+        writes = [write for write in (*self.unconfirmed, self.confirmed) if write]
+        return [
+            members for write in writes for members in (write.members, write.old_members) if members
+        ]
 
     def get_aggregator(self) -> int | None:
         return self.started.position[0].satellite if self.started else None

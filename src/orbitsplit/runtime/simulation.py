@@ -1,12 +1,12 @@
 """The main loop: it advances the clock, injects faults, and ends the job once it has drained."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from operator import itemgetter
 from typing import Protocol
 
 from orbitsplit.errors import JobError
 from orbitsplit.protocol import observations as o
-from orbitsplit.protocol.record import ARCHIVE_COPY_COUNT, QUORUM_SIZE, Member
+from orbitsplit.protocol.record import QUORUM_SIZE
 from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.records import events
 from orbitsplit.records.events import FaultFired, Row
@@ -17,19 +17,17 @@ from orbitsplit.runtime.cold_start import (
     check_latest_version,
     create_first_write,
 )
+from orbitsplit.runtime.drain import Drain
 from orbitsplit.runtime.faults import FaultSchedule, get_trigger
 from orbitsplit.runtime.fleet import Fleet
+from orbitsplit.runtime.liveness import LivenessMonitor
 from orbitsplit.runtime.progress import Progress
 from orbitsplit.runtime.recovery import find_highest_record
 from orbitsplit.runtime.supervisor import Supervisor
 from orbitsplit.runtime.world import World
-from orbitsplit.units import NEVER_US, SECOND_US, round_up, to_microseconds, to_seconds
+from orbitsplit.units import NEVER_US, round_up, to_microseconds
 
 UNPLANNED = -1
-REPAIR_WINDOW_COUNT = 6  # how long the end of a job waits for lost copies to be rebuilt
-# A drain continues beyond stop.max_commit_gap_s, in steps, for a relay in a coverage gap.
-DRAIN_EXTENSION_US = 3600 * SECOND_US
-MAX_DRAIN_US = 48 * DRAIN_EXTENSION_US
 MAX_DEATHS_PER_HOST = 25  # between two commits
 LOGGED_OBSERVATIONS = (
     events.HandoffStarted,
@@ -40,7 +38,7 @@ LOGGED_OBSERVATIONS = (
 
 
 class Experimenter(Protocol):
-    """Whoever runs the simulation: it keeps the results and decides when training stops."""
+    """The owner of a simulation: it stores the results and decides when training stops."""
 
     def record_event(self, row: Row) -> None: ...
 
@@ -53,7 +51,7 @@ class Experimenter(Protocol):
         """Return whether another version was published under the number of `version`."""
 
     def reserve_time(self, until_us: int) -> None:
-        """Make sure that a resumed job would continue after `until_us`."""
+        """Persist a resume time of at least `until_us`."""
 
     def show_progress(self) -> None:
         """Called after every slot."""
@@ -74,16 +72,18 @@ class Simulation:
         self.progress = Progress()
         self.supervisor = Supervisor(world, fleet)
         self.faults = FaultSchedule(world, self.progress)
+        self._liveness = LivenessMonitor(world, self.progress, self.supervisor)
+        self._drain = Drain(world, self.progress, self.supervisor)
         self.now_us = 0
         self.stop_reason: str | None = None
-        self._stop_us = NEVER_US  # when the relays are told
+        self._stop_us = NEVER_US  # when the relays receive StopTraining
         self._is_stopped = False
         max_time_s = world.scenario.stop.max_time_s
         self._max_time_us = (
             round_up(to_microseconds(max_time_s), self._timing.slot_us) if max_time_s else NEVER_US
         )
-        self._reserved_us = self._check_us = self._drain_extended_us = 0
-        self._cold_start_us = self._drained_us = NEVER_US
+        self._check_us = 0
+        self._cold_start_us = NEVER_US
         self._fault_end_us = 0  # stalls are counted from here
         self._seen_faults: set[int] = set()
         self._death_counts: dict[int, int] = {}
@@ -148,27 +148,19 @@ class Simulation:
             self.stop_reason, self._stop_us = reason, self.now_us + self._timing.slot_us
 
     def describe_wait(self) -> str:
-        """Return what the round is waiting for, in words."""
-        progress, aggregator = self.progress, self.progress.get_aggregator()
-        if (
-            progress.confirmed is None
-            or aggregator is None
-            or self.supervisor.is_unavailable(aggregator)
-        ):
-            return "an aggregator"
-        relays = f"{progress.count_relays('training')} relays training, {progress.count_relays('submitting')} uploading"
-        if self._is_stopped:
-            return f"the drain ({relays})"
-        if not progress.confirmed.contribution_count:
-            return f"a first contribution ({relays})"
-        remaining_s = max(to_seconds(progress.confirmed.close_us - self.now_us), 0)
-        return f"the round to close in {remaining_s:.0f} s ({progress.confirmed.contribution_count} merged, {relays})"
+        return self._liveness.describe_wait(self.now_us, self._is_stopped)
+
+    def _is_finished(self) -> bool:
+        return self._is_stopped and self._drain.is_finished(
+            self.now_us, max(self._stop_us, self._fault_end_us)
+        )
 
     def _run_scheduled_actions(self) -> None:
         now_us = self.now_us
         if now_us >= self._check_us:
             self._reserve_time()
-            self._check_liveness()
+            since_us = max(self._fault_end_us, self._drain.extended_until_us)
+            self._liveness.check_commit_gap(now_us, since_us, self._is_stopped)
         if not self._is_stopped and now_us >= min(self._stop_us, self._max_time_us):
             self.stop_reason, self._is_stopped, self._stop_us = (
                 self.stop_reason or "max_time",
@@ -195,7 +187,7 @@ class Simulation:
         if row.kind == "crash":
             self._fleet.kill_processes(row.time_us, row.nodes)
             self.supervisor.crash_nodes(row.time_us, row.nodes, row.disk, row.end_us)
-            self._watch_quorum()
+            self._schedule_cold_start_if_quorum_lost()
         elif row.kind == "pause":
             self.supervisor.pause_nodes(row.time_us, row.nodes, row.end_us)
         elif row.kind == "move":
@@ -218,7 +210,7 @@ class Simulation:
             if observation.satellite not in self.supervisor.down_until_us:
                 self.crash_unplanned([observation.satellite])
         elif isinstance(observation, o.WriteObserved):
-            self._watch_quorum()
+            self._schedule_cold_start_if_quorum_lost()
         elif isinstance(observation, o.VersionPublished):
             self._death_counts.clear()
             if reason := self._experimenter.publish_version(observation):
@@ -252,26 +244,22 @@ class Simulation:
         )
         self.supervisor.crash_nodes(time_us, nodes, disk, boot_us)
         self.supervisor.hold_nodes(ground, ground_boot_us)
-        self._watch_quorum()
+        self._schedule_cold_start_if_quorum_lost()
 
     def _get_ground_boot_us(self, time_us: int) -> int:
         """Return a time after `time_us` that no cell has run ahead to."""
         return round_up(time_us + self._timing.max_training_us, self._timing.slot_us)
 
-    def _watch_quorum(self) -> None:
+    def _schedule_cold_start_if_quorum_lost(self) -> None:
         if self._cold_start_us == NEVER_US and self._is_quorum_lost():
             self._cold_start_us = round_up(
                 self.now_us + self._timing.failure_timeout_us, self._timing.slot_us
             )
 
     def _is_quorum_lost(self) -> bool:
-        progress = self.progress
-        writes = [write for write in (*progress.unconfirmed, progress.confirmed) if write]
-        replica_sets = [
-            members for write in writes for members in (write.members, write.old_members) if members
-        ]
         return any(
-            sum(map(self.supervisor.is_alive, members)) < QUORUM_SIZE for members in replica_sets
+            sum(map(self.supervisor.is_alive, members)) < QUORUM_SIZE
+            for members in self.progress.list_replica_sets()
         )
 
     def _restart_fleet(self) -> None:
@@ -315,12 +303,7 @@ class Simulation:
                 raise
             self._cold_start_us = next_us
             return
-        record = write.record
-        self.progress.confirmed = None
-        self.progress.started = o.WriteObserved(
-            now_us, record.get_position(), False, record.members, (), (), -1, 0, 0
-        )
-        self.progress.unconfirmed = [self.progress.started]
+        self.progress.start_epoch(now_us, write.record)
         supervisor.end_due_faults(now_us, [control.InstallRecord(write)])
 
     def _reserve_time(self) -> None:
@@ -329,90 +312,3 @@ class Simulation:
             self._get_ground_boot_us(self._check_us) + 2 * self._timing.slot_us
         )
         self._world.prepare(self.now_us)
-
-    def _check_liveness(self) -> None:
-        progress = self.progress
-        gap_us = self.now_us - max(progress.commit_us, self._fault_end_us, self._drain_extended_us)
-        limit_s = self._world.scenario.stop.max_commit_gap_s
-        has_timed_out = gap_us > to_microseconds(limit_s) + self._timing.round_us
-        # A relay trains once per version, so nothing can commit once every relay has diverged.
-        diverged_count = len(progress.diverged_relays)
-        if (
-            diverged_count
-            and (has_timed_out or diverged_count == self._world.names.relay_count)
-            and self._is_round_empty()
-            and not self._is_stopped
-        ):
-            raise JobError(
-                f"training diverged: all {diverged_count} contributions after version "
-                f"{progress.version} had non-finite or out-of-range values; lower training.learning_rate"
-            )
-        if has_timed_out and not (self._is_stopped and self._is_round_empty()):
-            cause = f"the round was waiting for {self.describe_wait()}"
-            end_us = self._world.plan.get_coverage_end_us()
-            if end_us is not None and end_us < self.now_us:
-                cause = (
-                    f"the contact plan in constellation.path ends at {end_us // 10**6:,} s, "
-                    "with the last contact of a relay"
-                )
-            raise JobError(
-                f"no version committed for stop.max_commit_gap_s = {limit_s:g} s after version "
-                f"{max(progress.version, 0)}; {cause}"
-            )
-
-    def _is_round_empty(self) -> bool:
-        write = self.progress.confirmed
-        return write is not None and write is self.progress.started and not write.contribution_count
-
-    def _is_finished(self) -> bool:
-        if not self._is_stopped or not self._is_round_empty() or not self._are_relays_drained():
-            return False
-        self._drained_us = min(self._drained_us, self.now_us)
-        return (
-            self._is_repaired()
-            or self.now_us - self._drained_us > REPAIR_WINDOW_COUNT * self._timing.pass_window_us
-        )
-
-    def _are_relays_drained(self) -> bool:
-        """A relay that stays out of reach is given up, and its contribution is recorded as lost."""
-        since_us = max(self._stop_us, self._fault_end_us)
-        timeout_us = to_microseconds(self._world.scenario.stop.max_commit_gap_s)
-        if self.now_us <= max(since_us + timeout_us, self._drain_extended_us):
-            return next(self._iterate_undrained_nodes(), None) is None
-        if self._is_drain_awaiting_pass(since_us):
-            self._drain_extended_us = self.now_us + DRAIN_EXTENSION_US
-            return False
-        return True
-
-    def _is_drain_awaiting_pass(self, since_us: int) -> bool:
-        """Return whether an undrained relay has had under 3W of planned contact since then."""
-        plan, nodes = self._world.plan, list(self._iterate_undrained_nodes())
-        end_us = min(since_us + MAX_DRAIN_US, plan.get_coverage_end_us() or NEVER_US)
-        if not nodes or self.now_us >= end_us or self._drained_us != NEVER_US:
-            return False
-        contacts = plan.list_ground_contacts(since_us, self.now_us)
-        durations_us = contacts["end_us"].clip(max=self.now_us) - contacts["start_us"].clip(
-            since_us
-        )
-        return any(
-            durations_us[contacts["source"] == node].sum() < 3 * plan.pass_window_us
-            for node in nodes
-        )
-
-    def _iterate_undrained_nodes(self) -> Iterator[int]:
-        first_relay, activities = self._world.names.satellite_count, self.progress.relay_activities
-        for relay in range(self._world.names.relay_count):
-            activity = activities.get(relay, "submitting")  # unknown after a resume
-            down_until_us = self.supervisor.down_until_us.get(first_relay + relay)
-            if activity != "idle" and (
-                down_until_us is None or (activity == "submitting" and down_until_us != NEVER_US)
-            ):
-                yield first_relay + relay
-
-    def _is_repaired(self) -> bool:
-        write = self.progress.confirmed
-        if write is None or write.old_members or len(write.holders) < ARCHIVE_COPY_COUNT:
-            return False
-        holders = [Member(holder.satellite, holder.incarnation) for holder in write.holders]
-        is_archived = all(holder.version_count > write.version for holder in write.holders)
-        return is_archived and all(map(self.supervisor.is_alive, [*write.members, *holders]))
