@@ -17,7 +17,7 @@ from ideal_fleet import IdealFleet
 from torch import nn
 
 from orbitsplit.scenario import load_scenario
-from orbitsplit.tables import write_table
+from orbitsplit.tables.writer import write_table
 
 CLIENT_COUNT = 10
 RELAY_COUNT = 5

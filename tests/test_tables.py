@@ -4,9 +4,10 @@ import math
 import numpy as np
 import pytest
 
-from orbitsplit import tables
 from orbitsplit.errors import InputError
-from orbitsplit.tables import read_table, write_table
+from orbitsplit.tables import parser, reader
+from orbitsplit.tables.reader import read_table
+from orbitsplit.tables.writer import write_table
 
 REQUIRED = {"relay": int, "region": str, "latitude_deg": float}
 OPTIONAL = {"altitude_m": float}
@@ -14,10 +15,10 @@ HEADER = "relay,region,latitude_deg\n"
 CLEAN = HEADER + "0,São Tomé,0.25\n1,andes,-13.5\n"
 
 
-@pytest.fixture(params=[1, tables.BLOCK_CHARACTER_COUNT], ids=["line_blocks", "one_block"])
+@pytest.fixture(params=[1, parser.BLOCK_CHARACTER_COUNT], ids=["line_blocks", "one_block"])
 def read_text(request, tmp_path, monkeypatch):
     """With one line per block, rows after the first reach NumPy's parser."""
-    monkeypatch.setattr(tables, "BLOCK_CHARACTER_COUNT", request.param)
+    monkeypatch.setattr(parser, "BLOCK_CHARACTER_COUNT", request.param)
 
     def read_content(content, required=REQUIRED, **options):
         path = tmp_path / "relays.csv"
@@ -121,9 +122,11 @@ def test_row_limit_is_checked_before_parsing(read_text):
         read_text(HEADER + "invalid\n" * 500, max_row_count=10)
 
 
-@pytest.mark.parametrize("limit", ["MAX_BYTE_COUNT", "MAX_COLUMN_BYTE_COUNT"])
-def test_byte_limits(read_text, monkeypatch, limit):
-    monkeypatch.setattr(tables, limit, 20)
+@pytest.mark.parametrize(
+    ("module", "limit"), [(reader, "MAX_BYTE_COUNT"), (parser, "MAX_COLUMN_BYTE_COUNT")]
+)
+def test_byte_limits(read_text, monkeypatch, module, limit):
+    monkeypatch.setattr(module, limit, 20)
     with pytest.raises(InputError, match="limit of 20"):
         read_text(CLEAN)
 
@@ -165,7 +168,7 @@ def test_written_text_is_never_a_formula(tmp_path):
 
 
 def test_point_in_an_ignored_column_sets_no_decimal_separator(tmp_path, monkeypatch):
-    monkeypatch.setattr("orbitsplit.tables.BLOCK_CHARACTER_COUNT", 1)
+    monkeypatch.setattr("orbitsplit.tables.parser.BLOCK_CHARACTER_COUNT", 1)
     path = tmp_path / "table.csv"
     path.write_text("time_s;note\n3;0.25\n4,5;0.5\n")
     column = read_table(path, {"time_s": float})["time_s"]

@@ -12,7 +12,7 @@ from orbitsplit.data.recordings import find_recordings
 from orbitsplit.data.spectrogram import extract_clips
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import load_scenario
-from orbitsplit.tables import read_table
+from orbitsplit.tables.reader import read_table
 
 FORMATS = {"a.WAV": 22050, "b.flac": 48000, "c.mp3": 44100}
 FREQUENCIES_HZ = {"owl": 800, "wren": 5000}

@@ -25,7 +25,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.orbits.text_files import read_text
 from orbitsplit.scenario.sections.world import MAX_RELAY_COUNT, MAX_SATELLITE_COUNT
-from orbitsplit.tables import read_table
+from orbitsplit.tables.reader import read_table
 from orbitsplit.units import SECOND_US
 
 MAX_CONTACT_COUNT = 50_000_000

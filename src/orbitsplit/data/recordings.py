@@ -8,7 +8,8 @@ from unicodedata import normalize
 
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import check_column, parse_node_column
-from orbitsplit.tables import Table, read_table
+from orbitsplit.tables.parser import Table
+from orbitsplit.tables.reader import read_table
 
 AUDIO_SUFFIXES = (".wav", ".flac", ".mp3", ".ogg", ".aif", ".aiff")
 MAX_RECORDING_COUNT = 5_000_000

@@ -23,6 +23,7 @@ from orbitsplit.experiment.output_directory import (
 )
 from orbitsplit.experiment.scheduler import Job, ProgressCallback, Scheduler, run_tasks
 from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
+from orbitsplit.tables.writer import write_table
 
 if TYPE_CHECKING:
     from orbitsplit.verify import SweepVerdict
@@ -159,8 +160,6 @@ class _ResultTable:
         self._states: list[str] = []
 
     def update(self, jobs: Sequence[Job]) -> None:
-        from orbitsplit.tables import write_table  # NumPy must not delay the fork server's start.
-
         states: list[str] = [job.state for job in jobs]
         if states != self._states:
             self._states = states

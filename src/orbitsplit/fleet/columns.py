@@ -11,7 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
-from orbitsplit.tables import Table, read_table
+from orbitsplit.tables.parser import Table
+from orbitsplit.tables.reader import read_table
 
 _NODE_COLUMNS = ("sensor", "relay")
 _HEAD_BYTE_COUNT = 2**16

@@ -14,7 +14,8 @@ from orbitsplit.scenario.sections.world import (
     MAX_RELAY_COUNT,
     MAX_SENSORS_PER_RELAY,
 )
-from orbitsplit.tables import Table, read_table
+from orbitsplit.tables.parser import Table
+from orbitsplit.tables.reader import read_table
 
 MAX_WAYPOINT_COUNT = 50_000_000
 RATE_COLUMNS = ("sensor_kbit_s", "relay_uplink_kbit_s", "relay_downlink_kbit_s")

@@ -18,7 +18,7 @@ from sgp4.io import compute_checksum
 
 from orbitsplit.errors import InputError
 from orbitsplit.orbits.text_files import read_text
-from orbitsplit.tables import read_table
+from orbitsplit.tables.reader import read_table
 
 DAY_S = 86400
 MAX_FILE_BYTE_COUNT = 256 * 2**20

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from orbitsplit.errors import InputError
 from orbitsplit.records.names import NodeNames
 from orbitsplit.records.run import Run
-from orbitsplit.tables import read_table
+from orbitsplit.tables.reader import read_table
 from orbitsplit.units import SECOND_US
 
 IntArray = NDArray[np.int64]

@@ -20,7 +20,7 @@ from matplotlib.figure import Figure
 from matplotlib.typing import LineStyleType
 
 from orbitsplit.records.files import write_atomically
-from orbitsplit.tables import write_table
+from orbitsplit.tables.writer import write_table
 
 FIGURE_DIRECTORY = "figures"
 WIDTH_INCHES = 7.0  # the text width of a two-column paper

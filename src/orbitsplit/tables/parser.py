@@ -1,4 +1,4 @@
-"""Reads users' CSV files and writes CSV results.
+"""Parses a CSV stream into typed columns.
 
 A file is read in blocks of lines. NumPy's C parser converts a regular block. A block that it
 rejects is converted cell by cell, which accepts irregular rows and locates errors.
@@ -7,11 +7,9 @@ rejects is converted cell by cell, which accepts irregular rows and locates erro
 import csv
 import difflib
 import io
-import itertools
-import json
 import math
 import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TextIO
@@ -20,10 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
-from orbitsplit.records.files import write_atomically
 
-MAX_ROW_COUNT = 100_000_000
-MAX_BYTE_COUNT = 4 * 2**30
 MAX_HEADER_LINE = 100
 MAX_TEXT_LENGTH = 1024
 MAX_COLUMN_BYTE_COUNT = 8 * 2**30
@@ -61,74 +56,12 @@ class Table:
         return int(self.line_numbers[row_index])
 
 
-def read_table(
-    path: Path | str,
-    required: Mapping[str, type],
-    optional: Mapping[str, type] = {},
-    max_row_count: int = MAX_ROW_COUNT,
-) -> Table:
-    """Read the named columns, each of type int, float or str, and ignore the others.
-
-    In an optional column, a blank float is NaN and a blank string is "". Any other blank or
-    non-finite value raises InputError with the file, line, column and value.
-    """
-    path = Path(path)
-    try:
-        _check_size(path, max_row_count)
-        with path.open(encoding="utf-8-sig") as stream:
-            return _TableParser(path, stream, required, optional).parse_rows(max_row_count)
-    except UnicodeDecodeError:
-        raise InputError(
-            f'{path}, line {_find_undecodable_line(path)}: not UTF-8; save the file as "CSV UTF-8"'
-        ) from None
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from None
-
-
-def write_table(path: Path | str, rows: Sequence[Mapping[str, Any]]) -> None:
-    """Write `rows` atomically, under the union of their keys. No text cell becomes a formula."""
-    columns = list(dict.fromkeys(itertools.chain.from_iterable(rows)))
-    stream = io.StringIO()
-    writer = csv.writer(stream)
-    writer.writerow(map(_format_cell, columns))
-    writer.writerows([_format_cell(row.get(column)) for column in columns] for row in rows)
-    write_atomically(Path(path), stream.getvalue().encode())
-
-
-def _format_cell(value: object) -> object:
-    if isinstance(value, bool | list | tuple | dict):
-        return json.dumps(value, default=str, ensure_ascii=False)
-    if isinstance(value, str) and value.lstrip().startswith(("=", "+", "-", "@")):
-        return "'" + value
-    return value
-
-
-def _check_size(path: Path, max_row_count: int) -> None:
-    byte_count = path.stat().st_size
-    if not path.is_file():
-        raise InputError(f"{path}: not a regular file")
-    if byte_count > MAX_BYTE_COUNT:
-        raise InputError(f"{path}: {byte_count:,} bytes exceed the limit of {MAX_BYTE_COUNT:,}")
-    # Counting lines is far faster than parsing them. The parser enforces the exact limit.
-    line_count = 0
-    with path.open("rb") as stream:
-        while byte_count > max_row_count and (block := stream.read(2**20)):
-            line_count += int(np.count_nonzero(np.frombuffer(block, np.uint8) == ord("\n")))
-            if line_count > max_row_count + MAX_HEADER_LINE:
-                raise InputError(f"{path}: exceeds the limit of {max_row_count:,} rows")
-
-
-def _find_undecodable_line(path: Path) -> int:
-    with path.open(encoding="utf-8", errors="replace") as stream:
-        return next(number for number, line in enumerate(stream, 1) if "\ufffd" in line)
-
-
 def _normalize_name(cell: str) -> str:
     """Map "Time (s)" to "time_s"."""
     return re.sub(r"[\W_]+", "_", cell.casefold()).strip("_")
 
 
-class _TableParser:
+class TableParser:
     """The state of reading one file: its header, position and decimal separator."""
 
     def __init__(

@@ -1,0 +1,1 @@
+"""CSV files: typed input and result tables."""

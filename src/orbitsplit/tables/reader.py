@@ -1,0 +1,56 @@
+"""Opens a user's CSV file and enforces its size limits."""
+
+from collections.abc import Mapping
+from pathlib import Path
+
+import numpy as np
+
+from orbitsplit.errors import InputError
+from orbitsplit.tables.parser import MAX_HEADER_LINE, Table, TableParser
+
+MAX_ROW_COUNT = 100_000_000
+MAX_BYTE_COUNT = 4 * 2**30
+
+
+def read_table(
+    path: Path | str,
+    required: Mapping[str, type],
+    optional: Mapping[str, type] = {},
+    max_row_count: int = MAX_ROW_COUNT,
+) -> Table:
+    """Read the named columns, each of type int, float or str, and ignore the others.
+
+    In an optional column, a blank float is NaN and a blank string is "". Any other blank or
+    non-finite value raises InputError with the file, line, column and value.
+    """
+    path = Path(path)
+    try:
+        _check_size(path, max_row_count)
+        with path.open(encoding="utf-8-sig") as stream:
+            return TableParser(path, stream, required, optional).parse_rows(max_row_count)
+    except UnicodeDecodeError:
+        raise InputError(
+            f'{path}, line {_find_undecodable_line(path)}: not UTF-8; save the file as "CSV UTF-8"'
+        ) from None
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+
+
+def _check_size(path: Path, max_row_count: int) -> None:
+    byte_count = path.stat().st_size
+    if not path.is_file():
+        raise InputError(f"{path}: not a regular file")
+    if byte_count > MAX_BYTE_COUNT:
+        raise InputError(f"{path}: {byte_count:,} bytes exceed the limit of {MAX_BYTE_COUNT:,}")
+    # Counting lines is far faster than parsing them. The parser enforces the exact limit.
+    line_count = 0
+    with path.open("rb") as stream:
+        while byte_count > max_row_count and (block := stream.read(2**20)):
+            line_count += int(np.count_nonzero(np.frombuffer(block, np.uint8) == ord("\n")))
+            if line_count > max_row_count + MAX_HEADER_LINE:
+                raise InputError(f"{path}: exceeds the limit of {max_row_count:,} rows")
+
+
+def _find_undecodable_line(path: Path) -> int:
+    with path.open(encoding="utf-8", errors="replace") as stream:
+        return next(number for number, line in enumerate(stream, 1) if "\ufffd" in line)
