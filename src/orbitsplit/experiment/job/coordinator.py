@@ -1,6 +1,5 @@
 """Runs one job in the calling process, which becomes its coordinator."""
 
-import os
 import shutil
 import time
 from collections.abc import Iterator
@@ -13,6 +12,7 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.job.central import train_centrally
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.experiment.job.results import Results
+from orbitsplit.experiment.job.status import describe_status
 from orbitsplit.experiment.job.summary import describe_run, summarize_job
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader, StoredVersion
@@ -34,7 +34,6 @@ from orbitsplit.runtime.spawner import ForkSpawner
 from orbitsplit.runtime.storage import check_path_length
 from orbitsplit.runtime.world import World, build_world
 from orbitsplit.scenario import Scenario
-from orbitsplit.units import to_seconds
 
 STATUS_INTERVAL_S = 0.25
 CLOCK_NAME = "clock.json"
@@ -215,28 +214,10 @@ class Job:
 
     def _write_status(self) -> None:
         self._status_s = time.monotonic()
-        simulation, names, evaluations = (
-            self._simulation,
-            self._world.names,
-            self._results.evaluations,
-        )
-        aggregator = simulation.progress.get_aggregator() if simulation else None
-        commit_s = self._results.versions[-1]["time_s"] if self._results.versions else 0.0
         status = {
             "state": self._state,
-            "time_s": to_seconds(simulation.now_us) if simulation else commit_s,
             "wall_time_s": round(self._status_s - self._started_s, 3),
-            "version": max(len(self._results.versions) - 1, 0),
-            "macro_recall": evaluations[-1].macro_recall if evaluations else None,
-            "evaluated_version": len(evaluations) - 1 if evaluations else None,
-            "aggregator": None if aggregator is None else names.format(aggregator),
-            "replicas": [names.format(node) for node in simulation.progress.list_replicas()]
-            if simulation
-            else [],
-            "waiting_for": simulation.describe_wait() if simulation and self._fleet else None,
-            "coordinator_pid": os.getpid(),
-            "evaluator_pid": self._results.evaluator.pid,
-            "processes": self._fleet.describe_processes() if self._fleet else [],
+            **describe_status(self._world.names, self._results, self._simulation, self._fleet),
             "idle_process_count": len(self._pool.idle_streams),
         }
         write_atomically(self._directory / "status.json", msgspec.json.encode(status))

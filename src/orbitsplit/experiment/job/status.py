@@ -1,0 +1,32 @@
+"""The fields of `status.json` that describe a job's progress and processes."""
+
+import os
+from typing import Any
+
+from orbitsplit.experiment.job.results import Results
+from orbitsplit.records.names import NodeNames
+from orbitsplit.runtime.fleet import Fleet
+from orbitsplit.runtime.simulation import Simulation
+from orbitsplit.units import to_seconds
+
+
+def describe_status(
+    names: NodeNames, results: Results, simulation: Simulation | None, fleet: Fleet | None
+) -> dict[str, Any]:
+    """`simulation` is None before the start and in central training; `fleet` also at the end."""
+    evaluations = results.evaluations
+    aggregator = simulation.progress.get_aggregator() if simulation else None
+    replicas = simulation.progress.list_replicas() if simulation else []
+    commit_s = results.versions[-1]["time_s"] if results.versions else 0.0
+    return {
+        "time_s": to_seconds(simulation.now_us) if simulation else commit_s,
+        "version": max(len(results.versions) - 1, 0),
+        "macro_recall": evaluations[-1].macro_recall if evaluations else None,
+        "evaluated_version": len(evaluations) - 1 if evaluations else None,
+        "aggregator": None if aggregator is None else names.format(aggregator),
+        "replicas": [names.format(node) for node in replicas],
+        "waiting_for": simulation.describe_wait() if simulation and fleet else None,
+        "coordinator_pid": os.getpid(),
+        "evaluator_pid": results.evaluator.pid,
+        "processes": fleet.describe_processes() if fleet else [],
+    }
