@@ -42,7 +42,9 @@ class IdealFleet:
             gradients = back.step([(sensor, *front.forward()) for sensor, front in fronts.items()])
             for front, gradient in zip(fronts.values(), gradients, strict=True):
                 front.backward(gradient)
-        update = back.finish([(sensor, front.get_weights(), 1) for sensor, front in fronts.items()])
+        update = back.finish_round(
+            [(sensor, front.get_weights(), 1) for sensor, front in fronts.items()]
+        )
         return b"" if update.defect else update.payload
 
     def commit_version(self, contributions: Sequence[tuple[bytes, int]]) -> bytes:

@@ -28,7 +28,7 @@ class LargeSensorsFirst:
 
 
 class LongestPass:
-    """The longest coming pass, however few relays lie under it."""
+    """The longest upcoming pass, however few relays lie under it."""
 
     def get_priority(self, option: SuccessorCandidate) -> float:
         return option.wait_s - option.duration_s

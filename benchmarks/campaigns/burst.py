@@ -1,4 +1,4 @@
-"""Measures fairness under an upload burst, beside `first_come` admission and ample links.
+"""Measures fairness under an upload burst, beside `first_come` admission and unconstrained links.
 
 The slow relays are those of the regions with `exclusive_species`. A relay's merge weight is the
 sum of its shares of each version's total. Recalls are means over the last 10 versions.
@@ -25,7 +25,7 @@ MIN_RATIO = 0.8
 MIN_ACCEPTED_FRACTION = 0.9
 
 
-def list_ample_settings(scenario: orbitsplit.Scenario) -> list[str]:
+def list_unconstrained_settings(scenario: orbitsplit.Scenario) -> list[str]:
     """Return settings that lift the satellites' budgets and remove the regions' own rates."""
     tables = [
         ", ".join(
@@ -112,7 +112,9 @@ def main() -> None:
     variants = {
         "longest_unserved": ["admission.policy=longest_unserved"],
         "first_come": ["admission.policy=first_come"],
-        "ample": list_ample_settings(orbitsplit.load_scenario(arguments.scenario, arguments.set)),
+        "unconstrained": list_unconstrained_settings(
+            orbitsplit.load_scenario(arguments.scenario, arguments.set)
+        ),
     }
     with open_campaign(arguments) as campaign:
         keys = list(itertools.product(range(1, arguments.seeds + 1), variants))
@@ -126,7 +128,7 @@ def main() -> None:
             for variant in variants
         }
         campaign.expect(
-            recalls["longest_unserved"] >= MIN_RATIO * recalls["ample"],
+            recalls["longest_unserved"] >= MIN_RATIO * recalls["unconstrained"],
             f"the exclusive species' recalls are {recalls}",
         )
         print_result(

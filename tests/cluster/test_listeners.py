@@ -95,8 +95,8 @@ def test_agent_listener_refuses_a_wrong_secret(create_tls, tls_name):
     with wire.create_listener("127.0.0.1") as listener, ThreadPoolExecutor(1) as pool:
         accepted = pool.submit(wire.accept_root, listener, credentials)
         wrong = wire.Credentials(b"other", credentials.tls)
-        stranger = wire.connect_listener(*listener.getsockname(), wrong, WAIT_TIMEOUT_S)
-        assert stranger.stream.recv(1) == b""
+        unauthorized = wire.connect_listener(*listener.getsockname(), wrong, WAIT_TIMEOUT_S)
+        assert unauthorized.stream.recv(1) == b""
         root = wire.connect_listener(*listener.getsockname(), credentials, WAIT_TIMEOUT_S)
         root.send(7)
         assert accepted.result(WAIT_TIMEOUT_S).receive(int) == 7

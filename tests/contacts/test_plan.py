@@ -165,7 +165,7 @@ def test_cache_changes_no_result(build_world, tmp_path, monkeypatch):
     assert list_contacts(build_world({}, tmp_path)[2]) == expected
     (tmp_path / "file").touch()
     assert list_contacts(build_world({}, tmp_path / "file")[2]) == expected
-    build_world({}, tmp_path)[2].prepare(10 * BLOCK_US)
+    build_world({}, tmp_path)[2].prepare_until(10 * BLOCK_US)
     monkeypatch.delattr(OrbitSource, "compute_contacts")
     assert list_contacts(build_world({}, tmp_path)[2], 36_000)[:50] == expected[:50]
 

@@ -6,7 +6,7 @@ import pytest
 
 from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.partition import Partition, build_partition
-from orbitsplit.data.skew import summarise_skew
+from orbitsplit.data.skew import summarize_skew
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
@@ -47,7 +47,7 @@ def create_partition(
         ]
     )
     relay_counts = counts.reshape(relays.count, sensors_per_relay, -1).sum(axis=1)
-    skew = summarise_skew(dataset, partition, relays, sensors)
+    skew = summarize_skew(dataset, partition, relays, sensors)
     return Result(partition, counts, relay_counts, skew)
 
 

@@ -80,7 +80,7 @@ def test_answers_are_independent_of_query_order_block_length_and_cache(tmp_path,
     times_us = list(range(0, 8 * HOUR_US, HOUR_US // 4))
     expected = collect_answers(build_mobility(untold_fraction=0.5)[0], times_us)
     assert collect_answers(build_mobility(untold_fraction=0.5)[0], times_us[::-1]) == expected
-    build_mobility(tmp_path, untold_fraction=0.5)[0].prepare(5 * HOUR_US)
+    build_mobility(tmp_path, untold_fraction=0.5)[0].prepare_until(5 * HOUR_US)
     assert collect_answers(build_mobility(tmp_path, untold_fraction=0.5)[0], times_us) == expected
     monkeypatch.setattr(attachments, "_MAX_BLOCK_S", 7)
     assert collect_answers(build_mobility(tmp_path, untold_fraction=0.5)[0], times_us) == expected
@@ -88,7 +88,7 @@ def test_answers_are_independent_of_query_order_block_length_and_cache(tmp_path,
 
 def test_prepared_blocks_are_not_recomputed(tmp_path, monkeypatch):
     writer, reader = build_mobility(tmp_path)[0], build_mobility(tmp_path)[0]
-    writer.prepare(9 * HOUR_US)
+    writer.prepare_until(9 * HOUR_US)
     times_us = [9 * HOUR_US, 0, 4 * HOUR_US]
     expected = collect_answers(writer, times_us)
     monkeypatch.delattr(RandomWalk, "compute_next_times")
@@ -96,7 +96,7 @@ def test_prepared_blocks_are_not_recomputed(tmp_path, monkeypatch):
 
 
 def test_truncated_block_is_recomputed(tmp_path):
-    build_mobility(tmp_path)[0].prepare(2 * HOUR_US)
+    build_mobility(tmp_path)[0].prepare_until(2 * HOUR_US)
     for path, size in zip(sorted(tmp_path.glob("*/*.npy")), (0, 60, 500), strict=True):
         path.write_bytes(path.read_bytes()[:size])
     expected = collect_answers(build_mobility()[0], [2 * HOUR_US])
@@ -108,7 +108,7 @@ def test_truncated_block_is_recomputed(tmp_path):
 )
 def test_other_settings_do_not_share_blocks(tmp_path, change):
     original = build_mobility(tmp_path)[0]
-    original.prepare(HOUR_US)
+    original.prepare_until(HOUR_US)
     answers = collect_answers(build_mobility(tmp_path, **change)[0], [HOUR_US])
     assert answers == collect_answers(build_mobility(**change)[0], [HOUR_US])
     assert answers != collect_answers(original, [HOUR_US])

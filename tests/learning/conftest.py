@@ -91,7 +91,7 @@ def train_version():
                 fronts[batch[0]].backward(gradient)
         counts = clip_counts or [1] * len(sensors)
         weights = [front.get_weights() for front in fronts.values()]
-        update = back.finish(list(zip(sensors, weights, counts, strict=True)))
+        update = back.finish_round(list(zip(sensors, weights, counts, strict=True)))
         assert len(update.payload) == learner.update_byte_count
         merged_sum = merger.create_sum()
         merger.add_payload(merged_sum, update.payload, 1)

@@ -31,7 +31,7 @@ def test_dropout_does_not_depend_on_other_sessions(create_learner, write_model):
             gradient = back.step([(0, *batch)])[0]
             yield learner.evaluate(learner.initial_version)
             front.backward(gradient)
-        yield back.finish([(0, front.get_weights(), 1)])
+        yield back.finish_round([(0, front.get_weights(), 1)])
 
     sequential = [list(train_round(seed)) for seed in (1, 2)]
     interleaved = list(zip(train_round(1), train_round(2), strict=True))
@@ -65,7 +65,7 @@ def test_results_do_not_depend_on_buffer_alignment_or_lifetime(
     for _ in range(3):
         activations, labels = front.forward()
         front.backward(receive_buffer(back.step([(0, receive_buffer(activations), labels)])[0]))
-    update = back.finish([(0, receive_buffer(front.get_weights()), 1)])
+    update = back.finish_round([(0, receive_buffer(front.get_weights()), 1)])
     assert update == train_version(learner, [0])[1]
 
 
@@ -142,9 +142,9 @@ def test_infinite_constant_buffer_is_no_defect(create_learner, train_version, wr
 
 def test_flop_counts_agree_between_backends(create_learner, monkeypatch):
     keys = ("front_flops_per_clip", "back_flops_per_clip", "parameter_count", "activation_shape")
-    descriptions = [create_learner().describe()]
+    descriptions = [create_learner().describe_model()]
     monkeypatch.setattr(kernels, "is_available", lambda: False)
-    descriptions.append(create_learner().describe())
+    descriptions.append(create_learner().describe_model())
     for description in descriptions:
         assert [description[key] for key in keys] == [
             2 * 2 * 120 * 72,

@@ -70,7 +70,7 @@ def test_extreme_values_give_the_same_bytes_in_every_order_across_a_handoff():
     assert len(versions) == 1
 
 
-def test_the_fullest_round_does_not_overflow():
+def test_the_largest_round_does_not_overflow():
     merger = create_merger({"round.max_staleness_versions": 3})
     merged_sum, weight = merger.create_sum(), merger.get_weight(10**15, 0)
     for _ in range(4 * 4):

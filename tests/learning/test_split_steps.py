@@ -86,7 +86,7 @@ def test_split_steps_equal_unsplit_steps(create_learner, train_version, backend,
     version, _ = train_version(learner, [1])
     assert version != learner.initial_version
     assert_same_weights(version, train_unsplit(learner, draw_batches(learner, 1)))
-    assert learner.describe()["kernel"].startswith("pytorch") == (backend == "pytorch")
+    assert learner.describe_model()["kernel"].startswith("pytorch") == (backend == "pytorch")
 
 
 @pytest.mark.parametrize("cut", [1, 2])
@@ -181,7 +181,7 @@ def test_matching_layers_use_kernels_and_equal_unsplit(
     create_learner, train_version, write_model, layers, expected_stages
 ):
     learner = create_learner({"model.factory": write_model(f"Sequential({layers})")})
-    description = learner.describe()
+    description = learner.describe_model()
     stages = [*description["front_stages"], "|", *description["back_stages"]]
     assert stages == expected_stages.split()
     version, _ = train_version(learner, [0])
@@ -238,7 +238,7 @@ def test_splitfed_v2_steps_one_back_on_each_batch_in_random_order(create_learner
             for step in steps
             for batch, gradient in zip(step, back.step(step), strict=True)
         }
-        return back.finish(fronts).payload, gradients[0], gradients[1]
+        return back.finish_round(fronts).payload, gradients[0], gradients[1]
 
     expected = {
         train_back(merged_learner.start_back(learner.initial_version, 0), [[first], [second]])
@@ -265,7 +265,7 @@ def test_reused_buffers_give_the_results_of_copies(create_learner, cut, activati
             batches = [(sensor, transmit(values), labels) for sensor, (values, labels) in messages]
             for front, gradient in zip(fronts, back.step(batches), strict=True):
                 front.backward(transmit(gradient))
-        return back.finish([(0, front.get_weights(), 1) for front in fronts]).payload
+        return back.finish_round([(0, front.get_weights(), 1) for front in fronts]).payload
 
     assert train_round(lambda buffer: buffer) == train_round(bytes) == train_round(bytearray)
 

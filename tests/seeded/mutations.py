@@ -30,7 +30,7 @@ MUTATIONS = {
     ),
     "corrupt_replica_keeps_running": (
         "protocol/replica.py",
-        "context.report(CorruptionDetected(context.now_us, context.node))",
+        "context.emit_observation(CorruptionDetected(context.now_us, context.node))",
         "pass",
     ),
     "replica_ignores_its_promise": (
@@ -75,7 +75,7 @@ MUTATIONS = {
     ),
     "contribution_not_on_disk": (
         "protocol/contribution.py",
-        "context.store(CONTRIBUTION_KEY, seal(encode(contribution)))",
+        "context.store_value(CONTRIBUTION_KEY, prefix_digest(encode(contribution)))",
         "pass",
     ),
     "lower_base_is_merged": (

@@ -41,7 +41,7 @@ def test_f1_fault_more_than_one_window_before_setting_is_no_excuse(late):
     late.assert_violation("F1", "set at 300 s")
 
 
-def test_f1_aggregator_that_took_office_too_late(late):
+def test_f1_aggregator_that_started_too_late(late):
     late.events[0] = replace(late.events[0], time_us=299 * SECOND_US)
     assert "too late" in late.assert_clean().get_check("F1").detail
 

@@ -79,7 +79,7 @@ class ContactPlan:
             return None
         return int(select_uplinks(source.contacts, self.satellite_count)["end_us"].max())
 
-    def prepare(self, until_us: int) -> None:
+    def prepare_until(self, until_us: int) -> None:
         """Compute the plan through `until_us`, so that other processes find it in the cache."""
         while self._prepared_block_count * BLOCK_US <= until_us:
             self.blocks.get_block(self._prepared_block_count)

@@ -71,12 +71,12 @@ class Router:
         `horizon_us` after `time_us` are not used. Of equal arrivals, the one offered by the
         satellite that was reached first wins, and then the one with the lower number.
         """
-        arrivals_us, hops = self._search(
+        arrivals_us, hops = self._search_arrivals(
             source, set(destinations), time_us, byte_count, busy_until_us, avoided, horizon_us
         )
         return self._collect_routes(source, destinations, time_us, arrivals_us, hops)
 
-    def _search(
+    def _search_arrivals(
         self,
         source: int,
         remaining: set[int],

@@ -11,7 +11,7 @@ from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 
 
-def summarise_skew(
+def summarize_skew(
     dataset: Dataset, partition: Partition, relays: Relays, sensors: Sensors
 ) -> dict[str, Any]:
     """Return JSON-compatible statistics. A sensor's clips count at its home relay.
@@ -27,7 +27,7 @@ def summarise_skew(
         "distinct_clip_count": int(np.count_nonzero(np.bincount(partition.clip_indices))),
         "train_clip_count": len(dataset.train_labels),
         "empty_sensor_count": int(np.count_nonzero(partition.clip_counts == 0)),
-        "clips_per_sensor": _summarise_counts(partition.clip_counts),
+        "clips_per_sensor": _summarize_counts(partition.clip_counts),
         "clips_by_class": class_totals.tolist(),
         "unheld_classes": [dataset.class_names[k] for k in np.flatnonzero(class_totals == 0)],
     }
@@ -40,11 +40,11 @@ def summarise_skew(
         nodes, classes = np.divmod(keys, class_count)
         expected = np.bincount(nodes, counts)[nodes] * class_totals[classes] / len(labels)
         species_counts = np.bincount(nodes, minlength=node_count)
-        summary[f"species_per_{tier}"] = _summarise_counts(species_counts)
+        summary[f"species_per_{tier}"] = _summarize_counts(species_counts)
         summary[f"{tier}s_by_class"] = np.bincount(classes, minlength=class_count).tolist()
         summary[f"{tier}_distance"] = float(np.maximum(counts - expected, 0).sum() / len(labels))
     return summary
 
 
-def _summarise_counts(counts: Integers) -> dict[str, float]:
+def _summarize_counts(counts: Integers) -> dict[str, float]:
     return {"min": int(counts.min()), "median": float(np.median(counts)), "max": int(counts.max())}

@@ -70,4 +70,4 @@ class Executor(Protocol):
         """Return the results of the tasks that have ended, waiting at most `timeout_s` for one."""
 
     def close(self) -> None:
-        """Kill all running tasks and wait until their processes are gone."""
+        """Kill all running tasks and wait until their processes have exited."""

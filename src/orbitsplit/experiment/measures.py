@@ -145,7 +145,7 @@ def _measure_staleness(manifests: list[dict[str, Any]]) -> dict[str, Any]:
         for entry in manifest["contributions"]
     ]
     return {
-        "mean": _divide(sum(values), len(values)),
+        "mean": _compute_ratio(sum(values), len(values)),
         "max": max(values, default=None),
         "counts": np.bincount(np.array(values, dtype=int)).tolist(),
     }
@@ -160,7 +160,7 @@ def _measure_contributions(rows: _RowsByType, checked: Mapping[str, Any]) -> dic
     return {f"{outcome}_count": counts.get(outcome, 0) for outcome in outcomes} | {
         "refusals_by_reason": dict(sorted(checked.get("refusal_counts", {}).items())),
         "complete_upload_count": len(uploaded),
-        "accepted_upload_fraction": _divide(len(accepted), len(uploaded)),
+        "accepted_upload_fraction": _compute_ratio(len(accepted), len(uploaded)),
     }
 
 
@@ -208,12 +208,12 @@ def _measure_relays(run: Run, rows: _RowsByType, end_us: int) -> list[dict[str, 
             "relay": f"relay-{relay}",
             "region": info["region_names"][info["relay_regions"][relay]],
             "inclusion_count": inclusion_counts[relay],
-            "inclusion_share": _divide(inclusion_counts[relay], len(versions)),
-            "weight_share": _divide(weights[relay], total_weight),
+            "inclusion_share": _compute_ratio(inclusion_counts[relay], len(versions)),
+            "weight_share": _compute_ratio(weights[relay], total_weight),
             "longest_wait_versions": version_waits[relay],
             "longest_wait_s": to_seconds(waits_us[relay]),
             "idle_time_s": to_seconds(idle_us[relay]),
-            "idle_fraction": _divide(idle_us[relay], end_us),
+            "idle_fraction": _compute_ratio(idle_us[relay], end_us),
         }
         for relay in range(relay_count)
     ]
@@ -263,10 +263,10 @@ def _estimate_energy(
         "total_j": total_j,
         "mean_sensor_j": total_j / run.names.sensor_count,
         "max_sensor_j": max_sensor_j,
-        "max_battery_fraction_per_day": _divide(max_sensor_j / battery_j * DAY_S, end_s),
+        "max_battery_fraction_per_day": _compute_ratio(max_sensor_j / battery_j * DAY_S, end_s),
         "model": model,
     }
 
 
-def _divide(numerator: float, denominator: float) -> float | None:
+def _compute_ratio(numerator: float, denominator: float) -> float | None:
     return numerator / denominator if denominator else None

@@ -52,7 +52,7 @@ class AttachmentBlock:
         return self._relays[row], self._move_counts[row], self._ends_us[row]
 
     def list_attached(self, relay: int, time_us: int) -> list[int]:
-        """Return the sensors that `relay` lists. One that left untold and returned is repeated."""
+        """Return the sensors that `relay` lists. An unnotified move and a return list one twice."""
         first = bisect_left(self._relay_order, relay, key=self._relays.__getitem__)
         end = bisect_right(self._relay_order, relay, first, key=self._relays.__getitem__)
         rows = self.rows.take(self.rows["relay_order"][first:end])
@@ -96,7 +96,7 @@ class AttachmentBlocks:
             del self._resident[next(iter(self._resident))]
         return block
 
-    def prepare(self, until_us: int) -> None:
+    def prepare_until(self, until_us: int) -> None:
         """Store every block up to the one that holds `until_us`."""
         if self._directory is None:
             return

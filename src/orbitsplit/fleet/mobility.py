@@ -62,10 +62,10 @@ class Mobility:
         self._forced_moves: dict[int, list[tuple[int, int, int]]] = {}
         self._forced_sensors: dict[int, set[int]] = {}  # relay: sensors forced from or to it
 
-    def prepare(self, until_us: int) -> None:
+    def prepare_until(self, until_us: int) -> None:
         """Store the moves up to `until_us` in the cache directory, for all processes to map."""
         if self._has_schedule:
-            self._blocks.prepare(until_us)
+            self._blocks.prepare_until(until_us)
 
     def get_attachment(self, sensor: int, time_us: int) -> tuple[int, int, int]:
         """Return the relay, the number of moves up to and at `time_us`, and the next move's time."""
@@ -133,7 +133,7 @@ class Mobility:
         return self._blocks.get_block(time_us).get_attachment(sensor, time_us)
 
     def _is_listed(self, sensor: int, relay: int, time_us: int) -> bool:
-        """Return whether `sensor` is at `relay`, or left it untold within the timeout."""
+        """Return whether `sensor` is at `relay`, or left it without notice within the timeout."""
         earliest_us = time_us - self._blocks.timeout_us
         current_relay, _, _ = self.get_attachment(sensor, earliest_us)
         for move_us, next_relay, _ in self.list_moves(sensor, earliest_us, time_us):

@@ -58,7 +58,7 @@ class Learner:
         )
         self.update_byte_count = self.merger.payload_byte_count
 
-    def describe(self) -> dict[str, Any]:
+    def describe_model(self) -> dict[str, Any]:
         """Return the model's shapes, sizes, costs and implementation, as JSON values.
 
         FLOPs are those of dense convolution and linear layers, forward and backward.
@@ -129,7 +129,7 @@ class Learner:
                 f"the model (model.factory = {self._scenario.model.factory!r}) cannot be trained "
                 f"with training.batch_size = {self._scenario.training.batch_size}: {error}"
             ) from error
-        back.finish([(0, front.get_weights(), 1)])
+        back.finish_round([(0, front.get_weights(), 1)])
 
     def _order_images(self, images: FloatArray) -> FloatArray:
         """Return `images` in the front's memory order. One channel needs no copy."""

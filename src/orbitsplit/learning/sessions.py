@@ -107,7 +107,7 @@ class FrontSession:
         self._spare = values if values.flags.writeable else None
 
     def get_weights(self) -> Buffer:
-        """Return the front's vector, as `BackSession.finish` expects it."""
+        """Return the front's vector, as `BackSession.finish_round` expects it."""
         return self._half.weights.tobytes()
 
 
@@ -140,7 +140,7 @@ class BackSession:
         return [gradients[index] for index in range(len(batches))]
 
     @np.errstate(all="ignore")
-    def finish(self, fronts: Sequence[tuple[int, Buffer, int]]) -> Update:
+    def finish_round(self, fronts: Sequence[tuple[int, Buffer, int]]) -> Update:
         """Average the (sensor, weights, clip count) `fronts`, and encode the model's change."""
         model, merger = self._setup.model, self._setup.merger
         front_terms = [(np.frombuffer(front, np.float32), count) for _, front, count in fronts]

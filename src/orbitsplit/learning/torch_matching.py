@@ -33,7 +33,7 @@ def build_stages(
         match = _match_block(remaining) or _match_pooling(remaining)
         if not match and is_front and index == 0:
             match = _match_input_conv(remaining)
-        if not match and index == start:  # A linear layer does not pay for dividing a stage.
+        if not match and index == start:  # A linear kernel saves less than a split costs.
             match = _match_linear(remaining)
         if not match:
             index += 1

@@ -74,7 +74,7 @@ class Aggregator:
         )
 
     def cancel_timers(self) -> None:
-        self._context.cancel_timers(self._handle_tick, self._advance)
+        self._context.cancel_timers(self._handle_tick, self._advance_round)
 
     def handle_submission(self, gateway: int, submission: Submission) -> None:
         if submission.header.base_version > self._ledger.get_latest().number:
@@ -86,8 +86,8 @@ class Aggregator:
         self._is_dirty |= self._ledger.apply_submission(submission)
         self.responder.add_request(gateway, submission.header)
         if was_empty and self._ledger.manifest:
-            self._schedule.note_first_merge(self._ledger.get_latest(), self._context.now_us)
-            self._advance()
+            self._schedule.record_first_merge(self._ledger.get_latest(), self._context.now_us)
+            self._advance_round()
         if not self._is_dirty and not self._is_writing:
             self.responder.reply_immediately()
 
@@ -101,11 +101,11 @@ class Aggregator:
             self._context.count_branch("stale_aggregator_rejected")
             self._step_down()
             return
-        self._monitor.note_reply(source, status.incarnation)
+        self._monitor.record_reply(source, status.incarnation)
         self._replicator.handle_status(source, status)
         if self._is_writing and self._replicator.has_quorum():
             self._confirm_write()
-        self._advance()
+        self._advance_round()
 
     def handle_archive_status(self, source: int, status: ArchiveStatus) -> None:
         self._archive.handle_status(source, status, self._ledger.get_latest().number + 1)
@@ -130,9 +130,9 @@ class Aggregator:
         else:
             self._replicator.send_heartbeat()
             context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
-            self._advance()
+            self._advance_round()
 
-    def _advance(self) -> None:
+    def _advance_round(self) -> None:
         """Begin the write or handoff that cannot wait for the next tick, if there is one."""
         if self._is_writing:
             return
@@ -141,7 +141,7 @@ class Aggregator:
             self._write_changes(record.members)
             return
         if context.now_us >= self._get_close_us():
-            context.report(CommitStarted(context.now_us, context.node))
+            context.emit_observation(CommitStarted(context.now_us, context.node))
             self._ledger.close_round(context.now_us)
             self._write_changes(record.members)
             return
@@ -159,7 +159,7 @@ class Aggregator:
                 return
             self._offer_handoff(record)
         context.set_timer(
-            self._advance,
+            self._advance_round,
             min(self._get_close_us(), handoff_us if handoff_us > context.now_us else NEVER_US),
         )
 
@@ -175,9 +175,9 @@ class Aggregator:
     def _offer_handoff(self, record: Record) -> None:
         context, succession = self._context, self._succession
         if successor := succession.successor:
-            succession.note_offer()
+            succession.record_offer()
             count = len(self._ledger.manifest)
-            context.report(
+            context.emit_observation(
                 HandoffStarted(
                     context.now_us, context.node, successor.satellite, succession.sets_at_us, count
                 )
@@ -224,7 +224,7 @@ class Aggregator:
         replicas = tuple(member.satellite for member in record.members)
         if previous is None:
             succession = self._succession
-            context.report(
+            context.emit_observation(
                 TermStarted(
                     context.now_us,
                     context.node,
@@ -237,7 +237,7 @@ class Aggregator:
                 range(context.environment.plan.satellite_count), Announcement(self.term, replicas)
             )
         elif previous.old_members:
-            context.report(ReplicasChanged(context.now_us, list(replicas)))
+            context.emit_observation(ReplicasChanged(context.now_us, list(replicas)))
             retired = {member.satellite for member in previous.old_members}.difference(replicas)
             self._network.multicast(retired, Retire(record.get_position()))
         if previous is None or previous.round.versions[-1] != record.round.versions[-1]:
@@ -249,7 +249,7 @@ class Aggregator:
 
     def _report_write(self, record: Record) -> None:
         latest = record.round.versions[-1]
-        self._context.report(
+        self._context.emit_observation(
             WriteObserved(
                 self._context.now_us,
                 record.get_position(),

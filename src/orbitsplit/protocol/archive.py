@@ -8,7 +8,7 @@ from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import ArchivePoll, ArchiveQuery, ArchiveReply, ArchiveStatus
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.peers import PeerMonitor
-from orbitsplit.protocol.record import ARCHIVE_COPY_COUNT, Holder, Record, encode, seal
+from orbitsplit.protocol.record import ARCHIVE_COPY_COUNT, Holder, Record, encode, prefix_digest
 from orbitsplit.protocol.stored import (
     StoredVersion,
     format_blob_key,
@@ -66,9 +66,9 @@ class ArchiveHolder:
         for version in versions:
             info = version.info
             if info.number >= self._version_count:
-                context.store(format_blob_key(info.digest), version.file)
-                context.store(format_blob_key(info.manifest_digest), version.manifest)
-                context.store(format_version_key(info.number), seal(encode(info)))
+                context.store_value(format_blob_key(info.digest), version.file)
+                context.store_value(format_blob_key(info.manifest_digest), version.manifest)
+                context.store_value(format_version_key(info.number), prefix_digest(encode(info)))
         while self.read_version(self._version_count) is not None:
             self._version_count += 1
 
@@ -111,7 +111,7 @@ class ArchiveIndex:
         return min(holder.version_count for holder in self.holders.values())
 
     def handle_status(self, source: int, status: ArchiveStatus, version_count: int) -> None:
-        self._monitor.note_reply(source, status.incarnation)
+        self._monitor.record_reply(source, status.incarnation)
         holder = self.holders.get(source)
         if holder and status.incarnation >= holder.incarnation:
             self._unanswered.discard(source)
@@ -147,10 +147,10 @@ class ArchiveIndex:
             if is_due or satellite in self._unanswered or holder.version_count < version_count
         }
         for satellite in self._unanswered:
-            self._monitor.note_request(satellite)
-        fullest = sorted(self.holders.values(), key=lambda holder: -holder.version_count)
+            self._monitor.record_request(satellite)
+        most_complete = sorted(self.holders.values(), key=lambda holder: -holder.version_count)
         sources = (
-            *(holder.satellite for holder in fullest if holder.version_count),
+            *(holder.satellite for holder in most_complete if holder.version_count),
             *self.former_holders,
         )
         poll = ArchivePoll(version_count, versions[0].number, sources, latest)

@@ -69,7 +69,7 @@ class RoundSchedule:
             and close_us < now_us + timing.expected_training_us + BURST_TICK_COUNT * timing.tick_us
         )
 
-    def note_first_merge(self, parent: VersionInfo, merge_us: int) -> None:
+    def record_first_merge(self, parent: VersionInfo, merge_us: int) -> None:
         if merge_us > self.get_earliest_close_us(parent):
             close_us = schedule_late_close(self._environment, parent.closed_us, merge_us)
             self._late_closes_us = {parent.number: close_us}

@@ -81,11 +81,11 @@ class NodeContext:
         """Transmit `message` on the direct link to node `destination`."""
         self.effects.sends.append((destination, message, kind))
 
-    def store(self, key: str, value: bytes) -> None:
+    def store_value(self, key: str, value: bytes) -> None:
         self.effects.stores[key] = value
         self.effects.needs_sync = True
 
-    def delete(self, key: str) -> None:
+    def delete_value(self, key: str) -> None:
         """Remove `key`. A deletion alone is not synced, so a crash may undo it."""
         self.effects.stores[key] = None
 
@@ -93,11 +93,11 @@ class NodeContext:
         stores = self.effects.stores
         return stores[key] if key in stores else self.device.read(key)
 
-    def record(self, row: Row) -> None:
+    def append_history(self, row: Row) -> None:
         """Append `row` to this client's history."""
         self.effects.history.append(row)
 
-    def report(self, observation: Observation) -> None:
+    def emit_observation(self, observation: Observation) -> None:
         """Show `observation` to the experimenter. No node can read it."""
         self.effects.observations.append(observation)
 

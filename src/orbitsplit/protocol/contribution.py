@@ -4,7 +4,7 @@ import msgspec
 
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import ContributionHeader
-from orbitsplit.protocol.record import Value, compute_digest, encode, seal, unseal
+from orbitsplit.protocol.record import Value, compute_digest, encode, prefix_digest, strip_digest
 
 CONTRIBUTION_KEY = "contribution"
 PAYLOAD_KEY = "payload"
@@ -17,13 +17,13 @@ class Contribution(Value, frozen=True):
 
 
 def store_contribution(context: NodeContext, contribution: Contribution, payload: bytes) -> None:
-    context.store(PAYLOAD_KEY, payload)
-    context.store(CONTRIBUTION_KEY, seal(encode(contribution)))
+    context.store_value(PAYLOAD_KEY, payload)
+    context.store_value(CONTRIBUTION_KEY, prefix_digest(encode(contribution)))
 
 
 def load_contribution(context: NodeContext) -> tuple[Contribution | None, bytes]:
     """Return the stored contribution and its payload, unless either is absent or corrupt."""
-    data = unseal(context.read(CONTRIBUTION_KEY))
+    data = strip_digest(context.read(CONTRIBUTION_KEY))
     if data is None:
         return None, b""
     contribution = msgspec.msgpack.decode(data, type=Contribution)
@@ -33,5 +33,5 @@ def load_contribution(context: NodeContext) -> tuple[Contribution | None, bytes]
 
 
 def delete_contribution(context: NodeContext) -> None:
-    context.delete(CONTRIBUTION_KEY)
-    context.delete(PAYLOAD_KEY)
+    context.delete_value(CONTRIBUTION_KEY)
+    context.delete_value(PAYLOAD_KEY)

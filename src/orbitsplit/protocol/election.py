@@ -44,12 +44,12 @@ class Election:
         context: NodeContext,
         network: Network,
         replica: Replica,
-        take_office: Callable[[Campaign], None],
+        become_aggregator: Callable[[Campaign], None],
     ) -> None:
         self._context = context
         self._network = network
         self._replica = replica
-        self._take_office = take_office
+        self._become_aggregator = become_aggregator
         self._campaign: Campaign | None = None
         self._highest_term = replica.promised_term
         self._retired_at: Position | None = None
@@ -69,7 +69,7 @@ class Election:
         self._campaign = None
         self._context.cancel_timers(self._handle_timeout)
 
-    def retire(self, position: Position) -> None:
+    def retire_replica(self, position: Position) -> None:
         """Stop campaigning, because the record at `position` excludes this replica."""
         if position > self._replica.get_position():
             self._retired_at = position
@@ -119,7 +119,7 @@ class Election:
         record = campaign.record
         if self._replica.member not in record.list_voters():
             self._context.count_branch("non_member_stops_campaign")
-            self.retire(record.get_position())
+            self.retire_replica(record.get_position())
         elif not record.has_quorum(campaign.voters):
             unasked = {member.satellite for member in record.list_voters()} - campaign.asked
             if unasked:
@@ -147,7 +147,7 @@ class Election:
         if campaign.record.old_members:
             self._context.count_branch("takeover_inside_joint_change")
         self.stop_timeout()
-        self._take_office(campaign)
+        self._become_aggregator(campaign)
 
     def _extend_campaign(self) -> None:
         context = self._context

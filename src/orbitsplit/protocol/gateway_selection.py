@@ -17,10 +17,10 @@ class GatewaySelector:
         self._silent_until_us: dict[int, int] = {}
         self._failed_gateway: int | None = None
 
-    def note_reply(self) -> None:
+    def record_reply(self) -> None:
         self._failed_gateway = None
 
-    def note_undelivered(self, satellite: int) -> None:
+    def record_undelivered(self, satellite: int) -> None:
         context = self._context
         if self._failed_gateway == satellite:
             self._silent_until_us[satellite] = (

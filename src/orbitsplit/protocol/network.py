@@ -76,7 +76,7 @@ class Network:
             self._silent_until_us[neighbor] = context.now_us + context.timing.tick_us
             self._start_detour(packet, packet.branch)
 
-    def note_sender(self, neighbor: int) -> None:
+    def record_sender(self, neighbor: int) -> None:
         self._silent_until_us.pop(neighbor, None)
 
     def list_by_distance(self) -> list[int]:

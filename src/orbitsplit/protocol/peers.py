@@ -21,10 +21,10 @@ class PeerMonitor:
         self._suspected_until_us: dict[int, int] = {}
         self._by_distance: list[int] = []
 
-    def note_request(self, satellite: int) -> None:
+    def record_request(self, satellite: int) -> None:
         self._asked_us.setdefault(satellite, self._context.now_us)
 
-    def note_reply(self, satellite: int, incarnation: int) -> None:
+    def record_reply(self, satellite: int, incarnation: int) -> None:
         if incarnation >= self._incarnations.get(satellite, -1):
             self._incarnations[satellite] = incarnation
             self._heard_us[satellite] = self._context.now_us
@@ -74,7 +74,7 @@ class PeerMonitor:
             <= context.now_us
         ):
             self._probed_us[satellite] = context.now_us
-            self.note_request(satellite)
+            self.record_request(satellite)
             self._network.send(satellite, Probe())
         return None
 

@@ -128,16 +128,16 @@ def compute_digest(data: bytes) -> bytes:
     return hashlib.sha256(data).digest()
 
 
-def seal(data: bytes) -> bytes:
-    """Prefix `data` with its digest, so that `unseal` detects a corrupt disk."""
+def prefix_digest(data: bytes) -> bytes:
+    """Prefix `data` with its digest, so that `strip_digest` detects a corrupt disk."""
     return compute_digest(data) + data
 
 
-def unseal(sealed: bytes | None) -> bytes | None:
-    """Return the data that `seal` was given, or None if `sealed` is absent or corrupt."""
-    if sealed is None or compute_digest(sealed[32:]) != sealed[:32]:
+def strip_digest(stored: bytes | None) -> bytes | None:
+    """Return the data that `prefix_digest` was given, or None if `stored` is absent or corrupt."""
+    if stored is None or compute_digest(stored[32:]) != stored[:32]:
         return None
-    return sealed[32:]
+    return stored[32:]
 
 
 def get_domain(satellite: int) -> int:

@@ -56,7 +56,7 @@ class Relay:
         context.set_timer(self._send_request, context.now_us)
 
     def handle_message(self, sender: int, message: m.LinkMessage) -> None:
-        self._selector.note_reply()
+        self._selector.record_reply()
         match message:
             case m.VersionPart():
                 self._receive_version(message)
@@ -74,7 +74,7 @@ class Relay:
     def handle_undelivered(self, destination: int, message: m.LinkMessage) -> None:
         if isinstance(message, m.CancelRequest):
             return
-        self._selector.note_undelivered(destination)
+        self._selector.record_undelivered(destination)
         if isinstance(message, m.UploadPart):
             if self.contribution is None or message.header != self.contribution.header:
                 return
@@ -118,11 +118,13 @@ class Relay:
         context = self._context
         if self.contribution and context.environment.scenario.record.payloads:
             base_version = self.contribution.header.base_version
-            context.report(PayloadCreated(context.now_us, self._relay, base_version, self._payload))
+            context.emit_observation(
+                PayloadCreated(context.now_us, self._relay, base_version, self._payload)
+            )
 
     def _report_activity(self) -> None:
         activity = "training" if self._job else "submitting" if self.contribution else "idle"
-        self._context.report(RelayObserved(self._context.now_us, self._relay, activity))
+        self._context.emit_observation(RelayObserved(self._context.now_us, self._relay, activity))
 
     def _schedule_request(self, time_us: int) -> None:
         """Send the next request at `time_us`. The last one has been answered, or was lost."""
@@ -149,7 +151,7 @@ class Relay:
         if self._is_confirmed and self.contribution and not self._is_sent_recorded:
             self._is_sent_recorded = True
             header = self.contribution.header
-            context.record(
+            context.append_history(
                 events.ContributionSent(
                     context.now_us,
                     self._relay,
@@ -212,7 +214,7 @@ class Relay:
     def _adopt_version(self, info: VersionInfo) -> None:
         context, file = self._context, self._partial_file
         self._partial_version, self._partial_file = -1, b""
-        context.record(
+        context.append_history(
             events.RelayAdopted(context.now_us, self._relay, info.number, compute_digest(file))
         )
         self._minimum_version = info.number + 1
@@ -233,7 +235,7 @@ class Relay:
             self._assembler = satellite
         self._offset += grant.byte_count
         is_last_part = self._offset == header.byte_count
-        context.record(
+        context.append_history(
             events.UploadSent(
                 context.now_us,
                 self._relay,
@@ -270,16 +272,16 @@ class Relay:
             return
         next_request_us = 0
         if outcome.version is not None:
-            context.record(events.ContributionAcknowledged(*key, outcome.version))
+            context.append_history(events.ContributionAcknowledged(*key, outcome.version))
             self._last_served_us = context.now_us
             if context.environment.scenario.round.handoff:
                 next_request_us = reply.next_version_us
         elif outcome.reason == SUPERSEDED:
             context.count_branch("contribution_superseded")
-            context.record(events.ContributionSuperseded(*key, SUPERSEDED))
+            context.append_history(events.ContributionSuperseded(*key, SUPERSEDED))
         else:
             context.count_branch(f"refused_{outcome.reason}")
-            context.record(events.ContributionRefused(*key, str(outcome.reason)))
+            context.append_history(events.ContributionRefused(*key, str(outcome.reason)))
         self.contribution, self._payload = None, b""
         delete_contribution(context)
         self._minimum_version = max(

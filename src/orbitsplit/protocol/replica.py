@@ -19,7 +19,7 @@ from orbitsplit.protocol.record import (
     Record,
     Term,
     encode,
-    seal,
+    prefix_digest,
 )
 from orbitsplit.protocol.stored import format_blob_key, format_version_key, read_blob, read_record
 
@@ -55,7 +55,7 @@ class Replica:
                 blobs[digest] = blob
             elif self.record and digest in self.record.list_blob_digests():
                 context.count_branch("corrupt_blob_found")
-                context.report(CorruptionDetected(context.now_us, context.node))
+                context.emit_observation(CorruptionDetected(context.now_us, context.node))
                 break
         return blobs
 
@@ -100,9 +100,9 @@ class Replica:
         if any(read_blob(self._context.read, digest) is None for digest in omitted):
             return self.get_status(is_missing_blobs=True)
         for digest, blob in write.blobs.items():
-            self._context.store(format_blob_key(digest), blob)
+            self._context.store_value(format_blob_key(digest), blob)
         self._delete_unused_blobs(record)
-        self._context.store(RECORD_KEY, seal(encode(record)))
+        self._context.store_value(RECORD_KEY, prefix_digest(encode(record)))
         self.record = self._disk_record = record
         return self.get_status()
 
@@ -116,4 +116,4 @@ class Replica:
                 used |= digests  # the archive on this disk holds them too
         for digest in self._disk_record.list_blob_digests():
             if digest not in used:
-                self._context.delete(format_blob_key(digest))
+                self._context.delete_value(format_blob_key(digest))

@@ -46,7 +46,7 @@ class Replicator:
     def send_heartbeat(self) -> None:
         satellites = [member.satellite for member in self.record.list_voters()]
         for satellite in satellites:
-            self._monitor.note_request(satellite)
+            self._monitor.record_request(satellite)
         self._network.multicast(satellites, Heartbeat(self.record.term))
 
     def handle_status(self, source: int, status: ReplicaStatus) -> None:
@@ -69,7 +69,7 @@ class Replicator:
             groups.setdefault(digests - self._sent_digests[member], []).append(member.satellite)
             self._sent_digests[member] = digests
             self._sent_us[member] = self._context.now_us
-            self._monitor.note_request(member.satellite)
+            self._monitor.record_request(member.satellite)
         for needed, satellites in groups.items():
             blobs = {digest: blob for digest, blob in self.blobs.items() if digest in needed}
             self._network.multicast(satellites, Write(self.record, blobs), "record")

@@ -76,7 +76,7 @@ class Responder:
         context, state, blobs = self._context, confirmed.round, self.confirmed_blobs
         version = self._load_version(state.versions[-1])
         merged_sum = blobs.get(state.merged_sum_digest, b"")
-        context.report(
+        context.emit_observation(
             VersionPublished(
                 context.now_us, context.node, version, merged_sum, blobs[state.state_digest]
             )
@@ -133,7 +133,7 @@ class Responder:
                 for outcome in outcomes
                 if outcome.reason in DEFECTS
             )
-            self._context.report(
+            self._context.emit_observation(
                 OutcomesReleased(
                     self._context.now_us, self._context.node, acknowledged_count, defects
                 )

@@ -19,7 +19,7 @@ class Satellite:
         self._context = context
         self._network = Network(context)
         self._replica = Replica(context)
-        self._election = Election(context, self._network, self._replica, self._take_office)
+        self._election = Election(context, self._network, self._replica, self._become_aggregator)
         self._holder = ArchiveHolder(context, self._network)
         self._submitter = Submitter(context, self._network)
         self._gateway = Gateway(context, self._network, self._submitter)
@@ -36,7 +36,7 @@ class Satellite:
 
     def handle_message(self, sender: int, message: m.LinkMessage) -> None:
         if isinstance(message, m.Packet):
-            self._network.note_sender(sender)
+            self._network.record_sender(sender)
             self._network.forward_packet(message)
             if message.branch.is_destination:
                 self._dispatch_message(message.source, message.body)
@@ -114,7 +114,7 @@ class Satellite:
             case m.Promise():
                 self._election.handle_promise(source, message)
             case m.Retire():
-                self._election.retire(message.position)
+                self._election.retire_replica(message.position)
             case m.BlobQuery():
                 network.send(source, m.BlobReply(replica.read_blobs(message.digests)), "record")
             case m.BlobReply():
@@ -122,7 +122,7 @@ class Satellite:
             case m.Handoff() if message.write.record.term >= replica.promised_term:
                 replica.handle_write(message.write)
                 self._follow_term(is_accepted=True)
-                self._context.report(
+                self._context.emit_observation(
                     HandoffArrived(self._context.now_us, self._context.node, source)
                 )
                 self._election.start_campaign("handoff", message)
@@ -142,7 +142,7 @@ class Satellite:
         elif self._aggregator.term < self._replica.promised_term:
             self._step_down()
 
-    def _take_office(self, campaign: Campaign) -> None:
+    def _become_aggregator(self, campaign: Campaign) -> None:
         if self._aggregator:
             self._aggregator.cancel_timers()
         self._aggregator = Aggregator(self._context, self._network, campaign, self._step_down)

@@ -10,7 +10,7 @@ from orbitsplit.protocol.record import (
     compute_digest,
     decode_record,
     decode_version_info,
-    unseal,
+    strip_digest,
 )
 
 Reader = Callable[[str], bytes | None]
@@ -36,12 +36,12 @@ def read_blob(read: Reader, digest: bytes) -> bytes | None:
 
 
 def read_record(read: Reader) -> Record | None:
-    data = unseal(read(RECORD_KEY))
+    data = strip_digest(read(RECORD_KEY))
     return None if data is None else decode_record(data)
 
 
 def read_archived_info(read: Reader, number: int) -> VersionInfo | None:
-    data = unseal(read(format_version_key(number)))
+    data = strip_digest(read(format_version_key(number)))
     return None if data is None else decode_version_info(data)
 
 

@@ -1,4 +1,4 @@
-"""When an aggregator sets, and to whom it hands the round."""
+"""When an aggregator sets, and which satellite receives the handoff."""
 
 from orbitsplit.contacts.plan import RegionPass
 from orbitsplit.protocol.context import Environment, NodeContext
@@ -70,15 +70,17 @@ class Succession:
         candidates.sort(key=lambda entry: get_domain(entry.satellite) == get_domain(context.node))
         if candidates:
             self.successor = candidates[0]
-            context.report(SuccessorChosen(now_us, context.node, self.successor.satellite))
+            context.emit_observation(
+                SuccessorChosen(now_us, context.node, self.successor.satellite)
+            )
 
     def get_handoff_us(self) -> int:
-        """Return when the successor must be told to take over; NEVER_US if none is waiting."""
+        """Return when the successor must be sent the Handoff; NEVER_US if none is waiting."""
         if self.successor is None or self._offered_us is not None:
             return NEVER_US
         return self.sets_at_us - self._context.timing.handoff_lead_us
 
-    def note_offer(self) -> None:
+    def record_offer(self) -> None:
         self._offered_us = self._context.now_us
 
     def _list_candidates(self, time_us: int) -> list[RegionPass]:

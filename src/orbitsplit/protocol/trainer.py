@@ -166,7 +166,7 @@ class Trainer:
                 (sensor, front, current.step_counts[sensor] * batch_size)
                 for sensor, front in fronts.items()
             ]
-            self.result = TrainingResult(current.back.finish(weighted), clip_count)
+            self.result = TrainingResult(current.back.finish_round(weighted), clip_count)
         self.history.append(
             TrainingFinished(
                 now_us,

@@ -87,7 +87,7 @@ class Driver:
         return effects
 
     def cut_links(self, now_us: int) -> None:
-        """End the transfers of a node that has just been paused. Nobody is told."""
+        """End the transfers of a node that has just been paused. No node is notified."""
         self.links.receive_offers(now_us, [])
         self.links.update_rates(now_us)
         self.links.envelopes.clear()
@@ -160,7 +160,7 @@ class RelayDriver(Driver):
         return super().run_slot(now_us)
 
     def store_result_early(self, horizon_us: int) -> None:
-        """Hand the relay a result that lies ahead of the clock, so that no slot waits for its sync.
+        """Give the relay a result that lies ahead of the clock, so that no slot waits for its sync.
 
         Until then the relay would only have waited for it, and no fault comes before `horizon_us`.
         A payload that is recorded must reach the experimenter before it is stored.

@@ -67,7 +67,7 @@ class Host:
     def add_envelopes(self, envelopes: list[AnyEnvelope]) -> None:
         for envelope in envelopes:
             driver = self._drivers.get(envelope.destination)
-            if driver and envelope.arrival_us >= self._now_us:  # else its sender was given up
+            if driver and envelope.arrival_us >= self._now_us:  # else its sender timed out
                 driver.add_envelope(envelope)
                 self._schedule_node(driver.node, envelope.arrival_us)
 

@@ -1,7 +1,7 @@
 """The link model of one satellite or relay: it turns sends into timed events.
 
 Nothing is queued between slot boundaries, so a satellite's outgoing channels are run one slot
-ahead. Its shared uplink is run one slot behind, because it hears of the relays' offers a slot
+ahead. Its shared uplink is run one slot behind, because it receives the relays' offers a slot
 after they are made. A finished upload waits in the radio until the satellite next polls it.
 
 The link layer acknowledges each message. A sender whose message was lost, or whose peer is down

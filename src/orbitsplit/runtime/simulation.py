@@ -311,4 +311,4 @@ class Simulation:
         self._experimenter.reserve_time(
             self._get_ground_boot_us(self._check_us) + 2 * self._timing.slot_us
         )
-        self._world.prepare(self.now_us)
+        self._world.prepare_until(self.now_us)

@@ -26,10 +26,10 @@ class World(Environment):
     names: NodeNames
     arena: BufferArena
 
-    def prepare(self, time_us: int) -> None:
+    def prepare_until(self, time_us: int) -> None:
         """Compute the contacts and moves that nodes will look up until some time after `time_us`."""
-        self.plan.prepare(time_us + 2 * self.timing.round_us + 5 * self.timing.pass_window_us)
-        self.mobility.prepare(time_us + self.timing.round_us + self.timing.max_training_us)
+        self.plan.prepare_until(time_us + 2 * self.timing.round_us + 5 * self.timing.pass_window_us)
+        self.mobility.prepare_until(time_us + self.timing.round_us + self.timing.max_training_us)
 
 
 def build_world(scenario: Scenario, cache_directory: Path | None = None) -> World:

@@ -142,7 +142,7 @@ def _check_setting_time(
             f"{subject}, but it had no contact with region {term.anchor_region} then"
         )
         return
-    # A successor takes office before its pass, and may skip one that ends within W of that pass.
+    # A successor's term starts before its pass, and may skip one that ends within W of that pass.
     passes = merge_intervals(
         zip((own.start_us - window_us).tolist(), own.end_us.tolist(), strict=True)
     )
@@ -177,7 +177,7 @@ def _find_excuse(
     if _is_overdue(evidence, contacts, term, held_until_us):
         return None
     if term.anchor_region < 0:
-        return "the aggregator took office over no region"
+        return "the aggregator's term started over no region"
     if _has_fault_intervened(evidence, term, offers):
         return "a satellite fault intervened"
     if excuse := _find_geometry_excuse(evidence, contacts, term):
@@ -255,5 +255,5 @@ def _find_geometry_excuse(
     trip_us = evidence.slot_us + to_microseconds(latency_s)
     hop_us = _HANDOFF_TRIP_COUNT * trip_us + _RECORD_TRIP_COUNT * record_us
     if term.sets_at_us - term.time_us < max(hop_counts.values()) * hop_us:
-        return "the aggregator took office too late"
+        return "the aggregator's term started too late"
     return None

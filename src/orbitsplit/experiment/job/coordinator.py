@@ -89,7 +89,7 @@ class Job:
         self._syncer = LogSyncer(run_directory, self._start_us)
         self._event_log = LogWriter(run_directory / "events.log")
         self._events = list(read_rows(self._event_log.path))
-        world.prepare(0)
+        world.prepare_until(0)
         self._results = Results(world, run_directory, self.show_progress)
 
     def run(self, process_limit: int, agents: AgentGroup | None) -> dict[str, Any]:
@@ -99,7 +99,7 @@ class Job:
                 self._pool.kill_hosts()
                 end_us = train_centrally(world, self._results, self.record_event)
             else:
-                self._simulate(process_limit, agents)
+                self._run_simulation(process_limit, agents)
         except (JobError, InputError, OSError) as error:
             failure = str(error)
         finally:
@@ -189,7 +189,7 @@ class Job:
         if not (self._directory / "run.json").exists():
             self._write_json("run.json", describe_run(self._world))
 
-    def _simulate(self, process_limit: int, agents: AgentGroup | None) -> None:
+    def _run_simulation(self, process_limit: int, agents: AgentGroup | None) -> None:
         world = self._world
         if agents:
             self._cluster = ClusterSpawner(world, process_limit, self._directory, agents)

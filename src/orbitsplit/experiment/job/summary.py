@@ -52,7 +52,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "class_names": list(world.dataset.class_names),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "buffer_names": list(learner.buffer_names),
-        "model": learner.describe(),
+        "model": learner.describe_model(),
         "training_duration_s": to_seconds(world.timing.training_us),
         "update_byte_count": learner.update_byte_count,
         "version_byte_count": len(learner.initial_version),

@@ -63,7 +63,7 @@ def estimate_traffic(world: World) -> dict[str, int]:
 
 
 def measure_job_size(world: World) -> JobSize:
-    names, model = world.names, world.learner.describe()
+    names, model = world.names, world.learner.describe_model()
     return JobSize(
         satellite_count=names.satellite_count,
         relay_count=names.relay_count,
@@ -117,7 +117,7 @@ def estimate_costs(world: World) -> dict[str, Any]:
 
 def _estimate_version_cpu_s(world: World, size: JobSize) -> tuple[float, float]:
     """Return the core-seconds of one version's arithmetic, and those of its protocol."""
-    model, step_count = world.learner.describe(), _count_steps(world)
+    model, step_count = world.learner.describe_model(), _count_steps(world)
     clip_flops = model["front_flops_per_clip"] + model["back_flops_per_clip"]
     # An evaluation has no backward pass, which leaves a third of the FLOPs.
     clip_count = step_count * world.scenario.training.batch_size

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from orbitsplit.data.skew import summarise_skew
+from orbitsplit.data.skew import summarize_skew
 from orbitsplit.experiment.preview.contacts import (
     RelayCycles,
     choose_horizon_us,
@@ -40,8 +40,8 @@ def preview_scenario(scenario: Scenario) -> dict[str, Any]:
         "passes": summarize_passes(contacts, world.plan),
         "regions": _summarize_regions(world, cycles),
         "crosslinks": crosslinks,
-        "skew": summarise_skew(world.dataset, world.partition, world.relays, world.sensors),
-        "model": world.learner.describe(),
+        "skew": summarize_skew(world.dataset, world.partition, world.relays, world.sensors),
+        "model": world.learner.describe_model(),
         "bytes": estimate_traffic(world),
         "waits": _summarize_waits(world, cycles),
         "costs": estimate_costs(world),

@@ -45,7 +45,7 @@ class Agent:
             (directory / name).mkdir()
         self._inherit_attempts()
         self._world = build_world(load_scenario(Path(settings.scenario_path)), directory / "cache")
-        self._world.prepare(0)
+        self._world.prepare_until(0)
         self._children = ChildTable()
         if credentials.tls:
             create_context(credentials.tls, False)  # the hosts inherit it
@@ -55,7 +55,7 @@ class Agent:
         while True:
             request = root.receive(frames.AgentRequest)
             if isinstance(request, frames.PrepareWorld):
-                self._world.prepare(request.time_us)
+                self._world.prepare_until(request.time_us)
             else:
                 root.send(self._handle_request(request))
 

@@ -1,4 +1,4 @@
-"""The root's connections to the agents. A machine that does not answer is dropped for good."""
+"""The root's connections to the agents. A machine that does not answer is dropped permanently."""
 
 import contextlib
 import select

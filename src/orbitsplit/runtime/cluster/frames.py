@@ -5,7 +5,7 @@ from orbitsplit.runtime.control import Command, Frame
 
 
 class Endpoint(Frame):
-    """A host's listener. It admits whoever presents `ticket`, which only the root hands out."""
+    """A host's listener. It admits any peer that presents `ticket`, which only the root issues."""
 
     address: str
     port: int

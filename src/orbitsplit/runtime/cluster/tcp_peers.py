@@ -89,7 +89,7 @@ class TcpPeers(Peers):
         stream.setblocking(False)
         try:
             stream = wrap_stream(stream, self._tls, is_server=True)
-        except OSError:  # the peer has already gone
+        except OSError:  # the peer has already disconnected
             return
         self._unadmitted[stream] = b""
         self._poller.add_descriptor(stream.fileno(), partial(self._read_ticket, stream))
