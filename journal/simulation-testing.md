@@ -11,7 +11,7 @@ takes two minutes and cannot be repeated exactly.
 tiny model and disks in memory. A seed picks 5 to 12 satellites, a contact plan, link impairments,
 scenario faults and crash rates. A crash falls before the history write, the store or the sends, or
 among the sends. After 1,200 s the faults stop, and two more versions and a drain are required. A seed
-costs about 0.6 s.
+costs about 0.5 s.
 
 The seeds have three modes, because one rule for all would be too weak: within the promises' budget
 there may be no cold start, with surviving disks no failure, and with destroyed disks only the failure
@@ -32,6 +32,7 @@ Every change of the protocol redraws the schedules, so a seed number holds only 
 
 900 clean seeds had looked like enough, and the next failure was seed 953. The last three findings
 needed tens of thousands. The full campaign was abandoned seven times, each time for a fix.
+At `58ea5de` all 100,000 seeds passed, in 13.5 core-hours.
 
 ## What it missed
 
