@@ -1,4 +1,4 @@
-/* The Python module: argument validation and the choice of instruction set.
+/* The Python module: it parses each call's arguments and calls the selected kernel.
  *
  * It uses only the limited API and the buffer protocol. Calls hold the GIL, which serialises the
  * use of the scratch memory. */
@@ -10,128 +10,11 @@
 
 #include "kernels.h"
 
+#include "buffers.h"
+#include "instruction_sets.h"
+
 /* The limit on the values of one sample or weight: offsets within a sample are 32-bit. */
 #define MAX_VALUE_COUNT (1 << 28)
-
-static const KernelTable *supported_tables[3];
-static int supported_count;
-static const KernelTable *selected_table;
-
-/* The buffers that one call has acquired, as a linked list. */
-typedef struct Acquisition {
-    struct Acquisition *next;
-    Py_buffer view;
-    void *sample_pointers; /* Owned; NULL except in one acquisition per batch. */
-} Acquisition;
-
-static void release_buffers(Acquisition *acquisition) {
-    while (acquisition) {
-        Acquisition *next = acquisition->next;
-        PyBuffer_Release(&acquisition->view);
-        PyMem_Free(acquisition->sample_pointers);
-        PyMem_Free(acquisition);
-        acquisition = next;
-    }
-}
-
-static bool is_float_or_byte_format(const char *format) {
-    if (!format)
-        return true;
-    if (*format == '=' || *format == '@' || *format == (PY_LITTLE_ENDIAN ? '<' : '>'))
-        format++;
-    return strcmp(format, "f") == 0 || strcmp(format, "B") == 0;
-}
-
-static Py_buffer *acquire_buffer(Acquisition **list, PyObject *object, const char *name,
-                                 int flags) {
-    Acquisition *acquisition = PyMem_Calloc(1, sizeof(Acquisition));
-    if (!acquisition) {
-        PyErr_NoMemory();
-        return NULL;
-    }
-    if (PyObject_GetBuffer(object, &acquisition->view, flags | PyBUF_C_CONTIGUOUS | PyBUF_FORMAT)) {
-        PyMem_Free(acquisition);
-        return NULL;
-    }
-    acquisition->next = *list;
-    *list = acquisition;
-    if (!is_float_or_byte_format(acquisition->view.format)) {
-        PyErr_Format(PyExc_ValueError, "%s has format '%s', expected float32 or bytes", name,
-                     acquisition->view.format);
-        return NULL;
-    }
-    return &acquisition->view;
-}
-
-/* Return the address of a buffer of exactly byte_count bytes. Like acquire_batch, it does nothing
- * once an exception is set, so a caller checks for one after its last acquisition. */
-static void *acquire_array(Acquisition **list, PyObject *object, const char *name, Index byte_count,
-                           int flags) {
-    Py_buffer *view = PyErr_Occurred() ? NULL : acquire_buffer(list, object, name, flags);
-    if (view && view->len != byte_count)
-        PyErr_Format(PyExc_ValueError, "%s has %zd bytes, expected %zd", name, view->len,
-                     byte_count);
-    return view ? view->buf : NULL;
-}
-
-static void *acquire_optional_output(Acquisition **list, PyObject *object, const char *name,
-                                     Index byte_count) {
-    return object == Py_None ? NULL : acquire_array(list, object, name, byte_count, PyBUF_WRITABLE);
-}
-
-/* Return one pointer per sample of a buffer or a list of buffers. *sample_count is the expected
- * count, or -1 to accept any; it receives the actual count. */
-static Value *const *acquire_samples(Acquisition **list, PyObject *batch, const char *name,
-                                     Index sample_bytes, Index *sample_count, int flags) {
-    if (PyErr_Occurred())
-        return NULL;
-    const Acquisition *previous = *list;
-    const bool is_list = PyList_Check(batch);
-    Index count = 0;
-    for (Index index = 0; index < (is_list ? PyList_Size(batch) : 1); index++) {
-        Py_buffer *view =
-            acquire_buffer(list, is_list ? PyList_GetItem(batch, index) : batch, name, flags);
-        if (!view)
-            return NULL;
-        if (view->len % sample_bytes) {
-            PyErr_Format(PyExc_ValueError, "%s has %zd bytes, expected a multiple of %zd", name,
-                         view->len, sample_bytes);
-            return NULL;
-        }
-        count += view->len / sample_bytes;
-    }
-    if (*sample_count >= 0 && count != *sample_count) {
-        PyErr_Format(PyExc_ValueError, "%s has %zd samples, expected %zd", name, count,
-                     *sample_count);
-        return NULL;
-    }
-    *sample_count = count;
-    if (count == 0)
-        return NULL;
-    Value **pointers = PyMem_Calloc(count, sizeof(Value *));
-    if (!pointers) {
-        PyErr_NoMemory();
-        return NULL;
-    }
-    (*list)->sample_pointers = pointers;
-    /* The list is in reverse order of acquisition. */
-    for (const Acquisition *entry = *list; entry != previous; entry = entry->next)
-        for (Index end = entry->view.len; end > 0; end -= sample_bytes)
-            pointers[--count] = (Value *)((char *)entry->view.buf + end - sample_bytes);
-    return pointers;
-}
-
-static const Value *const *acquire_batch(Acquisition **list, PyObject *batch, const char *name,
-                                         Index sample_bytes, Index *sample_count) {
-    return (const Value *const *)acquire_samples(list, batch, name, sample_bytes, sample_count, 0);
-}
-
-static PyObject *finish_call(Acquisition *list, bool has_succeeded) {
-    if (!has_succeeded && !PyErr_Occurred())
-        PyErr_NoMemory();
-    release_buffers(list);
-    return has_succeeded ? Py_NewRef(Py_None) : NULL;
-}
 
 /* A converter for PyArg_ParseTuple. */
 static int parse_conv_shape(PyObject *shape, void *address) {
@@ -404,48 +287,6 @@ static PyObject *count_samples(PyObject *module, PyObject *arguments) {
     acquire_batch(&list, inputs, "inputs", sample_bytes, &sample_count);
     release_buffers(list);
     return PyErr_Occurred() ? NULL : PyLong_FromSsize_t(sample_count);
-}
-
-static PyObject *list_instruction_sets(PyObject *module, PyObject *unused) {
-    PyObject *names = PyList_New(supported_count);
-    for (int index = 0; names && index < supported_count; index++) {
-        PyObject *name = PyUnicode_FromString(supported_tables[index]->name);
-        if (!name || PyList_SetItem(names, index, name))
-            Py_CLEAR(names);
-    }
-    return names;
-}
-
-static PyObject *get_instruction_set(PyObject *module, PyObject *unused) {
-    return PyUnicode_FromString(selected_table->name);
-}
-
-static PyObject *set_instruction_set(PyObject *module, PyObject *arguments) {
-    const char *name;
-    if (!PyArg_ParseTuple(arguments, "s", &name))
-        return NULL;
-    for (int index = 0; index < supported_count; index++)
-        if (strcmp(name, supported_tables[index]->name) == 0) {
-            selected_table = supported_tables[index];
-            return Py_NewRef(Py_None);
-        }
-    return PyErr_Format(PyExc_ValueError, "instruction set '%s' is not supported on this CPU",
-                        name);
-}
-
-static void detect_instruction_sets(void) {
-    supported_count = 0;
-#ifdef __x86_64__
-    bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") &&
-                    __builtin_cpu_supports("bmi") && __builtin_cpu_supports("bmi2");
-    if (has_avx2 && __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512bw") &&
-        __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl"))
-        supported_tables[supported_count++] = &avx512_kernels;
-    if (has_avx2)
-        supported_tables[supported_count++] = &avx2_kernels;
-#endif
-    supported_tables[supported_count++] = &portable_kernels;
-    selected_table = supported_tables[0];
 }
 
 static PyMethodDef methods[] = {
