@@ -68,7 +68,7 @@ a takeover is safe; it now rejects one that no fault explains.
 ## An invariant that was not one
 
 The ledger failed the job if a contribution's base was after its latest version. But an aggregator
-that is cut off from the other satellites stays in office for two failure timeouts, and can be the
+that is cut off from the other satellites keeps its role for two failure timeouts, and can be the
 gateway of a relay that already has its successor's version. It now steps down. Two schedules
 reached this, one in a mutation's run and one in the tens of thousands of plain seeds run until then.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The promises excuse a late commit only after a partition or a third loss. A review of `verify`
+The promises excuse a late commit only after a partition or a third loss. Reading `verify` against them
 found wider excuses, and violations that no check looked for. Each row now has a planted test.
 
 | Passed before | Rule now |

@@ -14,14 +14,14 @@ from orbitsplit.verify import verify_run
 
 @pytest.fixture
 def run_tiny(repository_directory, tmp_path):
-    def run(name, overrides):
+    def run_with_overrides(name, overrides):
         scenario = orbitsplit.load_scenario(
             repository_directory / "tests/scenarios/tiny.toml", overrides
         )
         orbitsplit.run_job(scenario, tmp_path / name, process_limit=1, report=False)
         return orbitsplit.load_run(tmp_path / name)
 
-    return run
+    return run_with_overrides
 
 
 def test_selector_changes_the_model(run_tiny, repository_directory):

@@ -107,11 +107,11 @@ def reference_run(tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def read_digests():
-    def read(run_directory):
+    def read_manifest_digests(run_directory):
         paths = sorted(run_directory.glob("versions/*.json"))
         return [json.loads(path.read_text())["digest"] for path in paths]
 
-    return read
+    return read_manifest_digests
 
 
 @pytest.fixture(scope="session")
@@ -123,10 +123,10 @@ def wait_for_exit():
             return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
         return False
 
-    def wait(processes):
+    def wait_until_exited(processes):
         deadline_s = time.monotonic() + WAIT_TIMEOUT_S
         while survivors := [process for process in processes if is_alive(process)]:
             assert time.monotonic() < deadline_s, survivors
             time.sleep(0.02)
 
-    return wait
+    return wait_until_exited

@@ -12,12 +12,12 @@ from orbitsplit import InputError, load_run, read_status, run_sweep
 
 @pytest.fixture
 def write_sweep(tiny_scenario_path, tmp_path):
-    def write(grid):
+    def write_grid(grid):
         path = tmp_path / "sweep.toml"
         path.write_text(f"base = {json.dumps(str(tiny_scenario_path))}\n[grid]\n{grid}\n")
         return path
 
-    return write
+    return write_grid
 
 
 def read_results(directory):

@@ -66,7 +66,7 @@ def test_contacts_csv_of_a_run_with_failed_contacts_loads(build_world, tmp_path)
                 assert loaded.get_contact(3, neighbor, time_us).end_us >= real_end_us
 
 
-def test_ion_quirks(tmp_path, caplog):
+def test_ion_special_cases(tmp_path, caplog):
     text = """# A comment.
         1 1 ''
         m horizon +0

@@ -109,7 +109,7 @@ def test_reused_hosts_give_the_digests_of_new_ones(runner, tmp_path):
         ([], 1),
     ],
 )
-def test_hosts_that_do_not_suit_the_next_job_are_killed(runner, overrides, process_limit):
+def test_hosts_incompatible_with_the_next_job_are_killed(runner, overrides, process_limit):
     runner.run_job([])
     hosts = list_idle_hosts(runner)
     assert runner.run_job(overrides, process_limit)["status"] == "finished"

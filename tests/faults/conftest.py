@@ -13,7 +13,7 @@ JOB_TIMEOUT_S = 240
 def run_campaign(repository_directory, tmp_path):
     """Return a function that runs a campaign, requires exit status 0, and returns its results."""
 
-    def run(name, *arguments):
+    def run_script(name, *arguments):
         command = [
             sys.executable,
             repository_directory / "benchmarks" / "campaigns" / f"{name}.py",
@@ -26,4 +26,4 @@ def run_campaign(repository_directory, tmp_path):
         assert process.returncode == 0, process.stdout + process.stderr
         return [json.loads(line) for line in process.stdout.splitlines()]
 
-    return run
+    return run_script

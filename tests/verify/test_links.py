@@ -173,6 +173,6 @@ def test_f2_partition_cuts_only_crosslinks_between_its_sides(builder):
 @pytest.mark.parametrize(
     ("kind", "subject"), [("version", "adopted versions"), ("upload", "merged contributions")]
 )
-def test_f2_unpaid_transfer(builder, kind, subject):
+def test_f2_transfer_without_transmission(builder, kind, subject):
     builder.transmissions.remove(next(row for row in builder.transmissions if row.kind == kind))
     builder.assert_violation("F2", f"relay-0 has 3 {subject}")

@@ -121,14 +121,14 @@ def test_silent_refusal(run):
 
 
 def test_refused_and_merged(run):
-    def refuse(row):
+    def convert_to_refusal(row):
         return [
             events.ContributionRefused(
                 row.time_us, row.relay, row.base_version, row.payload_digest, "stale"
             )
         ]
 
-    edit_rows(run.glob("history/relay-*"), events.ContributionAcknowledged, refuse)
+    edit_rows(run.glob("history/relay-*"), events.ContributionAcknowledged, convert_to_refusal)
     assert "P5" in list_violated(run)
 
 

@@ -34,7 +34,7 @@ class TaskStarted(msgspec.Struct, tag=True):
 
 class TaskEnded(msgspec.Struct, tag=True):
     result: TaskResult
-    is_idle: bool = False  # The task's processes are still there, and wait for another job.
+    is_idle: bool = False  # The task's processes are still alive, and wait for another job.
 
 
 class StartTask(msgspec.Struct, tag=True):

@@ -79,7 +79,7 @@ def run_sweep(
     cluster: str | None = None,
     progress_callback: ProgressCallback | None = None,
 ) -> SweepResult:
-    """Run the jobs that `output_directory` does not yet hold. A failed job spares the others.
+    """Run the jobs that `output_directory` does not yet hold. A failed job stops no other.
 
     Raises InputError, leaving no new directory behind, if a job's scenario is invalid, or if
     `output_directory` holds anything but a sweep. An earlier sweep may gain jobs, and its

@@ -8,7 +8,7 @@ from orbitsplit.units import NEVER_US
 
 
 class GatewaySelector:
-    """Avoids a satellite for a while after two consecutive undelivered messages."""
+    """Avoids a satellite for half of `request_timeout_us` after two consecutive undelivered messages."""
 
     def __init__(self, context: NodeContext, relay: int) -> None:
         self._context = context

@@ -60,7 +60,7 @@ class PeerMonitor:
         return self._context.now_us - heard_us
 
     def probe_member(self, satellite: int) -> Member | None:
-        """Return the incarnation of `satellite` if it answered lately. Otherwise ask it."""
+        """Return the incarnation of `satellite` if it replied recently. Otherwise send a Probe."""
         context = self._context
         heard_us = self._heard_us.get(satellite)
         is_recent = (

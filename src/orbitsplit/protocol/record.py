@@ -17,7 +17,7 @@ RECORD_KEY = "record"
 
 
 class Term(NamedTuple):
-    """Terms are ordered as tuples. Only the launcher raises `epoch`."""
+    """Terms are ordered as tuples. Only a cold start raises `epoch`."""
 
     epoch: int
     counter: int
@@ -58,7 +58,7 @@ class ManifestEntry(Value, frozen=True):
 
 
 class Outcome(Value, frozen=True):
-    """The fate of one payload: `version` holds it, or else `reason` says why not."""
+    """The result for one payload: `version` holds it, or else `reason` says why not."""
 
     relay: int
     base_version: int

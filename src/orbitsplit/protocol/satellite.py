@@ -15,7 +15,7 @@ from orbitsplit.records.events import HandoffArrived
 
 class Satellite:
     def __init__(self, context: NodeContext, installed: m.Write | None) -> None:
-        """`installed` is the launcher's record at a cold start. No node creates one itself."""
+        """`installed` is the coordinator's record at a cold start. No node creates one itself."""
         self._context = context
         self._network = Network(context)
         self._replica = Replica(context)

@@ -17,7 +17,7 @@ from orbitsplit.protocol.messages import (
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.record import NO_TERM
 
-MAX_ATTEMPT_COUNT = 4  # the relay keeps its contribution, so giving up only costs time
+MAX_ATTEMPT_COUNT = 4  # the relay keeps its contribution, so dropping a request only costs time
 QUERIED_NEIGHBOR_COUNT = 3
 
 

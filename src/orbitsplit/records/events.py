@@ -134,7 +134,7 @@ class GradientRefused(StepRow, tag=26):
 
 
 class ReaderAdopted(Row, tag=30):
-    """The researcher's reader, which writes `versions/`, received a version."""
+    """The reader that writes `versions/` received a version."""
 
     version: int
     digest: bytes

@@ -1,4 +1,4 @@
-"""The operator's act: installing a record under a new epoch while no node runs.
+"""A cold start: the coordinator installs a record under a new epoch while no node runs.
 
 Nodes never do this themselves, because a retired replica set that did would fork the history.
 """

@@ -177,7 +177,7 @@ class RelayDriver(Driver):
             self.write_effects(self._early_effects)
 
     def discard_early_result(self, now_us: int) -> None:
-        """Undo a store whose time a cold start has forestalled."""
+        """Undo `store_result_early` if a cold start precedes the result's time."""
         if self._early_effects:
             self._files.commit(self.node, now_us, dict.fromkeys(self._early_effects.stores), True)
 

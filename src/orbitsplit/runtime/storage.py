@@ -23,7 +23,7 @@ class DiskLostError(RuntimeError):
 
 
 class Database:
-    """An open disk. It refuses to go on if anything else has touched its files."""
+    """An open disk. Every access fails once another process has modified its files."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory

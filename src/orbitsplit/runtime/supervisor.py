@@ -27,7 +27,7 @@ class Supervisor:
         return self._next_us
 
     def get_next_ground_us(self) -> int:
-        """Return the same for what can touch a relay or sensor."""
+        """Like `get_next_us`, but only for changes that can affect a relay or sensor."""
         return self._next_ground_us
 
     def is_alive(self, member: Member) -> bool:
@@ -37,7 +37,7 @@ class Supervisor:
         return node in self.down_until_us or node in self._paused_until_us
 
     def hold_nodes(self, nodes: Iterable[int], until_us: int) -> None:
-        """Note that `nodes` are not running, and start them at `until_us` at the earliest."""
+        """Mark `nodes` as not running, and start them at `until_us` at the earliest."""
         for node in nodes:
             self.down_until_us[node] = max(until_us, self.down_until_us.get(node, 0))
             self._paused_until_us.pop(node, None)

@@ -130,7 +130,7 @@ def start_agent(
 
 
 def _run_task(session: Session, task: Task, publish_progress: Callable[[], None]) -> TaskResult:
-    """Run `task`, unless the launcher gives it up first."""
+    """Run `task`, unless the launcher cancels it first."""
     worker, published_s = distributed.get_worker(), time.monotonic()
     key = worker.get_current_task()
     with contextlib.ExitStack() as stack:

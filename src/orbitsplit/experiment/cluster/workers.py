@@ -25,7 +25,7 @@ class WorkerTable:
         self._polled_s = 0.0
 
     def update_workers(self, interval_s: float = POLL_INTERVAL_S) -> None:
-        """Note who has joined, answered or left, at most once in `interval_s`. No worker can block it."""
+        """Record which workers joined, replied or left, at most once in `interval_s`. No worker can block it."""
         if time.monotonic() - self._polled_s < interval_s:
             return
         self._polled_s = time.monotonic()

@@ -1,4 +1,4 @@
-"""The researcher's copy of a job: its versions, their metrics, and whether the target is met."""
+"""A job's results: its versions, their metrics, and whether the target is met."""
 
 import csv
 import json

@@ -88,7 +88,7 @@ class AgentPool:
     def call_agents(
         self, requests: Mapping[int, object], reply_type: Any, timeout_s: float = TRANSFER_TIMEOUT_S
     ) -> dict[int, Any]:
-        """Make `requests` in parallel. Return the reply of each machine that is still there."""
+        """Make `requests` in parallel. Return the reply of each machine that is still connected."""
 
         def call_agent(machine: int) -> Any:
             self._finish_probe(machine)
