@@ -1,5 +1,6 @@
 """One generator per promise. Each yields violation messages and updates `run.counts`."""
 
+import csv
 import hashlib
 from collections import Counter, defaultdict
 from itertools import pairwise
@@ -175,13 +176,15 @@ def check_commit_gaps(run):
                 )
                 if part[0] < part[1]
             ]
+    # Training stops at stop.max_versions, and P4 does not apply to the drain that follows.
+    last_number = run.scenario["stop"]["max_versions"]
     times = sorted(
         [
             0,
             *(
                 time_s
                 for number, time_s in get_first_adoption_times(run, "relay").items()
-                if number
+                if 0 < number <= last_number
             ),
         ]
     )
@@ -198,30 +201,113 @@ def check_commit_gaps(run):
                 break
 
 
+def has_crashed(run, node, start_s, end_s):
+    """Return whether `node` was down in the interval. A fault without victims is a resume."""
+    return any(
+        (node in fault["victims"] if fault.get("victims") else True)
+        and fault["kind"] not in ("link_outage", "move", "partition", "pause")
+        and fault["time_s"] <= end_s
+        and (fault.get("end_s") or fault["time_s"]) >= start_s
+        for fault in run.summary["faults"] + run.summary["unplanned_faults"]
+    )
+
+
+def find_conflicting_outcomes(run, key, rows, is_merged):
+    """Allow a further outcome only after a crash of the relay, and never a different decision."""
+    rows = sorted(rows, key=lambda row: row["time_s"])
+    decisions = {
+        (row.get("version"), row.get("reason"))
+        for row in rows
+        if row["event"] in ("contribution_acknowledged", "contribution_refused")
+    }
+    run.counts["outcomes repeated after a crash"] += len(rows) > 1
+    if (
+        not rows
+        or len(decisions) > 1
+        or (is_merged and rows[0]["event"] == "contribution_superseded")
+        or not all(
+            has_crashed(run, first["client"], first["time_s"], second["time_s"])
+            for first, second in pairwise(rows)
+        )
+    ):
+        yield f"{key} has {len(rows)} outcomes: {[row['event'] for row in rows]}"
+
+
 def check_contribution_outcomes(run):
-    """P5: one outcome per contribution; `stale` is true; nothing is refused and merged."""
+    """P5: one outcome per contribution; reasons are true; nothing is refused and merged."""
     merged = {entry["payload_digest"] for _, entry in run.entries}
     sent = {(row["id"], row["payload_digest"]): row for row in run.events["contribution_sent"]}
     limit, times = run.scenario["round"]["max_staleness_versions"], get_first_adoption_times(run)
-    outcomes = Counter()
+    outcomes = defaultdict(list)
     for row in (row for event in CONTRIBUTION_OUTCOMES for row in run.events[event]):
         key = (row["id"], row["payload_digest"])
-        outcomes[key] += 1
+        outcomes[key].append(row)
         run.counts[f"{row['event']} {row.get('reason', '')}".strip()] += 1
         if row["event"] == "contribution_acknowledged":
             if key[1] not in merged:
                 yield f"acknowledged payload is not merged: {row}"
-        elif not row.get("reason") or (row["event"] != "contribution_lost" and key[1] in merged):
+        elif not row.get("reason") or (row["event"] == "contribution_refused" and key[1] in merged):
             yield f"no reason, or both refused and merged: {row}"
+        elif row["event"] == "contribution_lost":
+            if not has_crashed(run, row["client"], 0, row["time_s"]):
+                yield f"lost without a crash: {row}"
+        elif row["reason"] == "duplicate":
+            if not any(other[0] == key[0] and other != key for other in sent):
+                yield f"reason is false: {row}"
         elif row["reason"] == "stale" and key in sent:
             # The round that refuses can follow a version that no client has received yet.
             newest = 1 + max(number for number, time_s in times.items() if time_s <= row["time_s"])
             if min(newest, len(run.manifests) - 1) - sent[key]["base_version"] <= limit:
                 yield f"reason is false: {row}"
-    yield from (f"{key} has {outcomes[key]} outcomes" for key in sent if outcomes[key] != 1)
+    for key in sent:
+        yield from find_conflicting_outcomes(run, key, outcomes[key], key[1] in merged)
     for version, entry in run.entries:
         if not 0 <= version - 1 - entry["base_version"] <= limit:
             yield f"{entry['id']} in version {version} is outside max_staleness_versions={limit}"
+
+
+def check_complete_uploads(run):
+    """P4: the relay sent every byte of a payload before it was merged."""
+    parts = defaultdict(list)
+    for row in run.events["upload_sent"]:
+        parts[row["id"], row["payload_digest"]].append(row)
+    tensors = load_file(run.directory / "versions/000000.safetensors")
+    byte_count = sum(tensor.nbytes for tensor in tensors.values())
+    for version, entry in run.entries:
+        rows, end = parts[entry["id"], entry["payload_digest"]], 0
+        for row in sorted(rows, key=lambda row: row["offset"]):
+            if row["offset"] <= end and row["time_s"] <= run.manifests[version]["time_s"]:
+                end = max(end, row["offset"] + row["byte_count"])
+        run.counts["uploads in several parts"] += len(rows) > 1
+        if end != byte_count:
+            yield f"{entry['id']}: {end} of {byte_count} bytes were sent before version {version}"
+
+
+def check_gradient_origins(run):
+    """F3: the tagged relay sent each applied gradient, for that attachment, version and step."""
+    times = {}
+    for row in run.events["gradients_sent"]:
+        for pair in zip(row["sensors"], row["attachments"], strict=True):
+            times.setdefault(
+                (*pair, row["client"], row["base_version"], row["step"]), row["time_s"]
+            )
+    for row in run.events["step_applied"]:
+        tag = (row["client"], row["attachment"], row["relay"], row["base_version"], row["step"])
+        run.counts["matched gradients"] += 1
+        if times.get(tag, np.inf) > row["time_s"]:
+            yield f"no relay had sent this gradient: {row}"
+
+
+def check_exclusive_species(run):
+    """F2: in the last three versions, each region's exclusive species is recalled above chance."""
+    rows = list(csv.DictReader((run.directory / "metrics.csv").read_text().splitlines()))[-3:]
+    class_count = sum(name.startswith("recall_") for name in rows[0])
+    for region in run.scenario["fleet"]["regions"]:
+        for species in region["exclusive_species"]:
+            recall = np.mean([float(row[f"recall_{species}"]) for row in rows])
+            run.counts[f"recall of species {species}"] = round(recall, 2)
+            if recall <= 1 / class_count:
+                yield f"species {species} of {region['name']} has recall {recall:.3f}"
 
 
 def check_sensor_steps(run):
@@ -332,8 +418,11 @@ CHECKS = [
     check_durability,
     check_commit_gaps,
     check_contribution_outcomes,
+    check_complete_uploads,
     check_sensor_steps,
+    check_gradient_origins,
     check_open_links,
     check_rates,
+    check_exclusive_species,
     check_summary,
 ]
