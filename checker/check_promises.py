@@ -71,6 +71,7 @@ class RunRecords:
         )
         relay_count = sum(region["relay_count"] for region in self.scenario["fleet"]["regions"])
         self.relays = [f"relay-{index}" for index in range(relay_count)]
+        self.metrics = list(csv.DictReader((directory / "metrics.csv").read_text().splitlines()))
         self.events, self.contacts = defaultdict(list), {}
         for row in self.history:
             self.events[row["event"]].append(row)

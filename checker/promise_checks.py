@@ -1,6 +1,5 @@
 """One generator per promise. Each yields violation messages and updates `run.counts`."""
 
-import csv
 import hashlib
 from collections import Counter, defaultdict
 from itertools import pairwise
@@ -300,7 +299,7 @@ def check_gradient_origins(run):
 
 def check_exclusive_species(run):
     """F2: in the last three versions, each region's exclusive species is recalled above chance."""
-    rows = list(csv.DictReader((run.directory / "metrics.csv").read_text().splitlines()))[-3:]
+    rows = run.metrics[-3:]
     class_count = sum(name.startswith("recall_") for name in rows[0])
     for region in run.scenario["fleet"]["regions"]:
         for species in region["exclusive_species"]:

@@ -95,6 +95,41 @@ def refuse_merged_contribution(run):
     )
 
 
+def supersede_without_crash(run):
+    row = run.events["contribution_acknowledged"][0]
+    run.events["contribution_superseded"].append(
+        row | {"event": "contribution_superseded", "reason": "superseded"}
+    )
+
+
+def lose_without_crash(run):
+    row = run.events["contribution_acknowledged"].pop(0)
+    run.events["contribution_lost"].append(row | {"event": "contribution_lost", "reason": "crash"})
+
+
+def refuse_as_false_duplicate(run):
+    row = run.events["contribution_sent"][0] | {"id": "relay-0.v99", "payload_digest": "00"}
+    run.events["contribution_sent"].append(row)
+    run.events["contribution_refused"].append(
+        row | {"event": "contribution_refused", "reason": "duplicate"}
+    )
+
+
+def truncate_uploads(run):
+    for row in run.events["upload_sent"]:
+        row["byte_count"] -= 1
+
+
+def drop_sent_gradients(run):
+    run.events["gradients_sent"].pop(0)
+
+
+def forget_exclusive_species(run):
+    run.scenario["fleet"]["regions"][0]["exclusive_species"] = [0]
+    for row in run.metrics:
+        row["recall_0"] = "0"
+
+
 def drop_step_outcome(run):
     run.history.remove(run.events["step_applied"][-1])
 
@@ -133,6 +168,12 @@ def misreport_digest(run):
         (delay_last_version, "check_commit_gaps", "no new version"),
         (drop_outcome, "check_contribution_outcomes", "has 0 outcomes"),
         (refuse_merged_contribution, "check_contribution_outcomes", "both refused and merged"),
+        (supersede_without_crash, "check_contribution_outcomes", "has 2 outcomes"),
+        (lose_without_crash, "check_contribution_outcomes", "lost without a crash"),
+        (refuse_as_false_duplicate, "check_contribution_outcomes", "reason is false"),
+        (truncate_uploads, "check_complete_uploads", "bytes were sent before version"),
+        (drop_sent_gradients, "check_gradient_origins", "no relay had sent"),
+        (forget_exclusive_species, "check_exclusive_species", "has recall 0.000"),
         (drop_step_outcome, "check_sensor_steps", "has no outcome"),
         (apply_gradient_twice, "check_sensor_steps", "applied twice"),
         (apply_gradient_of_other_attachment, "check_sensor_steps", "no pending step"),

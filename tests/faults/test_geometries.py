@@ -60,6 +60,12 @@ def test_p5_drain_waits_for_a_pass_after_the_commit_timeout(tmp_path):
     assert (tmp_path / "run/summary.json").exists()
 
 
+def test_job_without_handoffs_that_plan_rejects_violates_at_most_p4(tmp_path):
+    result = run_geometry(draw_overrides(81), tmp_path)
+    assert not result["feasible"]
+    assert [problem for problem in result["problems"] if not problem.startswith("P4")] == []
+
+
 @pytest.mark.parametrize("seed", [45, 55, 59, 69, 81, 83, 116])
 def test_plan_reports_a_cycle_that_leaves_no_time_for_the_commit(seed):
     preview = preview_scenario(load_scenario(TINY_PATH, draw_overrides(seed)))

@@ -44,7 +44,31 @@ def test_p1_adopted_number_falls_in_time_order(builder):
     builder.assert_violation("P1", "relay-1 adopted version 1 at 210 s, after version 2")
 
 
-def test_p1_allows_skipping(builder):
+def test_p1_allows_a_sensor_to_skip_a_version(builder):
+    def get_versions():
+        rows = (row for row in builder.history if type(row) is events.SensorAdopted)
+        return [row.version for row in rows if row.sensor == 0]
+
+    assert get_versions() == [0, 1, 2]
+    # A sensor that skips a version takes no step on it either.
+    step_types = (events.StepSent, events.StepApplied)
+    builder.history = [
+        row
+        for row in builder.history
+        if not (type(row) is events.SensorAdopted and (row.sensor, row.version) == (0, 1))
+        and not (type(row) in step_types and (row.sensor, row.base_version) == (0, 1))
+    ]
+    builder.history = [
+        replace(row, sensors=[1], attachments=[0])
+        if type(row) is events.GradientsSent and (row.relay, row.base_version) == (0, 1)
+        else row
+        for row in builder.history
+    ]
+    assert get_versions() == [0, 2]
+    builder.assert_clean()
+
+
+def test_p1_allows_a_relay_to_skip_a_version(builder):
     builder.history = [
         row for row in builder.history if type(row) is not events.RelayAdopted or row.version != 1
     ]
