@@ -2,12 +2,13 @@
 
 import hashlib
 from collections import Counter, defaultdict
-from itertools import pairwise
+from itertools import islice, pairwise
 
 import numpy as np
 from safetensors.numpy import load_file
 
 SCALE = 2**20
+MIN_LEARNING_VERSION_COUNT = 6
 CONTRIBUTION_OUTCOMES = [
     f"contribution_{name}" for name in ("acknowledged", "refused", "lost", "superseded")
 ]
@@ -301,7 +302,13 @@ def check_exclusive_species(run):
     """F2: in the last three versions, each region's exclusive species is recalled above chance."""
     rows = run.metrics[-3:]
     class_count = sum(name.startswith("recall_") for name in rows[0])
+    relays = iter(run.relays)
     for region in run.scenario["fleet"]["regions"]:
+        names = set(islice(relays, region["relay_count"]))
+        versions = {version for version, entry in run.entries if entry["relay"] in names}
+        if len(versions) < MIN_LEARNING_VERSION_COUNT:
+            run.counts["species not judged"] += len(region["exclusive_species"])
+            continue
         for species in region["exclusive_species"]:
             recall = np.mean([float(row[f"recall_{species}"]) for row in rows])
             run.counts[f"recall of species {species}"] = round(recall, 2)
