@@ -31,11 +31,11 @@ and the independent checker's job. With a fault or loss as the cause, no handoff
   handoffs at `min_elevation_deg = 40`. It now searches up to 4 hours ahead, and none is late.
 - A crash between training and the first request destroyed the work without an outcome. It is now
   recorded as lost.
-- **Open.** At `min_elevation_deg = 60` and `min_pass_s = 30`, P4 is violated 12 times in 30
+- At `min_elevation_deg = 60` and `min_pass_s = 30`, P4 was violated 12 times in 30
   versions, without faults, although `plan` calls it feasible. A relay could finish a cycle within its
   pass, but the round closes after the pass, and the next comes too late for 3W = 519 s. The
   aggregator would have to close before the gap, and relays and gateways assume that no round
-  closes early.
+  closes early. sparse-coverage.md has the repair.
 
 Still taken from the run on trust: W and the training duration in `run.json`. P3 is judged on the
 final disks, and a relay's wait is reported but not compared with a bound.
