@@ -130,7 +130,7 @@ def generate_scenario(seed, relay_count, version_count, with_satellite_faults):
                 for tier in ("sensor", "relay", "crosslink")
             ],
         },
-        "mobility": {"mobile_fraction": 0.3, "mean_dwell_s": 400, "untold_fraction": 0.3},
+        "mobility": {"mobile_fraction": 0.3, "mean_dwell_s": 400, "unannounced_fraction": 0.3},
         "faults": generate_ground_faults(generator)
         + (generate_satellite_faults(generator) if with_satellite_faults else []),
     }

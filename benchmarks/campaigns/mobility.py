@@ -1,6 +1,6 @@
 """Moves half of the sensors every few minutes, and compares their steps with the fixed sensors'.
 
-In the `untold` variant, the old relay is never notified of a move, and sensor links lose,
+In the `unannounced` variant, the old relay is never notified of a move, and sensor links lose,
 duplicate and reorder messages. The job's verdict covers stale and misrouted gradients.
 """
 
@@ -12,8 +12,8 @@ from harness import SHARED_SCENARIO_DIRECTORY, Campaign, create_parser, open_cam
 MIN_STEP_RATIO = 0.5
 VARIANTS = {
     "notified": [],
-    "untold": [
-        "mobility.untold_fraction=1",
+    "unannounced": [
+        "mobility.unannounced_fraction=1",
         'links.impairments=[{tier = "sensor", loss_fraction = 0.01, duplicate_fraction = 0.05, '
         "late_fraction = 0.02, late_delay_s = 120}]",
     ],

@@ -54,7 +54,7 @@ FIELD_CONDITIONS = (
     "sensors.awake_fraction=0.9",
     "mobility.mobile_fraction=0.3",
     "mobility.mean_dwell_s=300",
-    "mobility.untold_fraction=0.5",
+    "mobility.unannounced_fraction=0.5",
 )
 
 

@@ -88,7 +88,7 @@ def test_takeover_survives_the_loss_of_its_candidate_within_half_a_pass_window(r
 
 def test_moving_sensors_take_part(run_campaign):
     jobs = run_campaign("mobility", "--versions=10", "--mean-dwell-s=60", "--processes=4")
-    assert [job["variant"] for job in jobs] == ["notified", "untold"]
+    assert [job["variant"] for job in jobs] == ["notified", "unannounced"]
     assert all(job["abandoned_step_count"] and not job["open_step_count"] for job in jobs)
 
 

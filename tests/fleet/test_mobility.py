@@ -78,12 +78,16 @@ def test_move_is_in_effect_at_its_time():
 
 def test_answers_are_independent_of_query_order_block_length_and_cache(tmp_path, monkeypatch):
     times_us = list(range(0, 8 * HOUR_US, HOUR_US // 4))
-    expected = collect_answers(build_mobility(untold_fraction=0.5)[0], times_us)
-    assert collect_answers(build_mobility(untold_fraction=0.5)[0], times_us[::-1]) == expected
-    build_mobility(tmp_path, untold_fraction=0.5)[0].prepare_until(5 * HOUR_US)
-    assert collect_answers(build_mobility(tmp_path, untold_fraction=0.5)[0], times_us) == expected
+    expected = collect_answers(build_mobility(unannounced_fraction=0.5)[0], times_us)
+    assert collect_answers(build_mobility(unannounced_fraction=0.5)[0], times_us[::-1]) == expected
+    build_mobility(tmp_path, unannounced_fraction=0.5)[0].prepare_until(5 * HOUR_US)
+    assert (
+        collect_answers(build_mobility(tmp_path, unannounced_fraction=0.5)[0], times_us) == expected
+    )
     monkeypatch.setattr(attachments, "_MAX_BLOCK_S", 7)
-    assert collect_answers(build_mobility(tmp_path, untold_fraction=0.5)[0], times_us) == expected
+    assert (
+        collect_answers(build_mobility(tmp_path, unannounced_fraction=0.5)[0], times_us) == expected
+    )
 
 
 def test_prepared_blocks_are_not_recomputed(tmp_path, monkeypatch):
@@ -104,7 +108,8 @@ def test_truncated_block_is_recomputed(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "change", [{"seed": 2}, {"mean_dwell_s": 60}, {"neighbor_count": 2}, {"untold_fraction": 1}]
+    "change",
+    [{"seed": 2}, {"mean_dwell_s": 60}, {"neighbor_count": 2}, {"unannounced_fraction": 1}],
 )
 def test_other_settings_do_not_share_blocks(tmp_path, change):
     original = build_mobility(tmp_path)[0]
@@ -115,15 +120,17 @@ def test_other_settings_do_not_share_blocks(tmp_path, change):
 
 
 @pytest.mark.parametrize("forced_count", [0, 200])
-@pytest.mark.parametrize("untold_fraction", [0, 1])
-def test_list_attached_matches_the_moves(untold_fraction, forced_count):
-    mobility, _ = build_mobility(untold_fraction=untold_fraction, association_timeout_s=400)
+@pytest.mark.parametrize("unannounced_fraction", [0, 1])
+def test_list_attached_matches_the_moves(unannounced_fraction, forced_count):
+    mobility, _ = build_mobility(
+        unannounced_fraction=unannounced_fraction, association_timeout_s=400
+    )
     generator = np.random.default_rng(0)
     for time_us in np.sort(generator.integers(0, 3 * HOUR_US, forced_count)).tolist():
         mobility.force_move(int(generator.integers(SENSOR_COUNT)), time_us)
     for time_us in range(0, 3 * HOUR_US, 120 * SECOND_US):
         expected = [set() for _ in range(RELAY_COUNT)]
-        earliest_us = max(time_us - untold_fraction * 400 * SECOND_US, 0)
+        earliest_us = max(time_us - unannounced_fraction * 400 * SECOND_US, 0)
         for sensor in range(SENSOR_COUNT):
             expected[mobility.get_attachment(sensor, earliest_us)[0]].add(sensor)
             for _, relay, _ in mobility.list_moves(sensor, earliest_us, time_us):
@@ -132,8 +139,8 @@ def test_list_attached_matches_the_moves(untold_fraction, forced_count):
         assert actual == [sorted(sensors) for sensors in expected]
 
 
-def test_untold_fraction_selects_that_share_of_moves():
-    mobility, _ = build_mobility(untold_fraction=0.3, association_timeout_s=0.5)
+def test_unannounced_fraction_selects_that_share_of_moves():
+    mobility, _ = build_mobility(unannounced_fraction=0.3, association_timeout_s=0.5)
     outcomes = [
         sensor in mobility.list_attached(mobility.get_attachment(sensor, time_us - 1)[0], time_us)
         for sensor in range(SENSOR_COUNT)

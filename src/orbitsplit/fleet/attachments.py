@@ -73,10 +73,10 @@ class AttachmentBlocks:
     ) -> None:
         self._source = source
         self._home_relay = home_relay
-        self._untold_fraction = scenario.mobility.untold_fraction
-        self._untold_stream = KeyedStream(scenario.seed, "untold move")
+        self._unannounced_fraction = scenario.mobility.unannounced_fraction
+        self._unannounced_stream = KeyedStream(scenario.seed, "untold move")
         self.timeout_us = 0
-        if self._untold_fraction > 0:
+        if self._unannounced_fraction > 0:
             self.timeout_us = to_microseconds(scenario.mobility.association_timeout_s)
         block_s = _TARGET_MOVES_PER_BLOCK / max(source.moves_per_second, 1.0)
         self._block_us = int(min(max(block_s, _MIN_BLOCK_S), _MAX_BLOCK_S)) * SECOND_US
@@ -84,8 +84,8 @@ class AttachmentBlocks:
         self._prepared_count = 0
         self._directory = None
         if cache_directory is not None:
-            untold_key = (scenario.seed, self._untold_fraction, self.timeout_us)
-            key = (_FORMAT_VERSION, source.digest, self._block_us, untold_key)
+            unannounced_key = (scenario.seed, self._unannounced_fraction, self.timeout_us)
+            key = (_FORMAT_VERSION, source.digest, self._block_us, unannounced_key)
             self._directory = cache_directory / f"mobility-{compute_digest(key, home_relay)}"
 
     def get_block(self, time_us: int) -> AttachmentBlock:
@@ -113,8 +113,10 @@ class AttachmentBlocks:
         """Return until when the old relay lists each sensor that leaves it at `moves_us`."""
         if self.timeout_us == 0:
             return moves_us
-        is_untold = self._untold_stream.draw_uniform(sensors, moves_us) < self._untold_fraction
-        return np.minimum(moves_us + is_untold * self.timeout_us, NEVER_US)
+        is_unannounced = (
+            self._unannounced_stream.draw_uniform(sensors, moves_us) < self._unannounced_fraction
+        )
+        return np.minimum(moves_us + is_unannounced * self.timeout_us, NEVER_US)
 
     def _build_block(self, index: int) -> AttachmentBlock:
         """Load block `index`, or compute it from the latest earlier block that is available."""

@@ -58,7 +58,7 @@ class Mobility(Section):
         str | None,
         Meta(description="CSV `time_s,sensor,relay`. It replaces the generated moves."),
     ] = None
-    untold_fraction: Annotated[
+    unannounced_fraction: Annotated[
         float,
         Meta(ge=0, le=1, description="Fraction of moves of which the old relay is not notified."),
     ] = 0.0
