@@ -13,7 +13,7 @@ run: install
 	$(BIN)/orbitsplit sweep examples/demo/sweep.toml --output runs/demo-$$(date +%Y%m%d-%H%M%S)-$$$$
 
 test: install
-	$(BIN)/python -m pytest --numprocesses=auto --maxprocesses=8 --dist=worksteal $(PYTEST_ARGUMENTS)
+	$(BIN)/python -m pytest --numprocesses=$$(nproc) --maxprocesses=8 --dist=worksteal $(PYTEST_ARGUMENTS)
 
 lint: install
 	$(BIN)/ruff check .
