@@ -238,3 +238,18 @@ def test_default_constellation_has_passes_of_4_to_9_minutes(build_world):
     durations_us = [c.end_us - c.start_us for c in list_contacts(plan, 40_000) if c.source >= 80]
     assert 240 * SECOND_US <= min(durations_us) < max(durations_us) <= 530 * SECOND_US
     assert plan.pass_window_us == pytest.approx(np.median(durations_us), rel=0.05)
+
+
+@pytest.mark.parametrize("is_always_connected", [False, True])
+def test_ground_contacts_without_a_cache_compute_no_crosslinks(
+    build_world, tmp_path, monkeypatch, is_always_connected
+):
+    overrides = {"links.always_connected": is_always_connected}
+    range_us = (BLOCK_US // 2, (RETAINED_BLOCK_COUNT + 9) * BLOCK_US + 1)
+    expected = build_world(overrides, tmp_path)[2].list_ground_contacts(*range_us).tolist()
+    plan = build_world(overrides)[2]
+    monkeypatch.delattr("orbitsplit.contacts.sources.find_crosslinks")
+    assert len(expected) > 100
+    assert plan.list_ground_contacts(*range_us).tolist() == expected
+    last_block_contacts = [row for row in expected if row[3] > range_us[1] - 1]
+    assert len(plan.list_ground_contacts(range_us[1] - 1, range_us[1])) == len(last_block_contacts)

@@ -7,6 +7,7 @@ only for the rows that it reads, and all processes share one copy.
 import contextlib
 import mmap
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 
@@ -18,6 +19,7 @@ from orbitsplit.contacts.rows import (
     Rows,
     compute_region_passes,
     order_contacts,
+    select_ground_contacts,
     select_overlapping,
     select_rows,
 )
@@ -32,6 +34,7 @@ RETAINED_BLOCK_COUNT = 6
 CACHE_FORMAT_VERSION = 1
 _ROW_DTYPES = (CONTACT_DTYPE, CONTACT_DTYPE, REGION_PASS_DTYPE)
 _INDEX_DTYPE = np.dtype("<i8")
+_Entry = TypeVar("_Entry")
 
 
 class Block:
@@ -73,6 +76,14 @@ class Block:
         return self._region_passes
 
 
+def _retain_entry(cache: dict[int, _Entry], index: int, entry: _Entry) -> _Entry:
+    """Insert and return `entry`, and evict the oldest entry beyond `RETAINED_BLOCK_COUNT`."""
+    cache[index] = entry
+    if len(cache) > RETAINED_BLOCK_COUNT:
+        del cache[next(iter(cache))]
+    return entry
+
+
 class BlockStore:
     """Blocks by index: from memory, else from the cache directory, else computed."""
 
@@ -83,15 +94,28 @@ class BlockStore:
         self.node_count = source.satellite_count + len(region_index)
         self._region_index = region_index
         self._blocks: dict[int, Block] = {}
+        self._ground_contacts: dict[int, Rows] = {}
         digest = compute_digest(CACHE_FORMAT_VERSION, source.digest, region_index)
         self._directory = cache_directory and cache_directory / f"contacts-{digest[:32]}"
 
     def get_block(self, index: int) -> Block:
         block = self._blocks.pop(index, None) or self._map_block(index) or self._build_block(index)
-        self._blocks[index] = block
-        if len(self._blocks) > RETAINED_BLOCK_COUNT:
-            del self._blocks[next(iter(self._blocks))]
-        return block
+        return _retain_entry(self._blocks, index, block)
+
+    def get_ground_contacts(self, index: int) -> Rows:
+        """Return the uplinks and downlinks of block `index`, in any order.
+
+        The cost of crosslinks is quadratic in the satellite count, so they are computed only if a
+        cache directory shares the block with other processes.
+        """
+        if self._directory is not None or index in self._blocks:
+            contacts = self.get_block(index).contacts
+            return select_ground_contacts(contacts, self.source.satellite_count)
+        if index in self._ground_contacts:
+            return self._ground_contacts[index]
+        range_us = (index * BLOCK_US, (index + 1) * BLOCK_US)
+        contacts = select_overlapping(self.source.compute_ground_contacts(*range_us), *range_us)
+        return _retain_entry(self._ground_contacts, index, contacts)
 
     def _map_block(self, index: int) -> Block | None:
         if self._directory is None:

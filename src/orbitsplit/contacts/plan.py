@@ -133,13 +133,10 @@ class ContactPlan:
 
     def list_ground_contacts(self, start_us: int, end_us: int) -> Rows:
         """Return the uplinks and downlinks that overlap the range."""
-        batches = []
-        for index in range(start_us // BLOCK_US, (end_us - 1) // BLOCK_US + 1):
-            contacts = self.blocks.get_block(index).contacts
-            is_ground = (
-                np.maximum(contacts["source"], contacts["destination"]) >= self.satellite_count
-            )
-            batches.append(select_overlapping(select_rows(contacts, is_ground), start_us, end_us))
+        batches = [
+            select_overlapping(self.blocks.get_ground_contacts(index), start_us, end_us)
+            for index in range(start_us // BLOCK_US, (end_us - 1) // BLOCK_US + 1)
+        ]
         contacts = concatenate_contacts(batches)
         return merge_overlapping(contacts) if len(contacts) else contacts
 

@@ -113,6 +113,13 @@ def merge_overlapping(contacts: Rows) -> Rows:
     return merged
 
 
+def select_ground_contacts(contacts: Rows, satellite_count: int) -> Rows:
+    """Return the uplinks and downlinks."""
+    return select_rows(
+        contacts, np.maximum(contacts["source"], contacts["destination"]) >= satellite_count
+    )
+
+
 def select_uplinks(contacts: Rows, satellite_count: int) -> Rows:
     return select_rows(contacts, contacts["source"] >= satellite_count)
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+from collections.abc import Callable
 from typing import Protocol
 
 import numpy as np
@@ -14,6 +15,7 @@ from orbitsplit.contacts.rows import (
     concatenate_contacts,
     create_rows,
     merge_overlapping,
+    select_ground_contacts,
     select_overlapping,
     select_uplinks,
 )
@@ -51,6 +53,9 @@ class ContactSource(Protocol):
 
     def compute_contacts(self, start_us: int, end_us: int) -> Rows:
         """Return the contacts that overlap the range, and those nearby that extend its passes."""
+
+    def compute_ground_contacts(self, start_us: int, end_us: int) -> Rows:
+        """Return the uplinks and downlinks of `compute_contacts`, without computing crosslinks."""
 
 
 def compute_digest(*values: object) -> str:
@@ -95,6 +100,19 @@ class OrbitSource:
         )
 
     def compute_contacts(self, start_us: int, end_us: int) -> Rows:
+        ground_contacts = self.compute_ground_contacts(start_us, end_us)
+        crosslinks = find_crosslinks(
+            self._orbits,
+            self._pairs,
+            self._links.crosslink_range_km,
+            *_widen_range(start_us, end_us, LOOKAROUND_S),
+        )
+        rate = self._links.crosslink_kbit_s
+        return concatenate_contacts(
+            [ground_contacts, *_create_both_directions(crosslinks, rate, rate)]
+        )
+
+    def compute_ground_contacts(self, start_us: int, end_us: int) -> Rows:
         settings, relays = self._settings, self._relays
         range_s = _widen_range(start_us, end_us, self._pass_lookaround_s)
         step_s = STEP_S if settings.min_pass_s >= STEP_S else SHORT_PASS_STEP_S
@@ -105,20 +123,12 @@ class OrbitSource:
         if flights is not None:
             passes = _intersect_flights(passes, *flights)
         passes = passes.select_entries(passes.end_s - passes.start_s >= settings.min_pass_s)
-        crosslinks = find_crosslinks(
-            self._orbits,
-            self._pairs,
-            self._links.crosslink_range_km,
-            *_widen_range(start_us, end_us, LOOKAROUND_S),
-        )
-        rate = self._links.crosslink_kbit_s
         return concatenate_contacts(
             _create_both_directions(
                 passes._replace(first=passes.first + self.satellite_count),
                 relays.uplink_kbit_s[passes.first],
                 relays.downlink_kbit_s[passes.first],
             )
-            + _create_both_directions(crosslinks, rate, rate)
         )
 
 
@@ -134,6 +144,9 @@ class TableSource:
     def compute_contacts(self, start_us: int, end_us: int) -> Rows:
         lookaround_us = LOOKAROUND_S * SECOND_US
         return select_overlapping(self.contacts, start_us - lookaround_us, end_us + lookaround_us)
+
+    def compute_ground_contacts(self, start_us: int, end_us: int) -> Rows:
+        return select_ground_contacts(self.compute_contacts(start_us, end_us), self.satellite_count)
 
 
 class AlwaysConnectedSource:
@@ -154,11 +167,17 @@ class AlwaysConnectedSource:
         )
 
     def compute_contacts(self, start_us: int, end_us: int) -> Rows:
+        return self._fill_gaps(self._source.compute_contacts, start_us, end_us)
+
+    def compute_ground_contacts(self, start_us: int, end_us: int) -> Rows:
+        return self._fill_gaps(self._source.compute_ground_contacts, start_us, end_us)
+
+    def _fill_gaps(
+        self, compute_contacts: Callable[[int, int], Rows], start_us: int, end_us: int
+    ) -> Rows:
         period_us, relays, satellite_count = self._period_us, self._relays, self.satellite_count
         periods = range(max(0, start_us // period_us - 3), end_us // period_us + 3)
-        contacts = self._source.compute_contacts(
-            periods.start * period_us, periods.stop * period_us
-        )
+        contacts = compute_contacts(periods.start * period_us, periods.stop * period_us)
         # With one destination, the union of a relay's uplinks is its coverage.
         coverage = select_uplinks(contacts, satellite_count)
         coverage["destination"] = 0
