@@ -92,12 +92,12 @@ def find_passes(
         relay_samples = slice(None) if is_stationary else samples
         for relays in _split_rows(cell_relays, len(samples)):
             offset_km = near_km - relay_km[:, relays][:, :, relay_samples]
-            distance_km = np.sqrt(_dot(offset_km, offset_km))
+            squared_km2 = _dot(offset_km, offset_km)
             height_km = _dot(offset_km, zenith[:, relays][:, :, relay_samples])
             rows, columns, *values = _find_positive_runs(
-                height_km - min_sine * distance_km,
+                height_km - min_sine * np.sqrt(squared_km2),
                 is_allowed,
-                distance_km,
+                squared_km2,
                 times_s[samples],
                 step_s,
             )
@@ -118,14 +118,16 @@ def find_crosslinks(
     is_allowed[:PADDING] = is_allowed[-PADDING:] = False
     if pairs is None:
         pairs = _list_nearby_pairs(position_km, min(range_km, 2 * tangent_km.max()))
+    is_range_limited = 2 * tangent_km.min() >= range_km
+    limit_km = np.array(range_km, dtype=np.float64)
     parts = []
     for chunk in _split_rows(np.arange(pairs.shape[1]), len(times_s)):
         first, second = pairs[:, chunk]
-        offset_km = position_km[:, first] - position_km[:, second]
-        squared_distance = _dot(offset_km, offset_km)
-        limit_km = (tangent_km[first] + tangent_km[second]).clip(max=range_km)
+        squared_km2 = _compute_squared_distances(position_km, first, second)
+        if not is_range_limited:
+            limit_km = (tangent_km[first] + tangent_km[second]).clip(max=range_km)
         rows, _, *values = _find_positive_runs(
-            limit_km**2 - squared_distance, is_allowed, np.sqrt(squared_distance), times_s, STEP_S
+            np.square(limit_km) - squared_km2, is_allowed, squared_km2, times_s, STEP_S
         )
         parts.append((first[rows], second[rows], *values))
     return _join_parts(parts, start_s, end_s)
@@ -135,6 +137,19 @@ def _dot(left: FloatArray, right: FloatArray) -> FloatArray:
     """Return dot products over the first axis, without BLAS, whose rounding depends on shapes."""
     product: FloatArray = left[0] * right[0] + left[1] * right[1] + left[2] * right[2]
     return product
+
+
+def _compute_squared_distances(
+    position_km: FloatArray, first: IntArray, second: IntArray
+) -> FloatArray:
+    """Return pairs x samples, rounded as by `_dot`. In-place operations stay in the CPU cache."""
+    squared_km2 = np.zeros((len(first), position_km.shape[2]))
+    for coordinate_km in position_km:
+        offset_km = coordinate_km.take(first, axis=0)
+        offset_km -= coordinate_km.take(second, axis=0)
+        offset_km *= offset_km
+        squared_km2 += offset_km
+    return squared_km2
 
 
 def _list_sample_times(start_s: int, end_s: int, step_s: int) -> FloatArray:
@@ -177,7 +192,7 @@ def _list_nearby_pairs(position_km: FloatArray, range_km: float) -> IntArray:
 def _find_positive_runs(
     margin: FloatArray,
     is_allowed: NDArray[np.bool_],
-    distance_km: FloatArray,
+    squared_distance_km2: FloatArray,
     times_s: FloatArray,
     step_s: int,
 ) -> tuple[IntArray, IntArray, IntArray, IntArray, FloatArray]:
@@ -188,7 +203,7 @@ def _find_positive_runs(
     is_visible = ((margin > 0) & is_allowed).ravel()
     before = np.flatnonzero(is_visible[:-1] != is_visible[1:])
     is_setting = is_visible[before]
-    values, distances = margin.ravel(), distance_km.ravel()
+    values, squared_km2 = margin.ravel(), squared_distance_km2.ravel()
     previous, left, right, following = (values[before + offset] for offset in (-1, 0, 1, 2))
     quadratic = (previous + right) / 2 - left
     cubic = (following - previous) / 6 + (left - right) / 2
@@ -202,8 +217,9 @@ def _find_positive_runs(
     offset_s += ~is_setting
     rows, columns = np.divmod(before, margin.shape[1])
     edge_s = (times_s[columns] + offset_s).astype(np.int64)
-    edge_km = distances[before] + (distances[before + 1] - distances[before]) * offset_s / step_s
-    inner_km = np.maximum.reduceat(distances, before + 1)[::2]
+    left_km, right_km = np.sqrt(squared_km2[before]), np.sqrt(squared_km2[before + 1])
+    edge_km = left_km + (right_km - left_km) * offset_s / step_s
+    inner_km = np.sqrt(np.maximum.reduceat(squared_km2, before + 1)[::2])
     max_km = np.maximum(inner_km, np.maximum(edge_km[::2], edge_km[1::2]))
     return rows[::2], columns[::2], edge_s[::2], edge_s[1::2], max_km
 
