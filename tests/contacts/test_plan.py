@@ -253,3 +253,18 @@ def test_ground_contacts_without_a_cache_compute_no_crosslinks(
     assert plan.list_ground_contacts(*range_us).tolist() == expected
     last_block_contacts = [row for row in expected if row[3] > range_us[1] - 1]
     assert len(plan.list_ground_contacts(range_us[1] - 1, range_us[1])) == len(last_block_contacts)
+
+
+@pytest.mark.parametrize("link_count", [1, 20, 40, 200])
+def test_components_match_the_transitive_closure(build_crosslink_plan, link_count):
+    satellite_count = 50
+    generator = np.random.default_rng(link_count)
+    pairs = {tuple(generator.permutation(satellite_count)[:2].tolist()) for _ in range(link_count)}
+    plan = build_crosslink_plan([(*pair, 0, 10, 1.0, 0) for pair in pairs], satellite_count)
+    is_adjacent = np.eye(satellite_count, dtype=bool)
+    for source, destination in pairs:
+        is_adjacent[source, destination] = is_adjacent[destination, source] = True
+    closure = np.linalg.matrix_power(is_adjacent, satellite_count)
+    components = {tuple(np.flatnonzero(row).tolist()) for row in closure}
+    expected = sorted(map(list, components), key=lambda members: (-len(members), members))
+    assert plan.find_components(0) == expected

@@ -8,24 +8,22 @@ MAX_DIAMETER_SOURCE_COUNT = 256
 
 
 def find_components(crosslinks: Rows, satellite_count: int) -> list[list[int]]:
-    """Return the connected components, largest first, ignoring the direction of links."""
-    neighbors: list[list[int]] = [[] for _ in range(satellite_count)]
-    for source, destination in crosslinks[["source", "destination"]].tolist():
-        neighbors[source].append(destination)
-        neighbors[destination].append(source)
-    unvisited = set(range(satellite_count))
-    components = []
-    for satellite in range(satellite_count):
-        if satellite not in unvisited:
-            continue
-        unvisited.remove(satellite)
-        component = [satellite]
-        for member in component:
-            reached = unvisited.intersection(neighbors[member])
-            unvisited -= reached
-            component.extend(reached)
-        components.append(sorted(component))
-    return sorted(components, key=len, reverse=True)
+    """Return the connected components, largest first, ignoring the direction of links.
+
+    This is a union-find over all links at once. A component's root is its lowest satellite.
+    """
+    roots = np.arange(satellite_count)
+    first, second = roots[crosslinks["source"]], roots[crosslinks["destination"]]
+    while (is_joining := first != second).any():
+        first, second = first[is_joining], second[is_joining]
+        np.minimum.at(roots, np.maximum(first, second), np.minimum(first, second))
+        while (roots != roots[roots]).any():
+            roots = roots[roots]
+        first, second = roots[first], roots[second]
+    components: dict[int, list[int]] = {}
+    for satellite, root in enumerate(roots.tolist()):
+        components.setdefault(root, []).append(satellite)
+    return sorted(components.values(), key=len, reverse=True)
 
 
 def compute_hop_diameter(crosslinks: Rows, satellite_count: int) -> int:

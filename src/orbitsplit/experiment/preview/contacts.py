@@ -114,9 +114,10 @@ def summarize_crosslinks(contacts: Rows, plan: ContactPlan, horizon_us: int) -> 
         contacts, np.maximum(contacts["source"], contacts["destination"]) < count
     )
     times_us = (np.arange(CROSSLINK_SAMPLE_COUNT) + 0.5) * horizon_us / CROSSLINK_SAMPLE_COUNT
+    starts_us, ends_us = crosslinks["start_us"].copy(), crosslinks["end_us"].copy()  # contiguous
     sizes = []
     for time_us in times_us.tolist():
-        is_open = (crosslinks["start_us"] <= time_us) & (time_us < crosslinks["end_us"])
+        is_open = (starts_us <= time_us) & (time_us < ends_us)
         sizes.append(len(find_components(select_rows(crosslinks, is_open), count)[0]))
     return {
         "contact_count": len(crosslinks),
