@@ -285,6 +285,26 @@ def test_relay_keeps_its_contribution_across_a_restart(world):
     assert restarted.contribution.header.payload_digest == compute_digest(update.payload)
 
 
+def test_relay_uploads_nothing_before_it_has_asked_to(world):
+    """A late copy of a grant for an earlier, identical payload can arrive at any time."""
+    context = create_context(world, MemoryFiles(None), world.names.satellite_count, 0)
+    relay = Relay(context, lambda job: None, is_provisioned=True)
+    file = world.learner.initial_version
+    relay.handle_message(
+        0, m.VersionPart(create_first_write(world).record.round.versions[0], len(file), 0, file)
+    )
+    update = world.learner.merger.encode_change(np.ones(world.learner.value_count, np.float32))
+    relay.finish_training(TrainingResult(update, 8))
+    grant = m.UploadGrant(compute_digest(update.payload), 0, len(update.payload), SECOND_US)
+    relay.handle_message(0, grant)
+    assert context.take_effects().sends == []
+    while not context.take_effects().sends:
+        context.now_us = context.get_next_timer_us()
+        relay.finish_slot()
+    relay.handle_message(0, grant)
+    assert [type(message) for _, message, _ in context.take_effects().sends] == [m.UploadPart]
+
+
 def test_restarted_relay_adopts_nothing_before_its_nonce_is_answered(world):
     jobs, file = [], world.learner.initial_version
     context = create_context(world, MemoryFiles(None), world.names.satellite_count, SECOND_US)

@@ -226,7 +226,8 @@ class Relay:
 
     def _upload_part(self, satellite: int, grant: m.UploadGrant) -> None:
         context, request = self._context, self._create_request()
-        if not isinstance(request, m.UploadRequest):
+        # Before the first request, a grant is a late copy for an earlier, identical payload.
+        if not isinstance(request, m.UploadRequest) or not self._is_sent_recorded:
             return
         header = request.header
         if (grant.payload_digest, grant.offset) != (header.payload_digest, self._offset):
