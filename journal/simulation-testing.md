@@ -71,3 +71,12 @@ A fixed set of 90 seeds stopped reaching the refused duplicate after an unrelate
 occurs about once in 100 seeds. Shorter rollbacks did not make it more frequent (1, 1, 1 and 0 in four
 sets of 90), and nor did one relay that crashes ten times as often (1, 1, 0, 0). The quick set now runs
 90 seeds and then continues until it has reached every branch, up to 500.
+
+## New seeds after a clean campaign
+
+Seeds 0 to 99,999 were clean at `58ea5de`. A later run from seed 200,000, stopped about half way,
+failed at 201,844 and 278,292 with a merged payload that was never sent. A relay stores a result that
+lies ahead of the clock, on the assumption that it only waits until then. But a late copy of a grant
+for its previous payload, which the tiny model had made identical, started the upload 11 s before the
+training ended. A relay now ignores grants until it has asked. So a clean campaign of this size can
+still miss a fault that occurs about once in 50,000 seeds.
