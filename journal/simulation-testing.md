@@ -78,5 +78,6 @@ Seeds 0 to 99,999 were clean at `58ea5de`. A later run from seed 200,000, stoppe
 failed at 201,844 and 278,292 with a merged payload that was never sent. A relay stores a result that
 lies ahead of the clock, on the assumption that it only waits until then. But a late copy of a grant
 for its previous payload, which the tiny model had made identical, started the upload 11 s before the
-training ended. A relay now ignores grants until it has asked. So a clean campaign of this size can
+training ended. A relay now ignores grants until it has asked, and seeds 200,000 to 299,999 are
+clean at `63a3f76`. So a clean campaign of this size can
 still miss a fault that occurs about once in 50,000 seeds.
