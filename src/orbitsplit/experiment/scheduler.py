@@ -111,9 +111,12 @@ class Scheduler:
 
     def run_jobs(self) -> None:
         """Return when every job has ended. Jobs that are already complete are not run again."""
+        # Jobs of one size follow each other, so that each takes over the previous one's processes.
+        sizes = list(dict.fromkeys(job.size for job in self.jobs))
+        ordered_jobs = sorted(self.jobs, key=lambda job: sizes.index(job.size))
         try:
             while True:
-                self._start_tasks()
+                self._start_tasks(ordered_jobs)
                 if self.progress_callback is not None:
                     self.progress_callback(self.jobs)
                 if not self._active:
@@ -160,10 +163,7 @@ class Scheduler:
             return None
         return None if self.is_sweep and summary.get("unplanned_faults") else summary
 
-    def _start_tasks(self) -> None:
-        # Jobs of one size follow each other, so that each takes over the previous one's processes.
-        sizes = list(dict.fromkeys(job.size for job in self.jobs))
-        jobs = sorted(self.jobs, key=lambda job: sizes.index(job.size))
+    def _start_tasks(self, jobs: Sequence[Job]) -> None:
         for kind, state in (("verify", "verifying"), ("job", "pending")):
             active_names = {job.name for job in self._active.values()}
             for job in jobs:

@@ -2,7 +2,8 @@
 
 A socket copies each byte twice and clears a kernel page for it. Here the relay leases a buffer
 for each message and writes into it; the sensor host reads it in place and writes its reply over
-it. A buffer that already lies in a lease is sent as it is. The frame on the socket then carries only the buffer's index.
+it. A buffer that already lies in a lease is sent as it is. The frame on the socket then carries only
+the buffer's index.
 """
 
 import mmap
