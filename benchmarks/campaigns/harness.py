@@ -95,6 +95,11 @@ class Job:
     def read_digests(self) -> list[str]:
         return [manifest["digest"] for manifest in self.run.manifests]
 
+    def has_kept_versions(self, seen_digests: Iterable[list[str]]) -> bool:
+        """Return whether each earlier result of `read_digests` is a prefix of the present one."""
+        digests = self.read_digests()
+        return all(digests[: len(seen)] == seen for seen in seen_digests)
+
     def read_log_tail(self) -> str:
         lines = self.log_path.read_text().splitlines()
         return "\n".join([line for line in lines if ": simulated " not in line][-25:])

@@ -70,17 +70,16 @@ def run_job(campaign: Campaign, loss_count: int, version_count: int, seed: int) 
             job = campaign.resume_job(job, settings)
         if not campaign.expect(job.wait_for_exit() == 0, job.read_log_tail(), first_job):
             return
-        digests = job.read_digests()
+        digest_count = len(job.read_digests())
         campaign.expect(
-            all(digests[: len(seen)] == seen for seen in seen_digests)
-            and len(job.run.metrics) == len(digests),
+            job.has_kept_versions(seen_digests) and len(job.run.metrics) == digest_count,
             "a version or a row of metrics.csv was lost",
             first_job,
         )
         print_result(
             seed=seed,
             loss_count=len(seen_digests),
-            version_count=len(digests) - 1,
+            version_count=digest_count - 1,
             unconfirmed_count=sum(check["unconfirmed_count"] for check in job.read_checks()),
         )
 

@@ -29,13 +29,13 @@ def run_job(campaign: Campaign, max_kill_count: int, max_delay_s: float, seed: i
         if not campaign.expect_success(job):
             first_job.has_failure = True
             return
-        digests = job.read_digests()
+        digest_count = len(job.read_digests())
         campaign.expect(
-            all(digests[: len(seen)] == seen for seen in seen_digests),
+            job.has_kept_versions(seen_digests),
             "a version changed after a resume",
             first_job,
         )
-        print_result(seed=seed, kill_count=kill_count, version_count=len(digests) - 1)
+        print_result(seed=seed, kill_count=kill_count, version_count=digest_count - 1)
 
 
 def main() -> None:
