@@ -44,3 +44,9 @@ could carry over and make a result depend on the order of jobs.
 The lab's sweep gave the right digests at once, but the first test with the tiny fleet failed: a
 cached block of moves held memory views, which cannot be pickled. The tests now send every kind of
 input file through a pool, and compare the digests with those of new processes.
+
+Two more faults appeared later. A smaller job could take over a large idle coordinator and be counted
+as small while the old hosts still lived, so a coordinator is now reused only for an equal size, and
+the scheduler starts jobs of one size in succession. That order was not timed by itself. And
+coordinators kept earlier jobs' worlds: over 104 jobs their descriptors grew from 62 to 89, and now
+stay at 27.

@@ -113,3 +113,27 @@ time is idle. So the ratio is near 0.85 P / (L + 4), for a pool's cost P and a l
 With L = P it never reaches 0.8 below P = 64, and the pool trains `perceptron` in 1.5. Kernels for
 inner convolutions of any shape were not built: PyTorch's 5x5 forward passes already run near the
 arithmetic limit, and a user's own modules, as in `residual`, could not use them.
+
+## A second run of the table
+
+Ratios to the pool. Except for `batch-norm`, `strided` and `residual`, they are from an older build,
+whose peak memory was about 0.4 GiB higher.
+
+| Case | Ratio |
+|---|---|
+| `lab` | 2.43 |
+| `narrow` | 1.41 |
+| `wide` | 3.05 |
+| `odd` | 1.97 |
+| `hidden` | 2.22 |
+| `cut-2` | 2.41 |
+| `cut-3` | 3.08 |
+| `batch-4` | 1.47 |
+| `batch-16` | 3.25 |
+| `28x28` | 2.70 |
+| `64x48` | 3.50 |
+| `plain` | 1.59 |
+| `batch-norm` | 0.81 |
+| `strided` | 0.54 |
+| `residual` | 0.69 |
+| `perceptron` | 0.11 |
