@@ -22,7 +22,7 @@ from harness import (
 )
 
 import orbitsplit
-from orbitsplit.runtime.recovery import recover_versions
+from orbitsplit.backends.recovery import recover_versions
 
 
 def read_version_files(directory: Path) -> dict[str, bytes]:

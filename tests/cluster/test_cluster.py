@@ -222,7 +222,7 @@ def test_worker_with_other_source_is_refused(start_cluster, scenario_path, tmp_p
 
 def test_summary_warns_of_mixed_cpu_types(start_cluster, scenario_path, tmp_path):
     source = (
-        "import orbitsplit.runtime.processes as processes\n"
+        "import orbitsplit.backends.processes as processes\n"
         "processes.read_cpu_name = lambda: 'other CPU'\n"
     )
     cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))

@@ -9,11 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from orbitsplit.runtime.cluster import wire
-from orbitsplit.runtime.cluster.tcp_peers import TcpPeers
-from orbitsplit.runtime.cluster.tls import TlsSettings, wrap_stream
-from orbitsplit.runtime.control import EnvelopeBatch
-from orbitsplit.runtime.transport import Connection, Poller
+from orbitsplit.backends.cluster import wire
+from orbitsplit.backends.cluster.tcp_peers import TcpPeers
+from orbitsplit.backends.cluster.tls import TlsSettings, wrap_stream
+from orbitsplit.backends.transport import Connection, Poller
+from orbitsplit.simulation.control import EnvelopeBatch
 
 pytest.importorskip("psutil")
 

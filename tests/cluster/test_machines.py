@@ -8,19 +8,19 @@ from types import SimpleNamespace
 import pytest
 
 import orbitsplit
+from orbitsplit.backends.cluster import frames, wire
+from orbitsplit.backends.cluster.archive import unpack_files
+from orbitsplit.backends.cluster.disks import AGENTS_FILE_NAME, ClusterDisks
+from orbitsplit.backends.cluster.machine_placement import MachinePlacement, place_on_machines
+from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
+from orbitsplit.backends.cluster.tcp_peers import TcpPeers
+from orbitsplit.backends.transport import Poller
 from orbitsplit.errors import JobError
-from orbitsplit.protocol.record import get_domain
+from orbitsplit.protocol.consensus.record import get_domain
 from orbitsplit.records.events import RelayAdopted
-from orbitsplit.runtime.cluster import frames, wire
-from orbitsplit.runtime.cluster.archive import unpack_files
-from orbitsplit.runtime.cluster.disks import AGENTS_FILE_NAME, ClusterDisks
-from orbitsplit.runtime.cluster.machine_placement import MachinePlacement, place_on_machines
-from orbitsplit.runtime.cluster.root_link import RemoteFiles, RootLink
-from orbitsplit.runtime.cluster.tcp_peers import TcpPeers
-from orbitsplit.runtime.control import EnvelopeBatch
-from orbitsplit.runtime.transport import Poller
-from orbitsplit.runtime.world import build_world
 from orbitsplit.scenario import list_imported_files
+from orbitsplit.simulation.control import EnvelopeBatch
+from orbitsplit.simulation.world import build_world
 
 
 @pytest.fixture

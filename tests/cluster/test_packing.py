@@ -4,10 +4,10 @@ import msgspec
 import numpy as np
 import pytest
 
+from orbitsplit.backends.cluster.packing import FramePacker, pack_words, unpack_words
+from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.messages import VersionPart
-from orbitsplit.protocol.record import VersionInfo
-from orbitsplit.runtime.cluster.packing import FramePacker, pack_words, unpack_words
-from orbitsplit.runtime.control import Delivery, EnvelopeBatch
+from orbitsplit.simulation.control import Delivery, EnvelopeBatch
 
 GENERATOR = np.random.default_rng(0)
 SMALL_WORDS = (GENERATOR.integers(-300, 300, 5001) * GENERATOR.integers(0, 2, 5001)).astype("<i4")

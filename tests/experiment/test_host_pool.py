@@ -16,7 +16,7 @@ from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import initialize_run_directory
 from orbitsplit.orbits.constellation import build_orbits
 from orbitsplit.records.run import Run
-from orbitsplit.runtime.world import build_world
+from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]

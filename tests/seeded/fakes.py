@@ -2,10 +2,10 @@
 
 from collections import defaultdict
 
-from orbitsplit.protocol.contribution import PAYLOAD_KEY
-from orbitsplit.protocol.record import compute_digest
-from orbitsplit.runtime.control import Delivery
-from orbitsplit.runtime.fleet import LocalFleet
+from orbitsplit.backends.fleet import LocalFleet
+from orbitsplit.protocol.access.contribution import PAYLOAD_KEY
+from orbitsplit.protocol.consensus.record import compute_digest
+from orbitsplit.simulation.control import Delivery
 
 
 class MemoryFiles:

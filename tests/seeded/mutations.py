@@ -17,49 +17,49 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 
 # Name: file in src/orbitsplit, text, replacement.
 MUTATIONS = {
-    "quorum_of_two": ("protocol/record.py", "QUORUM_SIZE = 3", "QUORUM_SIZE = 2"),
+    "quorum_of_two": ("protocol/consensus/record.py", "QUORUM_SIZE = 3", "QUORUM_SIZE = 2"),
     "replica_stores_lower_record": (
-        "protocol/replica.py",
+        "protocol/consensus/replica.py",
         "if self._disk_record and record.get_position() <=",
         "if False and record.get_position() <=",
     ),
     "replica_trusts_stored_blobs": (
-        "protocol/replica.py",
+        "protocol/consensus/replica.py",
         "read_blob(self._context.read, digest) is None",
         "self._context.read(format_blob_key(digest)) is None",
     ),
     "corrupt_replica_keeps_running": (
-        "protocol/replica.py",
+        "protocol/consensus/replica.py",
         "context.emit_observation(CorruptionDetected(context.now_us, context.node))",
         "pass",
     ),
     "replica_ignores_its_promise": (
-        "protocol/replica.py",
+        "protocol/consensus/replica.py",
         " or not self.accept_term(record.term):",
         " or self.accept_term(record.term) is None:",
     ),
     "unconfirmed_version_is_served": (
-        "protocol/aggregator.py",
+        "protocol/aggregation/aggregator.py",
         "        self._report_write(record)\n        context.set_timer",
         "        self._report_write(record)\n        self.responder.confirmed_blobs = self.responder.confirmed_blobs | self._replicator.blobs\n        self.responder.publish_version(record)\n        context.set_timer",
     ),
     "joint_record_needs_one_quorum": (
-        "protocol/record.py",
+        "protocol/consensus/record.py",
         "for members in (self.members, self.old_members)",
         "for members in (self.members,)",
     ),
     "no_write_back": (
-        "protocol/aggregator.py",
+        "protocol/aggregation/aggregator.py",
         "self._is_writing and self._replicator.has_quorum()",
         "self._is_writing and (self.responder.confirmed is None or self._replicator.has_quorum())",
     ),
     "no_joint_change": (
-        "protocol/aggregator.py",
+        "protocol/aggregation/aggregator.py",
         "self._write_changes(members, old_members=record.members)",
         "self._write_changes(members)",
     ),
     "restarted_replica_counts": (
-        "protocol/record.py",
+        "protocol/consensus/record.py",
         "sum(member in voters for member in members)",
         "sum(member[0] in {voter[0] for voter in voters} for member in members)",
     ),
@@ -74,18 +74,22 @@ MUTATIONS = {
         "        if not installed and (old := self._replica._disk_record):\n            import msgspec\n            self._replica.record = msgspec.structs.replace(old, members=tuple(type(entry)(entry[0], context.incarnation) for entry in old.members), old_members=())\n            self._election.restart_timeout()\n        if installed:\n",
     ),
     "contribution_not_on_disk": (
-        "protocol/contribution.py",
+        "protocol/access/contribution.py",
         "context.store_value(CONTRIBUTION_KEY, prefix_digest(encode(contribution)))",
         "pass",
     ),
     "lower_base_is_merged": (
-        "protocol/ledger.py",
+        "protocol/aggregation/ledger.py",
         "header.base_version <= recorded.base_version",
         "header.base_version == recorded.base_version",
     ),
-    "lower_base_is_refused": ("protocol/ledger.py", "reason = SUPERSEDED", "reason = DUPLICATE"),
+    "lower_base_is_refused": (
+        "protocol/aggregation/ledger.py",
+        "reason = SUPERSEDED",
+        "reason = DUPLICATE",
+    ),
     "outcome_ignores_payload_digest": (
-        "protocol/ledger.py",
+        "protocol/aggregation/ledger.py",
         "reason = DUPLICATE",
         "return Outcome(header.relay, header.base_version, header.payload_digest, recorded.version, recorded.reason)",
     ),
@@ -95,12 +99,12 @@ MUTATIONS = {
         "self._is_confirmed = True",
     ),
     "nonce_needs_no_write": (
-        "protocol/aggregator.py",
+        "protocol/aggregation/aggregator.py",
         "        self._is_dirty = True\n        self.responder.add_request(gateway, query)",
         "        self.responder._release_replies({gateway: [self._ledger.answer_boot_query(query)]})",
     ),
     "sensor_accepts_unconfirmed_version": (
-        "protocol/sensor.py",
+        "protocol/training/sensor.py",
         "or invitation.confirmed_us < self._boot_us",
         "",
     ),

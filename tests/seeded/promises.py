@@ -3,7 +3,7 @@
 import itertools
 from collections import Counter, defaultdict
 
-from orbitsplit.protocol.record import decode_manifest
+from orbitsplit.protocol.consensus.record import decode_manifest
 from orbitsplit.records import events
 
 

@@ -10,18 +10,18 @@ from tests.seeded.fakes import MemoryFiles
 from tests.seeded.trial import Trial
 
 from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.aggregation.ledger import Ledger
+from orbitsplit.protocol.consensus.record import Member, Term, compute_digest
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.ledger import Ledger
 from orbitsplit.protocol.observations import CorruptionDetected
-from orbitsplit.protocol.record import Member, Term, compute_digest
 from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.satellite import Satellite
-from orbitsplit.protocol.sensor import Sensor
-from orbitsplit.protocol.steps import Invitation
 from orbitsplit.protocol.stored import format_blob_key
-from orbitsplit.protocol.trainer import TrainingResult
+from orbitsplit.protocol.training.sensor import Sensor
+from orbitsplit.protocol.training.steps import Invitation
+from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records import events
-from orbitsplit.runtime.cold_start import create_first_write
+from orbitsplit.simulation.cold_start import create_first_write
 from orbitsplit.units import SECOND_US
 
 FIRST_MEMBERS = tuple(Member(satellite, 0) for satellite in range(5))

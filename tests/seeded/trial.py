@@ -15,13 +15,13 @@ from tests.seeded.fakes import CrashingFleet, MemoryFiles
 from tests.seeded.promises import check_history, require
 from tests.seeded.scenarios import FAULT_PERIOD_S, draw_scenario
 
+from orbitsplit.backends.recovery import read_versions
 from orbitsplit.errors import JobError
 from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.protocol.stored import format_blob_key, read_record
 from orbitsplit.records import events
-from orbitsplit.runtime.recovery import read_versions
-from orbitsplit.runtime.simulation import Simulation
-from orbitsplit.runtime.world import build_world
+from orbitsplit.simulation.main_loop import Simulation
+from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
 
 MODES = ("within_budget", "disks_survive", "disks_lost")

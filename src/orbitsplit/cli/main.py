@@ -216,7 +216,7 @@ def print_verdict(path: RunOrSweepPath, as_json: JsonFlag = False) -> None:
 @app.command("recover")
 def write_recovered_versions(run: RunPath, output_directory: OutputDirectory) -> None:
     """Rebuild every version from the satellites' disks alone."""
-    from orbitsplit.runtime.recovery import recover_versions
+    from orbitsplit.backends.recovery import recover_versions
 
     print(f"Recovered {recover_versions(run, output_directory)} versions in {output_directory}")
 

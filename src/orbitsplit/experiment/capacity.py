@@ -5,8 +5,8 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from orbitsplit.backends.forking import count_forkers
 from orbitsplit.experiment.executor import Task
-from orbitsplit.runtime.forking import count_forkers
 from orbitsplit.scenario import Scenario
 
 MAX_PROCESS_COUNT = 1000

@@ -21,8 +21,8 @@ from typing import NoReturn
 
 import msgspec
 
+from orbitsplit.backends.processes import become_subreaper, die_with_parent
 from orbitsplit.experiment.executor import Task, TaskResult
-from orbitsplit.runtime.processes import become_subreaper, die_with_parent
 
 MAX_MESSAGE_BYTE_COUNT = 65536
 

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from orbitsplit.backends.processes import is_process_stopped
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import Resources, can_fit, estimate_resources, measure_machine
 from orbitsplit.experiment.executor import Task, TaskResult
@@ -24,7 +25,6 @@ from orbitsplit.experiment.fork_server import (
     TaskStarted,
 )
 from orbitsplit.records.run import Run
-from orbitsplit.runtime.processes import is_process_stopped
 
 SERVER_ENVIRONMENT = {
     # Every process computes on one thread, which also makes forking safe.

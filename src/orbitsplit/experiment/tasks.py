@@ -9,6 +9,8 @@ from pathlib import Path
 
 import msgspec
 
+from orbitsplit.backends.cluster.agent_pool import AgentGroup
+from orbitsplit.backends.host_pool import HostPool
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import limit_process_count
@@ -18,10 +20,8 @@ from orbitsplit.experiment.output_directory import PLAN_FILE_NAME, SCENARIO_FILE
 from orbitsplit.experiment.preview.costs import measure_job_size
 from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.learning import kernels
-from orbitsplit.runtime.cluster.agent_pool import AgentGroup
-from orbitsplit.runtime.host_pool import HostPool
-from orbitsplit.runtime.world import build_world
 from orbitsplit.scenario import Scenario, load_scenario
+from orbitsplit.simulation.world import build_world
 
 MAX_REASON_LENGTH = 4000
 

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from orbitsplit.protocol.record import Outcome, Position, Record, Term, Value, VersionInfo
+from orbitsplit.protocol.consensus.record import Outcome, Position, Record, Term, Value, VersionInfo
 from orbitsplit.protocol.stored import StoredVersion
 
 TrafficKind = Literal["control", "handoff", "record", "version", "upload", "archive"]

@@ -1,6 +1,6 @@
 """What nodes show to the experimenter: progress, fault triggers and the committed versions."""
 
-from orbitsplit.protocol.record import Holder, Member, Position
+from orbitsplit.protocol.consensus.record import Holder, Member, Position
 from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.records.events import (
     HandoffArrived,

@@ -8,18 +8,18 @@ sends a nonce and learns the latest version from a write that began afterwards.
 from collections.abc import Callable
 
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.contribution import (
+from orbitsplit.protocol.access.contribution import (
     Contribution,
     delete_contribution,
     load_contribution,
     store_contribution,
 )
-from orbitsplit.protocol.gateway_selection import GatewaySelector
-from orbitsplit.protocol.ledger import SUPERSEDED, UNKNOWN
+from orbitsplit.protocol.access.gateway_selection import GatewaySelector
+from orbitsplit.protocol.aggregation.ledger import SUPERSEDED, UNKNOWN
+from orbitsplit.protocol.consensus.record import VersionInfo, compute_digest
+from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
-from orbitsplit.protocol.record import VersionInfo, compute_digest
-from orbitsplit.protocol.trainer import TrainingJob, TrainingResult
+from orbitsplit.protocol.training.trainer import TrainingJob, TrainingResult
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
 

@@ -1,15 +1,15 @@
 """The program that every satellite runs. It passes each message to the role that handles it."""
 
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.aggregator import Aggregator
-from orbitsplit.protocol.archive import ArchiveHolder
+from orbitsplit.protocol.access.gateway import Gateway
+from orbitsplit.protocol.access.submitter import Submitter
+from orbitsplit.protocol.aggregation.aggregator import Aggregator
+from orbitsplit.protocol.aggregation.archive import ArchiveHolder
+from orbitsplit.protocol.consensus.election import Campaign, Election
+from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.election import Campaign, Election
-from orbitsplit.protocol.gateway import Gateway
 from orbitsplit.protocol.network import Network
-from orbitsplit.protocol.replica import Replica
 from orbitsplit.protocol.stored import StoredVersion
-from orbitsplit.protocol.submitter import Submitter
 from orbitsplit.records.events import HandoffArrived
 
 

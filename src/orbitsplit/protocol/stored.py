@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from orbitsplit.protocol.record import (
+from orbitsplit.protocol.consensus.record import (
     RECORD_KEY,
     Record,
     Value,

@@ -15,6 +15,9 @@ from typing import Any
 import distributed
 import msgspec
 
+from orbitsplit.backends.cluster import wire
+from orbitsplit.backends.cluster.agent_pool import AgentGroup
+from orbitsplit.backends.cluster.archive import Archive, unpack_files
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import can_fit, estimate_resources
 from orbitsplit.experiment.cluster import tasks
@@ -24,9 +27,6 @@ from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import CLUSTER_ID_FILE_NAME, SCENARIO_FILE_NAME
 from orbitsplit.records.files import sync_directory, sync_tree, write_atomically
-from orbitsplit.runtime.cluster import wire
-from orbitsplit.runtime.cluster.agent_pool import AgentGroup
-from orbitsplit.runtime.cluster.archive import Archive, unpack_files
 from orbitsplit.scenario import load_scenario
 
 TRANSFER_TIMEOUT_S = 600.0

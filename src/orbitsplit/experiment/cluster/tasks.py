@@ -18,6 +18,9 @@ from typing import Any
 import distributed
 import msgspec
 
+from orbitsplit.backends.cluster import wire
+from orbitsplit.backends.cluster.archive import pack_files
+from orbitsplit.backends.cluster.tls import TlsSettings
 from orbitsplit.experiment.capacity import measure_machine
 from orbitsplit.experiment.cluster.session import Session, join_session
 from orbitsplit.experiment.executor import Task, TaskResult
@@ -25,9 +28,6 @@ from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
 from orbitsplit.experiment.output_directory import SCENARIO_FILE_NAME
 from orbitsplit.experiment.scheduler import POLL_INTERVAL_S
 from orbitsplit.records.files import write_atomically
-from orbitsplit.runtime.cluster import wire
-from orbitsplit.runtime.cluster.archive import pack_files
-from orbitsplit.runtime.cluster.tls import TlsSettings
 
 SCRATCH_NAME = "orbitsplit"
 PROGRESS_TOPIC = "orbitsplit-progress"
@@ -101,7 +101,7 @@ def start_agent(
     scenario_text: str, inputs: dict[str, bytes], run_id: str, attempt_id: str, secret: bytes
 ) -> tuple[str, int]:
     """Start this machine's agent, listening on the worker's own address only."""
-    from orbitsplit.runtime.cluster.agent import AgentSettings
+    from orbitsplit.backends.cluster.agent import AgentSettings
 
     worker = distributed.get_worker()
     directory = _get_scratch_directory() / run_id / attempt_id / uuid.uuid4().hex
@@ -109,7 +109,7 @@ def start_agent(
     tls = read_tls_settings(worker.security, "worker", worker.scheduler.address)
     with wire.create_listener(worker.ip) as listener:
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", "orbitsplit.runtime.cluster.agent"],
+            [sys.executable, "-P", "-m", "orbitsplit.backends.cluster.agent"],
             stdin=subprocess.PIPE,
             pass_fds=[listener.fileno()],
             env=os.environ

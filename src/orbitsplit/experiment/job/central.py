@@ -4,11 +4,11 @@ from collections.abc import Callable
 
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.learning.central import iterate_central_versions
+from orbitsplit.protocol.consensus.record import VersionInfo, compute_digest, encode
 from orbitsplit.protocol.observations import VersionPublished
-from orbitsplit.protocol.record import VersionInfo, compute_digest, encode
 from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.records.events import Row, TrainingStopped
-from orbitsplit.runtime.world import World
+from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, to_microseconds
 
 

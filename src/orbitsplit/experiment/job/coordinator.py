@@ -8,6 +8,17 @@ from typing import Any
 
 import msgspec
 
+from orbitsplit.backends.assignment import Assignment
+from orbitsplit.backends.cluster.agent_pool import AgentGroup
+from orbitsplit.backends.cluster.machines import ClusterSpawner
+from orbitsplit.backends.fleet import Fleet, LocalFleet
+from orbitsplit.backends.host_files import RunFiles
+from orbitsplit.backends.host_pool import HostPool, is_poolable
+from orbitsplit.backends.host_process import count_free_descriptors
+from orbitsplit.backends.process_fleet import ProcessFleet
+from orbitsplit.backends.recovery import list_satellite_disks
+from orbitsplit.backends.spawner import ForkSpawner
+from orbitsplit.backends.storage import check_path_length
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.job.central import train_centrally
 from orbitsplit.experiment.job.durability import LogSyncer
@@ -19,21 +30,10 @@ from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStopped
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.log import LogWriter, read_rows
-from orbitsplit.runtime.assignment import Assignment
-from orbitsplit.runtime.cluster.agent_pool import AgentGroup
-from orbitsplit.runtime.cluster.machines import ClusterSpawner
-from orbitsplit.runtime.fleet import Fleet, LocalFleet
-from orbitsplit.runtime.host_files import RunFiles
-from orbitsplit.runtime.host_pool import HostPool, is_poolable
-from orbitsplit.runtime.host_process import count_free_descriptors
-from orbitsplit.runtime.placement import place_nodes
-from orbitsplit.runtime.process_fleet import ProcessFleet
-from orbitsplit.runtime.recovery import list_satellite_disks
-from orbitsplit.runtime.simulation import Simulation
-from orbitsplit.runtime.spawner import ForkSpawner
-from orbitsplit.runtime.storage import check_path_length
-from orbitsplit.runtime.world import World, build_world
 from orbitsplit.scenario import Scenario
+from orbitsplit.simulation.main_loop import Simulation
+from orbitsplit.simulation.placement import place_nodes
+from orbitsplit.simulation.world import World, build_world
 
 STATUS_INTERVAL_S = 0.25
 CLOCK_NAME = "clock.json"

@@ -7,12 +7,12 @@ from pathlib import Path
 
 import msgspec
 
+from orbitsplit.backends.forking import fork_children, is_stopped, kill_child
+from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.errors import JobError
 from orbitsplit.learning.learner import Evaluation
 from orbitsplit.records.files import format_version_stem
-from orbitsplit.runtime.forking import fork_children, is_stopped, kill_child
-from orbitsplit.runtime.transport import Connection, Poller
-from orbitsplit.runtime.world import World
+from orbitsplit.simulation.world import World
 
 POLL_INTERVAL_S = 0.25
 MAX_ATTEMPT_COUNT = 10

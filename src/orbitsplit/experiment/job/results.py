@@ -9,20 +9,20 @@ from typing import Any
 import numpy as np
 import safetensors.numpy
 
+from orbitsplit.backends.recovery import format_manifest, write_version
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.job.evaluator import Evaluator
 from orbitsplit.experiment.tensorboard import open_metric_writer
 from orbitsplit.learning.learner import Evaluation
+from orbitsplit.protocol.consensus.record import compute_digest, decode_manifest
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
-from orbitsplit.protocol.record import compute_digest, decode_manifest
 from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.records.events import ReaderAdopted
 from orbitsplit.records.files import format_version_stem, write_atomically
 from orbitsplit.records.log import LogWriter
 from orbitsplit.records.names import format_contribution_id
-from orbitsplit.runtime.recovery import format_manifest, write_version
-from orbitsplit.runtime.world import World
 from orbitsplit.scenario.sections.control import Stop
+from orbitsplit.simulation.world import World
 
 
 def find_target_version(stop: Stop, evaluations: list[Evaluation], last_version: int) -> int | None:

@@ -3,10 +3,10 @@
 import os
 from typing import Any
 
+from orbitsplit.backends.fleet import Fleet
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.records.names import NodeNames
-from orbitsplit.runtime.fleet import Fleet
-from orbitsplit.runtime.simulation import Simulation
+from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.units import to_seconds
 
 

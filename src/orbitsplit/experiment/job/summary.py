@@ -7,15 +7,15 @@ import itertools
 import platform
 from typing import Any
 
+from orbitsplit.backends.fleet import format_ranges
+from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.experiment.job.results import Results, find_target_version
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import FORMAT_VERSION
-from orbitsplit.runtime.control import pack_nodes
-from orbitsplit.runtime.fleet import format_ranges
-from orbitsplit.runtime.processes import read_cpu_name
-from orbitsplit.runtime.world import World
 from orbitsplit.scenario import list_input_files
+from orbitsplit.simulation.control import pack_nodes
+from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, to_seconds
 
 RECORDED_PACKAGES = ("orbitsplit", "torch", "numpy", "sgp4", "msgspec", "safetensors")

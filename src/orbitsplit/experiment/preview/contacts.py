@@ -14,8 +14,8 @@ from orbitsplit.contacts.graph import find_components
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.rows import Rows, concatenate_contacts, select_rows
 from orbitsplit.fleet.geodesy import FloatArray
-from orbitsplit.protocol.closing import compute_forecast
-from orbitsplit.runtime.world import World
+from orbitsplit.protocol.aggregation.closing import compute_forecast
+from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US, to_seconds
 
 MAX_HORIZON_US = 24 * BLOCK_US

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from orbitsplit.backends.storage import CHECKPOINT_PAGE_COUNT, PAGE_BYTES
 from orbitsplit.experiment.capacity import (
     JOB_SERVICE_PROCESS_COUNT,
     TASK_BYTE_COUNT,
@@ -18,9 +19,8 @@ from orbitsplit.experiment.capacity import (
 )
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.protocol.timing import LABEL_BYTES, STEP_HEADER_BYTES
-from orbitsplit.runtime.placement import count_default_processes
-from orbitsplit.runtime.storage import CHECKPOINT_PAGE_COUNT, PAGE_BYTES
-from orbitsplit.runtime.world import World
+from orbitsplit.simulation.placement import count_default_processes
+from orbitsplit.simulation.world import World
 from orbitsplit.units import to_seconds
 
 # Dense FLOPs of training per core-second.

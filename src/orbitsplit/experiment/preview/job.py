@@ -16,9 +16,9 @@ from orbitsplit.experiment.preview.contacts import (
     summarize_passes,
 )
 from orbitsplit.experiment.preview.costs import estimate_costs, estimate_traffic
-from orbitsplit.protocol.record import QUORUM_SIZE, REPLICA_COUNT
-from orbitsplit.runtime.world import World, build_world
+from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
 from orbitsplit.scenario import Scenario
+from orbitsplit.simulation.world import World, build_world
 from orbitsplit.units import to_seconds
 
 

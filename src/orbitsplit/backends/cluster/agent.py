@@ -1,0 +1,130 @@
+"""The process that starts, kills and stores one machine's hosts for the root.
+
+Its standard input is an encoded `AgentSettings`. It exits when the root's connection closes, and
+its hosts die with it. Their disks stay, so that a resumed job can collect them.
+"""
+
+import contextlib
+import gc
+import os
+import shutil
+import socket
+import sys
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from orbitsplit.backends.cluster import frames, wire
+from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
+from orbitsplit.backends.cluster.remote_host import run_remote_host
+from orbitsplit.backends.cluster.tls import create_context
+from orbitsplit.backends.forking import ChildTable
+from orbitsplit.backends.processes import read_cpu_name
+from orbitsplit.scenario import load_scenario
+from orbitsplit.simulation.placement import create_placement
+from orbitsplit.simulation.world import build_world
+
+ROOT_TIMEOUT_S = 600.0
+INHERITED_NAME = "inherited"
+
+
+class AgentSettings(msgspec.Struct):
+    directory: str  # RUN/ATTEMPT/AGENT, where AGENT is the agent's unique id
+    scenario_path: str
+    listener_descriptor: int
+    credentials: wire.Credentials
+
+
+class Agent:
+    def __init__(self, settings: AgentSettings, address: str) -> None:
+        self._directory = directory = Path(settings.directory)
+        self._address = address
+        self._credentials = credentials = settings.credentials
+        for name in ("cache", "nodes", INHERITED_NAME):
+            (directory / name).mkdir()
+        self._inherit_attempts()
+        self._world = build_world(load_scenario(Path(settings.scenario_path)), directory / "cache")
+        self._world.prepare_until(0)
+        self._children = ChildTable()
+        if credentials.tls:
+            create_context(credentials.tls, False)  # the hosts inherit it
+        gc.freeze()
+
+    def serve_requests(self, root: wire.RequestStream) -> None:
+        while True:
+            request = root.receive(frames.AgentRequest)
+            if isinstance(request, frames.PrepareWorld):
+                self._world.prepare_until(request.time_us)
+            else:
+                root.send(self._handle_request(request))
+
+    def _inherit_attempts(self) -> None:
+        """Move the run's earlier directories, so that a host that outlived its root loses its disk."""
+        attempt_directory = self._directory.parent
+        for path in attempt_directory.parent.iterdir():
+            if path != attempt_directory:
+                with contextlib.suppress(FileNotFoundError):  # another agent here was first
+                    path.rename(self._directory / INHERITED_NAME / path.name)
+
+    def _handle_request(self, request: frames.AgentRequest) -> object:
+        directory = self._directory
+        match request:
+            case frames.DescribeMachine():
+                core_count = len(os.sched_getaffinity(0))
+                return frames.MachineDescription(directory.name, read_cpu_name(), core_count)
+            case frames.StartHosts():
+                return self._start_hosts(request)
+            case frames.KillHosts():
+                self._children.kill_children(request.hosts)
+            case frames.ListStopped():
+                return self._children.list_stopped()
+            case frames.ReadDisks():
+                return self._read_disks(request.is_inherited)
+            case frames.ReplaceDisks():
+                unpack_files(directory / "nodes", request.archive, sync=True)
+                shutil.rmtree(directory / INHERITED_NAME, ignore_errors=True)
+            case frames.RemoveFiles():
+                shutil.rmtree(directory, ignore_errors=True)
+                with contextlib.suppress(OSError):  # another agent here may still use them
+                    directory.parent.rmdir()
+                    directory.parent.parent.rmdir()
+        return None
+
+    def _start_hosts(self, request: frames.StartHosts) -> list[tuple[frames.Endpoint, int]]:
+        run_host = partial(
+            run_remote_host,
+            self._world,
+            create_placement(self._world, request.node_hosts, request.group_hosts),
+            self._directory,
+            self._address,
+            self._credentials,
+            request.command_log,
+        )
+        endpoints = []
+        for stream in self._children.start_children(request.hosts, run_host):
+            with stream:
+                endpoints.append(wire.RequestStream(stream).receive(tuple[frames.Endpoint, int]))
+        return endpoints
+
+    def _read_disks(self, is_inherited: bool) -> list[tuple[str, Archive]]:
+        """Return the disks, with the id of the agent that they belong to."""
+        pattern = f"{INHERITED_NAME}/**/nodes" if is_inherited else "nodes"
+        return [
+            (path.parent.name, pack_files(path, os.listdir(path)))
+            for path in self._directory.glob(pattern)
+        ]
+
+
+def main() -> None:
+    settings = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=AgentSettings)
+    with socket.socket(fileno=settings.listener_descriptor) as listener:
+        agent = Agent(settings, listener.getsockname()[0])
+        listener.settimeout(ROOT_TIMEOUT_S)
+        root = wire.accept_root(listener, settings.credentials)
+    with contextlib.suppress(OSError):
+        agent.serve_requests(root)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,129 @@
+"""The root's connections to the agents. A machine that does not answer is dropped permanently."""
+
+import contextlib
+import select
+import time
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import msgspec
+
+from orbitsplit.backends.cluster import frames, wire
+from orbitsplit.errors import JobError
+
+TRANSFER_TIMEOUT_S = 300.0  # for building a world, forking, or moving disks
+PROBE_INTERVAL_S = 1.0
+MIN_REPLY_TIMEOUT_S = 1.0
+MAX_THREAD_COUNT = 64
+
+
+class AgentGroup(msgspec.Struct, frozen=True):
+    addresses: tuple[tuple[str, int], ...]
+    credentials: wire.Credentials
+
+
+class AgentPool:
+    def __init__(
+        self, group: AgentGroup, hang_timeout_s: float, handle_loss: Callable[[int], None]
+    ) -> None:
+        self._group = group
+        self._hang_timeout_s = hang_timeout_s
+        self._handle_loss = handle_loss
+        self._streams: dict[int, wire.RequestStream] = {}
+        self._probe_times_s: dict[int, float] = {}  # of the unanswered probes
+        self._probed_s = 0.0
+        self._last_error = ""
+        self.lost_count = 0
+        for machine, (address, port) in enumerate(group.addresses):
+            try:
+                self._streams[machine] = wire.connect_listener(
+                    address, port, group.credentials, TRANSFER_TIMEOUT_S
+                )
+            except OSError as error:
+                self._last_error = repr(error)
+        self.descriptions: dict[int, frames.MachineDescription] = self.call_all(
+            frames.DescribeMachine(), frames.MachineDescription
+        )
+
+    def is_live(self, machine: int) -> bool:
+        return machine in self._streams
+
+    def list_live_machines(self) -> list[int]:
+        if not self._streams:
+            addresses = [address for address, _ in self._group.addresses]
+            raise JobError(f"none of the machines {addresses} answers: {self._last_error}")
+        return sorted(self._streams)
+
+    def probe_machines(self) -> None:
+        """Without blocking, drop the machines that have been silent for the hang timeout."""
+        now_s = time.monotonic()
+        if now_s - self._probed_s < PROBE_INTERVAL_S:
+            return
+        self._probed_s = now_s
+        for machine, agent in list(self._streams.items()):
+            try:
+                if machine in self._probe_times_s:
+                    readable = select.poll()
+                    readable.register(agent.stream, select.POLLIN)
+                    is_late = now_s - self._probe_times_s[machine] > self._hang_timeout_s
+                    if not readable.poll(0) and not is_late:
+                        continue
+                    self._finish_probe(machine)
+                agent.send(frames.ListStopped())
+                self._probe_times_s[machine] = now_s
+            except OSError as error:
+                self.drop_machine(machine, error)
+
+    def notify_all(self, request: frames.PrepareWorld) -> None:
+        for agent in self._streams.values():
+            with contextlib.suppress(OSError):  # the next probe finds the machine lost
+                agent.send(request)
+
+    def call_all(
+        self, request: object, reply_type: Any, timeout_s: float = TRANSFER_TIMEOUT_S
+    ) -> dict[int, Any]:
+        return self.call_agents(dict.fromkeys(self._streams, request), reply_type, timeout_s)
+
+    def call_agents(
+        self, requests: Mapping[int, object], reply_type: Any, timeout_s: float = TRANSFER_TIMEOUT_S
+    ) -> dict[int, Any]:
+        """Make `requests` in parallel. Return the reply of each machine that is still connected."""
+
+        def call_agent(machine: int) -> Any:
+            self._finish_probe(machine)
+            self._streams[machine].stream.settimeout(timeout_s)
+            return self._streams[machine].call(requests[machine], reply_type)
+
+        with ThreadPoolExecutor(MAX_THREAD_COUNT) as pool:
+            futures = {
+                machine: pool.submit(call_agent, machine)
+                for machine in filter(self.is_live, requests)
+            }
+        replies = {}
+        for machine, future in futures.items():
+            try:
+                replies[machine] = future.result()
+            except OSError as error:
+                self.drop_machine(machine, error)
+        return replies
+
+    def drop_machine(self, machine: int, cause: OSError) -> None:
+        if agent := self._streams.pop(machine, None):
+            self._last_error = repr(cause)
+            self.lost_count += 1
+            agent.stream.close()
+            self._handle_loss(machine)
+
+    def close(self) -> None:
+        while self._streams:
+            self._streams.popitem()[1].stream.close()
+
+    def _finish_probe(self, machine: int) -> None:
+        if (sent_s := self._probe_times_s.pop(machine, None)) is not None:
+            agent, remaining_s = (
+                self._streams[machine],
+                sent_s + self._hang_timeout_s - time.monotonic(),
+            )
+            agent.stream.settimeout(max(remaining_s, MIN_REPLY_TIMEOUT_S))
+            agent.receive(list[int])

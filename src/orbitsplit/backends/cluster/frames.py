@@ -1,0 +1,102 @@
+"""The frames between the root and the agents, and on each host's log connection to the root."""
+
+from orbitsplit.backends.cluster.archive import Archive
+from orbitsplit.simulation.control import Command, Frame
+
+
+class Endpoint(Frame):
+    """A host's listener. It admits any peer that presents `ticket`, which only the root issues."""
+
+    address: str
+    port: int
+    ticket: bytes
+    pid: int
+
+
+# Root to agent.
+
+
+class DescribeMachine(Frame):
+    pass
+
+
+class StartHosts(Frame):
+    node_hosts: list[int]
+    group_hosts: list[int]
+    hosts: list[int]
+    command_log: list[tuple[int, Command]]
+
+
+class KillHosts(Frame):
+    hosts: list[int]
+
+
+class ListStopped(Frame):
+    pass
+
+
+class PrepareWorld(Frame):
+    """The only request without a reply."""
+
+    time_us: int
+
+
+class ReadDisks(Frame):
+    """Asks for the disks of this agent's hosts, or those that earlier agents of the run left."""
+
+    is_inherited: bool
+
+
+class ReplaceDisks(Frame):
+    """Also deletes the inherited disks."""
+
+    archive: Archive
+
+
+class RemoveFiles(Frame):
+    pass
+
+
+AgentRequest = (
+    DescribeMachine | StartHosts | KillHosts | ListStopped | PrepareWorld | ReadDisks
+    | ReplaceDisks | RemoveFiles
+)  # fmt: skip
+
+
+class MachineDescription(Frame):
+    agent_id: str
+    cpu_name: str
+    core_count: int
+
+
+# Host to root.
+
+
+class AppendLogs(Frame):
+    frames: dict[str, bytes]  # by log name
+    sequence: int  # if positive, the root acknowledges it
+
+
+class ReadLog(Frame):
+    name: str
+
+
+RootRequest = AppendLogs | ReadLog
+
+
+# Root to host.
+
+
+class LogsAppended(Frame):
+    sequence: int
+
+
+class LogContent(Frame):
+    data: bytes
+
+
+class EndpointsChanged(Frame):
+    endpoints: dict[int, Endpoint]
+
+
+RootReply = LogsAppended | LogContent | EndpointsChanged

@@ -1,0 +1,190 @@
+"""The root's view of a job's machines: it starts hosts there, and keeps their logs."""
+
+import contextlib
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from orbitsplit.backends.cluster import frames, wire
+from orbitsplit.backends.cluster.agent_pool import MAX_THREAD_COUNT, AgentGroup, AgentPool
+from orbitsplit.backends.cluster.disks import ClusterDisks
+from orbitsplit.backends.cluster.machine_placement import MachinePlacement, place_on_machines
+from orbitsplit.backends.fleet import describe_process
+from orbitsplit.backends.host_files import LogFiles
+from orbitsplit.backends.processes import read_cpu_name
+from orbitsplit.backends.transport import Connection, Poller
+from orbitsplit.errors import JobError
+from orbitsplit.simulation.host import CommandLog
+from orbitsplit.simulation.world import World
+
+OPEN_LOG_COUNT = 48
+_decode_request = msgspec.msgpack.Decoder(frames.RootRequest).decode
+
+
+class ClusterSpawner:
+    """The hosts of a lost machine restart on the others, with empty disks."""
+
+    def __init__(
+        self, world: World, process_limit: int, run_directory: Path, group: AgentGroup
+    ) -> None:
+        self._world = world
+        self._credentials = group.credentials
+        self._timeout_s = world.scenario.runtime.hang_timeout_s
+        self.poller = Poller()
+        self._logs = LogFiles(run_directory, OPEN_LOG_COUNT)
+        self._endpoints: dict[int, frames.Endpoint] = {}
+        self._connections: dict[int, tuple[socket.socket, Connection]] = {}  # control and logs
+        self._descriptions: dict[int, dict[str, Any]] = {}
+        self._moved_hosts: set[int] = set()
+        self._agents = agents = AgentPool(group, self._timeout_s, self._fence_machine)
+        self._disks = ClusterDisks(run_directory, agents)
+        self._disks.collect_inherited()
+        machines = {index: agents.descriptions[index] for index in agents.list_live_machines()}
+        core_counts = {index: machine.core_count for index, machine in machines.items()}
+        self.placement = place_on_machines(world, process_limit, list(core_counts.values()))
+        self._machine_placement = MachinePlacement(world, self.placement, core_counts)
+        self._machines = self._machine_placement.machines
+        self._disks.distribute_disks(self._map_nodes())
+
+    def start_hosts(self, hosts: list[int], command_log: CommandLog) -> list[socket.socket]:
+        while missing := [host for host in hosts if not self._is_reachable(host)]:
+            self.kill_hosts(missing)
+            self._disks.record_owners()
+            self._start_missing_hosts(missing, command_log)
+        started = frames.EndpointsChanged({host: self._endpoints[host] for host in hosts})
+        for host, (_, logs) in self._connections.items():
+            is_new = host in started.endpoints
+            logs.send_frame(frames.EndpointsChanged(self._endpoints) if is_new else started)
+        return [self._connections[host][0] for host in hosts]
+
+    def kill_hosts(self, hosts: list[int]) -> None:
+        running = [host for host in hosts if host in self._connections]
+        requests = {
+            machine: frames.KillHosts(group)
+            for machine, group in self._group_hosts(running).items()
+        }
+        self._agents.call_agents(requests, None, self._timeout_s)
+        for host in running:
+            self._fence_host(host)
+            del self._endpoints[host], self._connections[host]
+
+    def list_stopped_hosts(self) -> list[int]:
+        replies = self._agents.call_all(frames.ListStopped(), list[int], self._timeout_s)
+        lost = [host for host in self._connections if not self._is_reachable(host)]
+        return lost + [host for hosts in replies.values() for host in hosts]
+
+    def take_moved_hosts(self) -> set[int]:
+        hosts, self._moved_hosts = self._moved_hosts, set()
+        return hosts
+
+    def describe_processes(self) -> list[dict[str, Any]]:
+        return [self._descriptions[host] for host in sorted(self._connections)]
+
+    def summarize_machines(self) -> dict[str, Any]:
+        """Return the keys of summary.json. The root's CPU counts, because it evaluates."""
+        machines = self._agents.descriptions
+        cpu_names = sorted({read_cpu_name(), *(entry.cpu_name for entry in machines.values())})
+        return {
+            "machine_count": len(machines),
+            "lost_machine_count": self._agents.lost_count,
+            "cpu_types": cpu_names,
+            "digests_may_differ": len(cpu_names) > 1,
+        }
+
+    def probe_machines(self) -> None:
+        self._agents.probe_machines()
+
+    def prepare_world(self, time_us: int) -> None:
+        self._agents.notify_all(frames.PrepareWorld(time_us))
+
+    def collect_disks(self) -> None:
+        """Copy the nodes' disks into the run directory. No node is running."""
+        self._disks.collect_current(self._map_nodes())
+
+    def close(self) -> None:
+        self.kill_hosts(list(self._connections))
+        self._disks.release_machines(self._map_nodes())
+        self._agents.close()
+        self._logs.close()
+
+    def _map_nodes(self) -> dict[str, int]:
+        return {
+            self._world.names.format(node): self._machines[host]
+            for node, host in enumerate(self.placement.node_hosts)
+        }
+
+    def _group_hosts(self, hosts: list[int]) -> dict[int, list[int]]:
+        hosts_by_machine: dict[int, list[int]] = {}
+        for host in hosts:
+            hosts_by_machine.setdefault(self._machines[host], []).append(host)
+        return hosts_by_machine
+
+    def _is_reachable(self, host: int) -> bool:
+        return host in self._connections and self._agents.is_live(self._machines[host])
+
+    def _start_missing_hosts(self, hosts: list[int], command_log: CommandLog) -> None:
+        for host in hosts:
+            if not self._agents.is_live(self._machines[host]):
+                self._machine_placement.move_host(host, self._agents.list_live_machines())
+                if host in self._descriptions:  # it has run before
+                    self._moved_hosts.add(host)
+        placement, hosts_by_machine = self.placement, self._group_hosts(hosts)
+        requests = {
+            machine: frames.StartHosts(
+                placement.node_hosts, placement.group_hosts, group, command_log
+            )
+            for machine, group in hosts_by_machine.items()
+        }
+        replies = self._agents.call_agents(requests, list[tuple[frames.Endpoint, int]])
+        with ThreadPoolExecutor(MAX_THREAD_COUNT) as pool:
+            started = [
+                (host, endpoint, pool.submit(self._connect_host, endpoint.address, port))
+                for machine, entries in replies.items()
+                for host, (endpoint, port) in zip(hosts_by_machine[machine], entries, strict=True)
+            ]
+        for host, endpoint, future in started:
+            try:
+                control, logs = future.result()
+            except OSError as error:
+                self._agents.drop_machine(self._machines[host], error)
+                continue
+            self._endpoints[host] = endpoint
+            connection = Connection(logs, self.poller, partial(self._serve_request, host))
+            self._connections[host] = (control, connection)
+            description = describe_process(self._world, placement, host, endpoint.pid)
+            self._descriptions[host] = description | {"host": endpoint.address}
+
+    def _connect_host(self, address: str, port: int) -> list[socket.socket]:
+        return [
+            wire.connect_listener(address, port, self._credentials, self._timeout_s).stream
+            for _ in range(2)
+        ]
+
+    def _fence_machine(self, machine: int) -> None:
+        for host in self._connections:
+            if self._machines[host] == machine:
+                self._fence_host(host)
+
+    def _fence_host(self, host: int) -> None:
+        """Accept no more rows from `host`, and let the coordinator see it as dead."""
+        control, logs = self._connections[host]
+        with contextlib.suppress(OSError):
+            control.shutdown(socket.SHUT_RDWR)
+        logs.close()
+
+    def _serve_request(self, host: int, header: memoryview, payload: memoryview) -> None:
+        request, connection = _decode_request(header), self._connections[host][1]
+        try:
+            if isinstance(request, frames.ReadLog):
+                connection.send_frame(frames.LogContent(self._logs.read_bytes(request.name)))
+                return
+            for name, frame in request.frames.items():
+                self._logs.get_writer(name).write_frames(frame)
+        except OSError as error:  # not to be mistaken for a failure of the connection
+            raise JobError(f"the log of host {host}: {error}") from error
+        if request.sequence:
+            connection.send_frame(frames.LogsAppended(request.sequence))

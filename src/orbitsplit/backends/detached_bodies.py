@@ -1,0 +1,139 @@
+"""Sends a large packet body straight to its destination's process, instead of along every hop.
+
+A satellite that forwards a packet never reads its body, and the link model charges the packet's
+`byte_count`. So the hops carry a `DetachedBody`, and the body is attached again when the packet
+enters the destination's process. No result depends on it. See journal/cluster.md.
+"""
+
+import functools
+import os
+import tempfile
+from collections.abc import Callable, Sequence
+from typing import IO
+
+import msgspec
+from msgspec.structs import replace
+
+from orbitsplit.protocol.messages import DetachedBody, Packet, SatelliteMessage
+from orbitsplit.protocol.training.steps import Buffer
+from orbitsplit.simulation.conditions import get_link_quality
+from orbitsplit.simulation.control import Delivery, EnvelopeBatch, PacketBody, PeerFrame
+from orbitsplit.simulation.exchanges import SendFrame
+from orbitsplit.simulation.placement import Placement
+from orbitsplit.simulation.world import World
+
+MIN_DETACHED_BYTES = 16384
+_decode_body = msgspec.msgpack.Decoder(SatelliteMessage).decode
+
+
+class DetachedBodies:
+    def __init__(
+        self,
+        world: World,
+        placement: Placement,
+        index: int,
+        send_frame: SendFrame,
+        accept_batch: Callable[[EnvelopeBatch], None],
+    ) -> None:
+        """`accept_batch` gets each received batch once the bodies that it needs have arrived."""
+        self._placement = placement
+        self._index = index
+        self._send_frame = send_frame
+        self._accept_batch = accept_batch
+        self._round_us = world.timing.round_us
+        # A body is attached once, so a link that duplicates packets must carry it.
+        has_duplicates = get_link_quality(world.scenario.links, "crosslink").duplicate_fraction > 0
+        self._is_enabled = not has_duplicates and self._is_shared(index)
+        self._unsent: list[tuple[int, PacketBody]] = []
+        self._bodies: dict[DetachedBody, SatelliteMessage] = {}  # in order of arrival
+        self._spilled: dict[DetachedBody, tuple[int, int]] = {}  # length and offset
+        self._incomplete: list[EnvelopeBatch] = []
+        self._void_until_us = -1
+
+    def send_frame(self, host: int, frame: PeerFrame, buffers: Sequence[Buffer]) -> None:
+        if self._is_enabled and isinstance(frame, EnvelopeBatch):
+            for envelope in frame.envelopes:
+                packet = envelope.message
+                if isinstance(packet, Packet) and packet.byte_count >= MIN_DETACHED_BYTES:
+                    target = self._find_destination_host(packet)
+                    if target is None or target == host or isinstance(packet.body, DetachedBody):
+                        continue
+                    if self._is_shared(target):
+                        key = DetachedBody(envelope.creator, envelope.created_us, envelope.counter)
+                        self._unsent.append((target, PacketBody(key, packet.body)))
+                        envelope.message = replace(packet, body=key)
+        self._send_frame(host, frame, buffers)
+
+    def flush_bodies(self) -> None:
+        """Send the slot's bodies. They follow its batches, for which the next slot waits."""
+        unsent, self._unsent = self._unsent, []
+        for host, frame in unsent:
+            if host == self._index:  # the route leaves this process and returns
+                self.receive_body(frame)
+            else:
+                self._send_frame(host, frame, ())
+
+    def receive_batch(self, batch: EnvelopeBatch) -> None:
+        if self._is_enabled and not self._attach_bodies(batch):
+            self._incomplete.append(batch)
+        else:
+            self._accept_batch(batch)
+
+    def receive_body(self, frame: PacketBody) -> None:
+        self._bodies[frame.key] = frame.body
+        # The body of a lost packet is never claimed, but no timeout can prove that it was lost.
+        while (key := next(iter(self._bodies))).created_us < frame.key.created_us - self._round_us:
+            data = msgspec.msgpack.encode(self._bodies.pop(key))
+            self._spilled[key] = (len(data), self._spill_file.tell())
+            self._spill_file.write(data)
+            self._spill_file.flush()
+        self._retry_batches()
+
+    def void_bodies(self, until_us: int) -> None:
+        """Stop waiting for bodies sent up to `until_us`, when a process died. Their packets are lost."""
+        self._void_until_us = max(self._void_until_us, until_us)
+        self._retry_batches()
+
+    @functools.cached_property
+    def _spill_file(self) -> IO[bytes]:
+        return tempfile.TemporaryFile()
+
+    def _is_shared(self, host: int) -> bool:
+        """A scenario's crash kills a process that has one node, and the bodies that it holds."""
+        return len(self._placement.list_nodes(host)) > 1
+
+    def _find_destination_host(self, packet: Packet) -> int | None:
+        """Return None for a packet with several destinations."""
+        branch = packet.branch
+        while len(branch.children) == 1 and not branch.is_destination:
+            branch = branch.children[0]
+        return None if branch.children else self._placement.node_hosts[branch.satellite]
+
+    def _retry_batches(self) -> None:
+        batches, self._incomplete = self._incomplete, []
+        for batch in batches:
+            self.receive_batch(batch)
+
+    def _attach_bodies(self, batch: EnvelopeBatch) -> bool:
+        """Return False if a body is still on its way."""
+        is_complete = True
+        for envelope in list(batch.envelopes):
+            packet = envelope.message
+            if not (
+                isinstance(envelope, Delivery)
+                and isinstance(packet, Packet)
+                and isinstance(key := packet.body, DetachedBody)
+                and self._find_destination_host(packet) == self._index
+            ):
+                continue
+            if key in self._spilled:
+                self._bodies[key] = _decode_body(
+                    os.pread(self._spill_file.fileno(), *self._spilled.pop(key))
+                )
+            if key in self._bodies:
+                envelope.message = replace(packet, body=self._bodies.pop(key))
+            elif key.created_us <= self._void_until_us:
+                batch.envelopes.remove(envelope)
+            else:
+                is_complete = False
+        return is_complete

@@ -1,0 +1,148 @@
+"""Forks children that share the coordinator's imports and world."""
+
+import contextlib
+import gc
+import os
+import resource
+import signal
+import socket
+import struct
+import time
+import traceback
+from collections.abc import Callable, Iterator, Sequence
+
+from orbitsplit.backends.processes import become_subreaper, die_with_parent
+from orbitsplit.errors import JobError
+
+MAX_FORKER_COUNT = 16
+CHILDREN_PER_FORKER = 8
+CPU_CLOCK_TYPE = 2  # the low bits of the ids that clock_getcpuclockid(3) returns on Linux
+ChildMain = Callable[[int, socket.socket], None]
+
+
+def count_forkers(child_count: int, core_count: int) -> int:
+    return min(core_count, MAX_FORKER_COUNT, -(-child_count // CHILDREN_PER_FORKER))
+
+
+def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, socket.socket]]:
+    """Run `main(index, stream)` in a new process for each index. Return each pid and other end.
+
+    A fork copies the page tables, which takes milliseconds. So short-lived forkers do it in
+    parallel, and this process adopts their children.
+    """
+    _check_descriptor_limit(len(indices))
+    become_subreaper()
+    parent_pid = os.getpid()
+    forker_count = count_forkers(len(indices), len(os.sched_getaffinity(0)))
+    forkers = []
+    for first in range(forker_count):
+        channel, forker_channel = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        if (forker_pid := os.fork()) == 0:
+            with _exit_afterwards():
+                die_with_parent(parent_pid)
+                _close_descriptors(forker_channel.fileno())
+                for index in indices[first::forker_count]:
+                    _fork_child(index, main, forker_channel, parent_pid)
+        forker_channel.close()
+        forkers.append((forker_pid, channel))
+    children = {}
+    for forker_pid, channel in forkers:
+        with channel:
+            while (received := socket.recv_fds(channel, 16, 1))[0]:
+                index, pid = struct.unpack("<qq", received[0])
+                children[index] = (pid, socket.socket(fileno=received[1][0]))
+        os.waitpid(forker_pid, 0)
+    for _, stream in children.values():
+        with contextlib.suppress(ConnectionError):
+            stream.send(b"\0")
+    if len(children) < len(indices):
+        for pid, stream in children.values():
+            stream.close()
+            kill_child(pid)
+        raise JobError(f"only {len(children)} of {len(indices)} processes could be started")
+    return [children[index] for index in indices]
+
+
+class ChildTable:
+    """The live children of this process, by index."""
+
+    def __init__(self) -> None:
+        self.pids: dict[int, int] = {}
+
+    def start_children(self, indices: Sequence[int], main: ChildMain) -> list[socket.socket]:
+        children = fork_children(indices, main)
+        self.pids.update(zip(indices, (pid for pid, _ in children), strict=True))
+        return [stream for _, stream in children]
+
+    def kill_children(self, indices: Sequence[int]) -> None:
+        pids = [self.pids.pop(index) for index in indices if index in self.pids]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        for pid in pids:
+            os.waitpid(pid, 0)
+
+    def measure_cpu_time(self) -> float:
+        """Return the seconds of CPU that this process and its live and reaped children have used."""
+        clock_ids = [~pid << 3 | CPU_CLOCK_TYPE for pid in self.pids.values()]
+        return sum(os.times()[:4]) + sum(map(time.clock_gettime, clock_ids))
+
+    def list_stopped(self) -> list[int]:
+        return [index for index, pid in self.pids.items() if is_stopped(pid)]
+
+
+def kill_child(pid: int) -> None:
+    os.kill(pid, signal.SIGKILL)
+    os.waitpid(pid, 0)
+
+
+def is_stopped(pid: int) -> bool:
+    """Return whether the child `pid` is stopped by a signal."""
+    return os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
+
+
+def _check_descriptor_limit(child_count: int) -> None:
+    """At the limit, `recv_fds` drops a descriptor without an error, so check beforehand."""
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    required_count = len(os.listdir("/proc/self/fd")) + child_count + MAX_FORKER_COUNT
+    if 0 <= limit < required_count:
+        raise JobError(
+            f"{child_count} processes need {required_count} file descriptors, but ulimit -n is "
+            f"{limit}; raise it, or lower --processes"
+        )
+
+
+def _fork_child(index: int, main: ChildMain, channel: socket.socket, parent_pid: int) -> None:
+    parent_end, child_end = socket.socketpair()
+    if (pid := os.fork()) == 0:
+        with _exit_afterwards():
+            channel.close()
+            parent_end.close()
+            if child_end.recv(1):  # sent once the forker has exited
+                die_with_parent(parent_pid)
+                main(index, child_end)
+    socket.send_fds(channel, [struct.pack("<qq", index, pid)], [parent_end.fileno()])
+    parent_end.close()
+    child_end.close()
+
+
+def _close_descriptors(kept_descriptor: int) -> None:
+    """Close the inherited sockets and pollers, whose owners a child never finalises.
+
+    Regular files stay open: a cache may drop a memory map, which then closes its own descriptor.
+    """
+    gc.freeze()
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):  # the listing's own descriptor is closed by now
+            is_file = os.readlink(f"/proc/self/fd/{descriptor}").startswith("/")
+            if descriptor > 2 and descriptor != kept_descriptor and not is_file:
+                os.close(descriptor)
+
+
+@contextlib.contextmanager
+def _exit_afterwards() -> Iterator[None]:
+    try:
+        yield
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)
+    os._exit(0)

@@ -1,0 +1,150 @@
+"""A host's files: its nodes' disks and its logs, with a bounded number of them open."""
+
+import contextlib
+import shutil
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Protocol
+
+from orbitsplit.backends.storage import DATABASE_NAME, Database, DiskLostError, erase_disk
+from orbitsplit.errors import JobError
+from orbitsplit.records.events import Row
+from orbitsplit.records.log import LogWriter, decode_rows
+from orbitsplit.simulation.world import World
+
+DESCRIPTORS_PER_DATABASE = 3
+
+
+class HostFiles(Protocol):
+    """What a host needs of its machine. Simulation tests replace it with memory."""
+
+    def read(self, node: int, key: str) -> bytes | None: ...
+
+    def commit(
+        self, node: int, time_us: int, stores: Mapping[str, bytes | None], needs_sync: bool
+    ) -> None: ...
+
+    def close_disk(self, node: int, time_us: int, disk: str) -> None:
+        """End the node's use of its disk, which is left `intact`, `empty` or `old`."""
+
+    def append_log(self, name: str, rows: Sequence[Row]) -> None: ...
+
+    def read_log(self, name: str) -> Iterator[Row]: ...
+
+    def close(self) -> None: ...
+
+
+class LogFiles:
+    """The logs under a run directory, of which at most `open_limit` are open."""
+
+    def __init__(self, run_directory: Path, open_limit: int) -> None:
+        self._run_directory = run_directory
+        self._open_limit = open_limit
+        self._writers: dict[str, LogWriter] = {}  # least recently used first
+        self._checked: set[str] = set()  # for a torn tail, which reads the whole file
+
+    def get_writer(self, name: str) -> LogWriter:
+        writer = self._writers.pop(name, None) or LogWriter(
+            self._run_directory / name, is_intact=name in self._checked
+        )
+        self._writers[name] = writer
+        self._checked.add(name)
+        if len(self._writers) > self._open_limit:
+            self._writers.pop(next(iter(self._writers))).close()
+        return writer
+
+    def read_bytes(self, name: str) -> bytes:
+        path = self._run_directory / name
+        return path.read_bytes() if path.exists() else b""
+
+    def close(self) -> None:
+        while self._writers:
+            self._writers.popitem()[1].close()
+
+
+class RunFiles:
+    """The files under a run directory."""
+
+    def __init__(self, world: World, run_directory: Path, descriptor_limit: int) -> None:
+        self._world = world
+        self._run_directory = run_directory
+        self._database_limit = max(descriptor_limit // (DESCRIPTORS_PER_DATABASE + 2), 1)
+        self._databases: dict[int, Database] = {}
+        self._connected: dict[int, Database] = {}  # least recently used first
+        self._logs = LogFiles(run_directory, 2 * self._database_limit)
+        self._keeps_snapshots = any(fault.disk == "old" for fault in world.scenario.faults)
+        self._snapshot_periods: dict[int, int] = {}
+        self._has_old_relay_disks = any(
+            fault.disk == "old"
+            and any(target.startswith(("relay", "region:")) for target in fault.targets)
+            for fault in world.scenario.faults
+        )
+
+    def read(self, node: int, key: str) -> bytes | None:
+        return self._get_database(node).read(key)
+
+    def commit(
+        self, node: int, time_us: int, stores: Mapping[str, bytes | None], needs_sync: bool
+    ) -> None:
+        database = self._get_database(node)
+        is_satellite = node < self._world.names.satellite_count
+        if self._keeps_snapshots if is_satellite else self._has_old_relay_disks:
+            self._take_snapshot(node, database, time_us // self._world.timing.round_us)
+        database.commit(stores, needs_sync)
+
+    def close_disk(self, node: int, time_us: int, disk: str) -> None:
+        self._connected.pop(node, None)
+        if database := self._databases.pop(node, None):
+            database.release_descriptors()
+        directory = self._get_directory("nodes", node)
+        if disk == "empty":
+            erase_disk(directory)
+        elif disk == "old":
+            # A snapshot precedes a period's first write. Without one, nothing was written since.
+            period = time_us // self._world.timing.round_us
+            paths = [
+                self._get_directory("snapshots", node) / str(number)
+                for number in (period - 1, period)
+            ]
+            if snapshot := next((path for path in paths if path.exists()), None):
+                erase_disk(directory)
+                shutil.copyfile(snapshot, directory / DATABASE_NAME)
+
+    def append_log(self, name: str, rows: Sequence[Row]) -> None:
+        self._logs.get_writer(name).write(rows)
+
+    def read_log(self, name: str) -> Iterator[Row]:
+        return decode_rows(self._run_directory / name, self._logs.read_bytes(name))
+
+    def close(self) -> None:
+        self._connected.clear()
+        while self._databases:
+            _, database = self._databases.popitem()
+            with contextlib.suppress(DiskLostError, JobError):  # It would mask an earlier error.
+                database.compact()
+            database.release_descriptors()
+        self._logs.close()
+
+    def _get_directory(self, parent: str, node: int) -> Path:
+        return self._run_directory / parent / self._world.names.format(node)
+
+    def _get_database(self, node: int) -> Database:
+        database = self._connected.pop(node, None) or self._databases.get(node)
+        if database is None:
+            database = self._databases[node] = Database(self._get_directory("nodes", node))
+        self._connected[node] = database
+        if len(self._connected) > self._database_limit:
+            self._connected.pop(next(iter(self._connected))).release_descriptors()
+        return database
+
+    def _take_snapshot(self, node: int, database: Database, period: int) -> None:
+        if self._snapshot_periods.get(node) == period:
+            return
+        self._snapshot_periods[node] = period
+        directory = self._get_directory("snapshots", node)
+        directory.mkdir(parents=True, exist_ok=True)
+        for path in directory.iterdir():
+            if int(path.name) < period - 1:
+                path.unlink()
+        if not (directory / str(period)).exists():
+            database.copy_to(directory / str(period))

@@ -1,0 +1,96 @@
+"""A host's connections to the other hosts: one per direction, opened on first use."""
+
+import socket
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
+
+from orbitsplit.backends.transport import Connection, Poller
+from orbitsplit.protocol.training.steps import Buffer
+from orbitsplit.simulation.control import PeerFrame
+
+LISTEN_BACKLOG = 4096
+PeerHandler = Callable[[PeerFrame, memoryview], None]
+decode_peer_frame = msgspec.msgpack.Decoder(PeerFrame).decode
+
+
+class Peers(ABC):
+    def __init__(
+        self,
+        listener: socket.socket,
+        poller: Poller,
+        handle_frame: PeerHandler,
+        connection_limit: int,
+    ) -> None:
+        self._poller = poller
+        self._handle_frame = handle_frame
+        self._connection_limit = connection_limit
+        self._outgoing: dict[int, Connection] = {}  # least recently used first
+        poller.add_descriptor(
+            listener.fileno(), lambda _: self._accept_stream(listener.accept()[0])
+        )
+
+    def send_frame(self, host: int, frame: PeerFrame, buffers: Sequence[Buffer]) -> None:
+        """Send `frame`. A frame to a dead host is dropped; the coordinator voids it."""
+        connection = self._outgoing.pop(host, None)
+        if connection is None or connection.is_closed:
+            if len(self._outgoing) >= self._connection_limit:
+                idle = (index for index, other in self._outgoing.items() if not other.backlog)
+                self.disconnect_host(next(idle, -1))
+            connection = self._connect_host(host)
+        if connection:
+            self._outgoing[host] = connection
+            connection.send_frame(frame, buffers)
+
+    def handle_change(self, host: int, is_alive: bool) -> None:
+        """`host` has died or, with `is_alive`, has been replaced."""
+        self.disconnect_host(host)
+
+    def disconnect_host(self, host: int) -> None:
+        if connection := self._outgoing.pop(host, None):
+            connection.close()
+
+    def has_backlog(self) -> bool:
+        return any(connection.backlog for connection in self._outgoing.values())
+
+    @abstractmethod
+    def _connect_host(self, host: int) -> Connection | None: ...
+
+    @abstractmethod
+    def _accept_stream(self, stream: socket.socket) -> None: ...
+
+
+class UnixPeers(Peers):
+    """Unix sockets in a directory that only this user can enter."""
+
+    def __init__(
+        self,
+        directory: Path,
+        index: int,
+        poller: Poller,
+        handle_frame: PeerHandler,
+        connection_limit: int,
+    ) -> None:
+        self._directory = directory
+        (directory / str(index)).unlink(missing_ok=True)
+        listener = socket.socket(socket.AF_UNIX)
+        listener.bind(str(directory / str(index)))
+        listener.listen(LISTEN_BACKLOG)
+        super().__init__(listener, poller, handle_frame, connection_limit)
+
+    def _connect_host(self, host: int) -> Connection | None:
+        stream = socket.socket(socket.AF_UNIX)
+        try:
+            stream.connect(str(self._directory / str(host)))
+        except (ConnectionError, FileNotFoundError):
+            stream.close()
+            return None
+        return Connection(stream, self._poller, self._receive_frame)
+
+    def _accept_stream(self, stream: socket.socket) -> None:
+        Connection(stream, self._poller, self._receive_frame)
+
+    def _receive_frame(self, header: memoryview, payload: memoryview) -> None:
+        self._handle_frame(decode_peer_frame(header), payload)

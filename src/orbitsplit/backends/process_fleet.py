@@ -1,0 +1,207 @@
+"""The clock and supervisor of a fleet of processes.
+
+The coordinator wakes only the hosts that have events in a slot, and waits for their reports. It
+carries no payloads: a report names the batches that the host is about to send, and the next
+grant tells each receiver to wait for them.
+"""
+
+import heapq
+import socket
+import time
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from orbitsplit.backends.spawner import Spawner
+from orbitsplit.backends.transport import Connection
+from orbitsplit.errors import JobError
+from orbitsplit.protocol.observations import Observation
+from orbitsplit.simulation import control
+from orbitsplit.simulation.control import Command, NodeRanges
+from orbitsplit.simulation.host import CommandLog
+from orbitsplit.simulation.placement import Placement
+from orbitsplit.simulation.world import World
+from orbitsplit.units import NEVER_US
+
+IDLE_INTERVAL_S = 0.25
+SILENT_TIMEOUT_FACTOR = 10  # a process that is not stopped may just be training a large model
+_decode = msgspec.msgpack.Decoder(control.CoordinatorFrame).decode
+
+
+class ProcessFleet:
+    def __init__(
+        self, world: World, placement: Placement, spawner: Spawner, handle_idle: Callable[[], None]
+    ) -> None:
+        """`handle_idle` is called several times a second while the fleet keeps the clock waiting."""
+        self._placement = placement
+        self._spawner = spawner
+        self._handle_idle = handle_idle
+        self._hang_timeout_s = world.scenario.runtime.hang_timeout_s
+        self._poller = spawner.poller
+        self._connections: dict[int, Connection] = {}  # of the live hosts
+        self._wake_times = [NEVER_US] * placement.host_count
+        self._wake_heap: list[tuple[int, int]] = []
+        self._tokens: list[list[int]] = [[] for _ in range(placement.host_count)]
+        self._time_us = 0
+        self._awaited: set[int] = set()
+        self._observations: list[tuple[int, Observation]] = []
+        self._dead_hosts: list[int] = []
+        self._command_log: CommandLog = []
+        self._start_hosts(list(range(placement.host_count)))
+
+    def get_wake_us(self) -> int:
+        heap = self._wake_heap
+        while heap and self._wake_times[heap[0][1]] != heap[0][0]:
+            heapq.heappop(heap)
+        return heap[0][0] if heap else NEVER_US
+
+    def run_slot(self, time_us: int, horizon_us: int) -> list[tuple[int, Observation]]:
+        self._time_us = time_us
+        while self.get_wake_us() <= time_us:
+            _, host = heapq.heappop(self._wake_heap)
+            self._wake_times[host] = NEVER_US
+            if connection := self._connections.get(host):
+                tokens, self._tokens[host] = self._tokens[host], []
+                self._awaited.add(host)
+                connection.send_frame(control.Grant(time_us, horizon_us, tokens))
+        self._collect_reports()
+        observations, self._observations = self._observations, []
+        return observations
+
+    def apply_commands(self, time_us: int, commands: list[Command]) -> None:
+        shared: list[Command] = [
+            command for command in commands if not isinstance(command, control.InstallRecord)
+        ]
+        self._command_log += [(time_us, command) for command in shared]
+        installed_hosts = {
+            self._placement.node_hosts[member.satellite]
+            for command in commands
+            if isinstance(command, control.InstallRecord)
+            for member in command.write.record.members
+        }
+        for host, connection in self._connections.items():
+            self._awaited.add(host)
+            connection.send_frame(
+                control.CommandBatch(time_us, commands if host in installed_hosts else shared)
+            )
+        self._collect_reports()
+
+    def kill_processes(self, time_us: int, nodes: Collection[int]) -> None:
+        placement = self._placement
+        hosts = {placement.node_hosts[node] for node in nodes if node < len(placement.node_hosts)}
+        victims = [
+            host
+            for host in sorted(hosts)
+            if len(placement.list_nodes(host)) == 1 and not placement.list_groups(host)
+        ]
+        if victims:
+            self.apply_commands(time_us, [])  # what is due by now is stored and sent
+            self._replace_hosts([host for host in victims if host in self._connections])
+
+    def replace_dead_hosts(self, time_us: int) -> list[tuple[NodeRanges, str]]:
+        if not self._dead_hosts:
+            return []
+        self.apply_commands(time_us, [])  # nothing more is on its way to the dead
+        hosts, self._dead_hosts = self._dead_hosts, []
+        for tokens in self._tokens:
+            tokens[:] = [token for token in tokens if control.get_token_sender(token) not in hosts]
+        self._replace_hosts(hosts)
+        moved_hosts = self._spawner.take_moved_hosts()
+        ranges = {host: self._placement.list_ranges(host) for host in hosts}
+        # A lost machine's hosts are one fault, which also saves a barrier for each.
+        erased = sorted(entry for host in hosts if host in moved_hosts for entry in ranges[host])
+        faults = [(ranges[host], "intact") for host in hosts if host not in moved_hosts]
+        return [*faults, (erased, "empty")] if erased else faults
+
+    def describe_processes(self) -> list[dict[str, Any]]:
+        return self._spawner.describe_processes()
+
+    def release_hosts(self) -> list[socket.socket]:
+        """After `EndJob`, return the stream to each host, or none if a host has died."""
+        self._awaited.update(self._connections)
+        self._broadcast_frame(control.Release(), self._connections)
+        self._collect_reports()
+        hosts = [] if self._dead_hosts else sorted(self._connections)
+        return [self._connections.pop(host).detach_stream() for host in hosts]
+
+    def close(self) -> None:
+        for connection in self._connections.values():
+            connection.close()
+        self._connections.clear()
+        self._spawner.close()
+
+    def _replace_hosts(self, hosts: list[int]) -> None:
+        self._spawner.kill_hosts(hosts)
+        for host in hosts:
+            if connection := self._connections.pop(host, None):
+                connection.close()
+            self._tokens[host], self._wake_times[host] = [], NEVER_US
+        self._start_hosts(hosts)
+        for host in hosts:
+            if host in self._connections:
+                self._announce_change(host, self._connections, is_alive=True)
+        for host in self._dead_hosts:
+            self._announce_change(host, hosts, is_alive=False)
+        self.apply_commands(self._time_us, [])  # every host has dropped its old connections
+
+    def _start_hosts(self, hosts: list[int]) -> None:
+        for host, stream in zip(
+            hosts, self._spawner.start_hosts(hosts, self._command_log), strict=True
+        ):
+            self._connections[host] = Connection(
+                stream,
+                self._poller,
+                partial(self._handle_frame, host),
+                partial(self._handle_death, host),
+            )
+        self._awaited.update(hosts)
+        self._collect_reports()
+
+    def _announce_change(self, changed_host: int, hosts: Iterable[int], is_alive: bool) -> None:
+        self._broadcast_frame(control.PeerChanged(changed_host, is_alive, self._time_us), hosts)
+
+    def _broadcast_frame(self, frame: control.Frame, hosts: Iterable[int]) -> None:
+        for host in hosts:
+            if connection := self._connections.get(host):
+                connection.send_frame(frame)
+
+    def _collect_reports(self) -> None:
+        started_s = checked_s = time.monotonic()
+        while self._awaited:
+            self._poller.dispatch_events(IDLE_INTERVAL_S)
+            if (now_s := time.monotonic()) - checked_s < IDLE_INTERVAL_S:
+                continue
+            checked_s = now_s
+            self._handle_idle()
+            if now_s - started_s > self._hang_timeout_s:
+                # An awaited host may itself be waiting for a stopped one.
+                hung = self._spawner.list_stopped_hosts()
+                if not hung and now_s - started_s > SILENT_TIMEOUT_FACTOR * self._hang_timeout_s:
+                    hung = sorted(self._awaited)
+                if hung:
+                    self._spawner.kill_hosts(hung)
+                    started_s = now_s
+
+    def _handle_frame(self, host: int, header: memoryview, payload: memoryview) -> None:
+        frame = _decode(header)
+        if isinstance(frame, control.HostFailure):
+            raise JobError(frame.message)
+        self._awaited.discard(host)
+        self._schedule_host(host, frame.wake_us)
+        for destination, arrival_us in frame.batches:
+            self._tokens[destination].append(control.create_token(host, self._time_us))
+            self._schedule_host(destination, arrival_us)
+        self._observations += frame.observations
+
+    def _handle_death(self, host: int) -> None:
+        del self._connections[host]
+        self._awaited.discard(host)
+        self._dead_hosts.append(host)
+        self._announce_change(host, self._connections, is_alive=False)
+
+    def _schedule_host(self, host: int, time_us: int) -> None:
+        if time_us < self._wake_times[host]:
+            self._wake_times[host] = time_us
+            heapq.heappush(self._wake_heap, (time_us, host))

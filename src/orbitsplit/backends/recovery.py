@@ -1,0 +1,128 @@
+"""Reads the satellites' disks alone: for a cold start, and to rebuild the versions."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from orbitsplit.backends.storage import DATABASE_NAME, open_for_reading
+from orbitsplit.errors import InputError, JobError
+from orbitsplit.protocol.consensus.record import decode_manifest
+from orbitsplit.protocol.messages import Write
+from orbitsplit.protocol.stored import (
+    Reader,
+    StoredVersion,
+    read_archived_info,
+    read_blob,
+    read_record,
+    read_version,
+)
+from orbitsplit.records.files import format_version_stem, write_atomically
+from orbitsplit.records.names import format_contribution_id
+from orbitsplit.units import to_seconds
+
+
+def list_satellite_disks(run_directory: Path) -> list[Reader]:
+    """Return a reader of each satellite's disk. It holds no file open between reads."""
+
+    def create_reader(directory: Path) -> Reader:
+        def read(key: str) -> bytes | None:
+            with open_for_reading(directory) as read_open:
+                return read_open(key)
+
+        return read
+
+    paths = sorted(run_directory.glob(f"nodes/satellite-*/{DATABASE_NAME}"))
+    return [create_reader(path.parent) for path in paths]
+
+
+def find_highest_record(disks: list[Reader]) -> Write | None:
+    """Return the highest record on `disks` whose blobs all survive, with those blobs."""
+    records = [(record, disk) for disk in disks if (record := read_record(disk))]
+    for record, disk in sorted(records, key=lambda entry: entry[0].get_position(), reverse=True):
+        blobs = {}
+        for digest in record.list_blob_digests():
+            copies = (read_blob(source, digest) for source in (disk, *disks))
+            if (blob := next((copy for copy in copies if copy is not None), None)) is not None:
+                blobs[digest] = blob
+        if len(blobs) == len(record.list_blob_digests()):
+            return Write(record, blobs)
+    return None
+
+
+def read_versions(disks: list[Reader]) -> Iterator[StoredVersion]:
+    """Yield every version in order. Raise JobError after the last if one has no copy left."""
+    highest = find_highest_record(disks)
+    recorded = {
+        info.number: StoredVersion(
+            info, highest.blobs[info.digest], highest.blobs[info.manifest_digest]
+        )
+        for info in (highest.record.round.versions if highest else ())
+        if highest
+    }
+    disks, number, missing = list(disks), 0, []
+    while True:
+        version = _find_archived(disks, number) or recorded.get(number)
+        if version:
+            yield version
+        elif number < max(recorded, default=0):
+            missing.append(number)
+        else:
+            break
+        number += 1
+    if missing or number == 0:
+        raise JobError(f"no satellite's disk holds an intact copy of versions {missing or [0]}")
+
+
+def format_manifest(version: StoredVersion) -> bytes:
+    """Return the JSON manifest of `version`, as `versions/` holds it."""
+    info = version.info
+    manifest = {
+        "version": info.number,
+        "digest": info.digest.hex(),
+        "parent_digest": info.parent_digest.hex() or None,
+        "time_s": to_seconds(info.closed_us),
+        "contributions": [
+            {
+                "id": format_contribution_id(entry.relay, entry.base_version),
+                "relay": f"relay-{entry.relay}",
+                "base_version": entry.base_version,
+                "weight": entry.weight,
+                "payload_digest": entry.payload_digest.hex(),
+                "clip_count": entry.clip_count,
+            }
+            for entry in decode_manifest(version.manifest)
+        ],
+    }
+    return msgspec.json.encode(manifest) + b"\n"
+
+
+def write_version(directory: Path, version: StoredVersion) -> None:
+    stem = format_version_stem(version.info.number)
+    write_atomically(directory / f"{stem}.safetensors", version.file, sync=True)
+    write_atomically(directory / f"{stem}.json", format_manifest(version), sync=True)
+
+
+def recover_versions(run_directory: Path, output_directory: Path) -> int:
+    """Write every version that the satellites' disks hold, and return their count."""
+    if not (run_directory / "nodes").is_dir():
+        raise InputError(f"{run_directory} is not a run directory: it has no nodes/")
+    if output_directory.exists() and (
+        output_directory.is_file() or any(output_directory.iterdir())
+    ):
+        raise InputError(f"the output directory {output_directory} exists and is not empty")
+    output_directory.mkdir(parents=True, exist_ok=True)
+    version_count = 0
+    for version in read_versions(list_satellite_disks(run_directory)):
+        write_version(output_directory, version)
+        version_count += 1
+    return version_count
+
+
+def _find_archived(disks: list[Reader], number: int) -> StoredVersion | None:
+    """Search `disks`, and move the one that has the version to the front for the next search."""
+    for index, disk in enumerate(disks):
+        if version := read_version(disk, read_archived_info(disk, number)):
+            disks.insert(0, disks.pop(index))
+            return version
+    return None

@@ -1,0 +1,1 @@
+"""The path between a relay and the aggregator: gateways, uploads and submission."""

@@ -1,0 +1,267 @@
+"""The gateway role: fair admission of the relays under this satellite.
+
+Whole transfers are granted in the admission policy's order, and only a little ahead of the
+shared budget, so that a relay that asks later but has waited longer can still go first. A
+transfer that cannot finish within the pass is granted in part and resumes at the next gateway.
+
+When the uplink is the bottleneck, downloads are held back until the upload that will follow can
+be taken. A relay that must wait then waits before it trains, and trains on a later version.
+"""
+
+import heapq
+from collections import deque
+from dataclasses import dataclass, field
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.access.submitter import Submitter
+from orbitsplit.protocol.consensus.record import VersionInfo
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.network import Network
+from orbitsplit.protocol.policies import AdmissionRequest, rank_option
+from orbitsplit.protocol.timing import RATE_MARGIN
+from orbitsplit.units import compute_transmission_us, to_seconds
+
+CACHED_VERSION_COUNT = 2
+
+
+@dataclass(order=True, slots=True)
+class WaitingRelay:
+    rank: tuple[float, int]
+    node: int = field(compare=False)
+    request: m.DownloadRequest | m.UploadRequest = field(compare=False)
+    arrived_us: int = field(compare=False)
+    kbit_s: float = field(compare=False)
+    pass_end_us: int = field(compare=False)
+
+
+class Budget:
+    """One direction's shared rate, booked in order."""
+
+    def __init__(self, context: NodeContext, kbit_s: float) -> None:
+        self._context = context
+        self.kbit_s = kbit_s
+        self.booked_until_us = 0
+        self.waiting: dict[int, WaitingRelay] = {}
+
+    def is_full(self) -> bool:
+        return self.booked_until_us - self._context.now_us > self._context.timing.tick_us // 2
+
+    def get_refill_us(self) -> int:
+        """Return when to grant again, early enough that the link does not fall idle."""
+        return self.booked_until_us - self._context.timing.tick_us // 4
+
+    def book_transfer(self, relay: WaitingRelay, byte_count: int) -> tuple[int, int]:
+        """Book as much of `byte_count` as fits the pass. Return that count and when it ends."""
+        timing = self._context.timing
+        start_us = max(self.booked_until_us, self._context.now_us)
+        available_us = relay.pass_end_us - start_us - 2 * timing.link_timeout_us
+        kbit_s = min(relay.kbit_s, self.kbit_s) * RATE_MARGIN
+        if compute_transmission_us(byte_count, kbit_s) > available_us:
+            if available_us < timing.tick_us // 2:
+                return 0, start_us
+            byte_count = int(available_us * kbit_s / 8000)
+        self.booked_until_us = start_us + compute_transmission_us(byte_count, self.kbit_s)
+        return byte_count, start_us + compute_transmission_us(byte_count, kbit_s)
+
+
+class Gateway:
+    def __init__(self, context: NodeContext, network: Network, submitter: Submitter) -> None:
+        self._context = context
+        self._network = network
+        self._submitter = submitter
+        self._environment = environment = context.environment
+        self._uplink = Budget(context, environment.scenario.links.satellite_uplink_kbit_s)
+        self._downlink = Budget(context, environment.scenario.links.satellite_downlink_kbit_s)
+        self._upload_us = compute_transmission_us(
+            environment.learner.update_byte_count, self._uplink.kbit_s
+        )
+        self._versions: dict[int, tuple[VersionInfo, bytes]] = {}
+        self._latest_version = -1
+        self._current_until_us = 0  # until then, the aggregator has no later version
+        self._next_query_us = 0
+        self._is_query_unanswered = False
+        self._downloads: dict[int, tuple[WaitingRelay, int]] = {}  # in progress, with their end
+        self._expected_uploads_us: deque[int] = deque()  # from relays that are training
+
+    def handle_message(self, node: int, message: m.RelayMessage) -> None:
+        context = self._context
+        previous = self._uplink.waiting.pop(node, None) or self._downlink.waiting.pop(node, None)
+        match message:
+            case m.DownloadRequest():
+                download, end_us = self._downloads.get(node, (None, 0))
+                if not (download and download.request == message and context.now_us < end_us):
+                    self._add_request(self._downlink, node, message, previous)
+            case m.UploadRequest():
+                self._add_request(self._uplink, node, message, previous)
+            case m.UploadPart() if message.assembler == context.node:
+                self._submitter.assemble_part(message)
+            case m.UploadPart():
+                self._network.send(message.assembler, message, "upload")
+            case m.Submission():
+                self._submitter.submit_request(message.header.relay, message)
+            case m.BootQuery():
+                self._submitter.submit_request(message.relay, message)
+
+    def handle_undelivered(self, node: int, message: m.GatewayMessage) -> None:
+        """Let a relay whose download was lost ask again at once. It repeats anything else."""
+        if isinstance(message, m.VersionPart):
+            self._downloads.pop(node, None)
+
+    def handle_replies(self, replies: m.Replies) -> None:
+        context, plan = self._context, self._environment.plan
+        for reply in replies.replies:
+            relay = reply.relay if isinstance(reply, m.BootReply) else reply.outcome.relay
+            node = plan.satellite_count + relay
+            if self._submitter.complete_request(reply) and plan.get_contact(
+                context.node, node, context.now_us
+            ):
+                context.send(node, reply)
+
+    def handle_version(self, reply: m.VersionReply) -> None:
+        number = reply.info.number
+        self._is_query_unanswered = False
+        if reply.file is not None and number > self._latest_version:
+            self._latest_version, self._current_until_us, self._next_query_us = number, 0, 0
+            self._versions[number] = (reply.info, reply.file)
+            for old_number in sorted(self._versions)[:-CACHED_VERSION_COUNT]:
+                del self._versions[old_number]
+        if number == self._latest_version:
+            self._current_until_us = max(self._current_until_us, reply.current_until_us)
+        self._context.set_timer(self._serve_relays, self._context.now_us)
+
+    def restart_version_query(self) -> None:
+        """Ask a new aggregator again, because it has not inherited this gateway's query."""
+        self._next_query_us, self._is_query_unanswered = 0, False
+        if self._downlink.waiting or self._uplink.waiting:
+            self._context.set_timer(self._serve_relays, self._context.now_us)
+
+    def _add_request(
+        self,
+        budget: Budget,
+        node: int,
+        request: m.DownloadRequest | m.UploadRequest,
+        previous: WaitingRelay | None,
+    ) -> None:
+        context, environment = self._context, self._environment
+        is_upload = isinstance(request, m.UploadRequest)
+        link = (node, context.node) if is_upload else (context.node, node)
+        contact = environment.plan.get_contact(*link, context.now_us)
+        if contact is None:
+            return
+        is_repeat = (
+            previous and previous.request == request and previous.pass_end_us == contact.end_us
+        )
+        arrived_us = previous.arrived_us if previous and is_repeat else context.now_us
+        relay = node - environment.plan.satellite_count
+        size = (
+            environment.learner.update_byte_count
+            if is_upload
+            else len(environment.learner.initial_version)
+        )
+        option = AdmissionRequest(
+            relay,
+            int(environment.relays.region_index[relay]),
+            "upload" if is_upload else "download",
+            to_seconds(arrived_us),
+            to_seconds(request.last_served_us),
+            contact.kbit_s,
+            size - request.offset,
+        )
+        rank = rank_option(environment.policies.admission, option)
+        budget.waiting[node] = WaitingRelay(
+            rank, node, request, arrived_us, contact.kbit_s, contact.end_us
+        )
+        context.set_timer(self._serve_relays, context.now_us)
+
+    def _serve_relays(self) -> None:
+        context = self._context
+        needs_version = False
+        for budget in (self._uplink, self._downlink):
+            queue = [] if budget.is_full() else list(budget.waiting.values())
+            heapq.heapify(queue)
+            while queue and not budget.is_full():
+                relay = heapq.heappop(queue)
+                request = relay.request
+                if relay.pass_end_us <= context.now_us:
+                    del budget.waiting[relay.node]
+                elif not self._has_version_for(request):
+                    needs_version = True
+                elif isinstance(request, m.UploadRequest):
+                    self._grant_upload(relay, request)
+                elif self._is_uplink_oversubscribed():
+                    context.advance_timer(
+                        self._serve_relays, context.now_us + context.timing.tick_us // 2
+                    )
+                    break
+                else:
+                    self._start_download(relay, request)
+            if budget.waiting and budget.is_full():
+                context.advance_timer(self._serve_relays, budget.get_refill_us())
+        if needs_version:
+            self._query_version()
+
+    def _has_version_for(self, request: m.DownloadRequest | m.UploadRequest) -> bool:
+        now_us = self._context.now_us
+        if isinstance(request, m.UploadRequest):
+            return now_us < max(self._current_until_us, request.fresh_until_us)
+        return now_us < self._current_until_us and self._latest_version >= request.minimum_version
+
+    def _query_version(self) -> None:
+        context = self._context
+        if context.now_us >= self._next_query_us:
+            if self._is_query_unanswered:
+                self._submitter.search_aggregator()
+            self._is_query_unanswered = True
+            self._next_query_us = (
+                context.now_us + context.timing.round_trip_us + context.timing.tick_us
+            )
+            self._submitter.send_message(m.VersionQuery(self._latest_version))
+        context.advance_timer(self._serve_relays, self._next_query_us)
+
+    def _grant_upload(self, relay: WaitingRelay, request: m.UploadRequest) -> None:
+        header = request.header
+        del self._uplink.waiting[relay.node]
+        max_staleness = self._environment.scenario.round.max_staleness_versions
+        if self._latest_version - header.base_version > max_staleness:
+            # Only the aggregator refuses, but it needs no payload for that.
+            self._context.count_branch("stale_before_upload")
+            self._submitter.submit_request(header.relay, m.Submission(header, None))
+            return
+        byte_count, finish_us = self._uplink.book_transfer(
+            relay, header.byte_count - request.offset
+        )
+        if byte_count:
+            self._context.send(
+                relay.node,
+                m.UploadGrant(header.payload_digest, request.offset, byte_count, finish_us),
+            )
+
+    def _is_uplink_oversubscribed(self) -> bool:
+        if not self._environment.policies.is_just_in_time:
+            return False
+        now_us, timing, expected = (
+            self._context.now_us,
+            self._context.timing,
+            self._expected_uploads_us,
+        )
+        while expected and expected[0] <= now_us:
+            expected.popleft()
+        backlog_us = max(self._uplink.booked_until_us - now_us, 0)
+        backlog_us += (len(expected) + len(self._uplink.waiting)) * self._upload_us
+        return backlog_us > timing.training_us + 4 * timing.tick_us
+
+    def _start_download(self, relay: WaitingRelay, request: m.DownloadRequest) -> None:
+        del self._downlink.waiting[relay.node]
+        number, offset = self._latest_version, 0
+        if (
+            request.partial_version in self._versions
+            and request.partial_version >= request.minimum_version
+        ):
+            number, offset = request.partial_version, request.offset
+        info, file = self._versions[number]
+        byte_count, finish_us = self._downlink.book_transfer(relay, len(file) - offset)
+        if byte_count:
+            self._downloads[relay.node] = (relay, finish_us + self._context.timing.link_timeout_us)
+            self._expected_uploads_us.append(finish_us + self._context.timing.training_us)
+            part = m.VersionPart(info, len(file), offset, file[offset : offset + byte_count])
+            self._context.send(relay.node, part, "version")

@@ -1,0 +1,1 @@
+"""The aggregator: the open round, its close, replies and the archive."""

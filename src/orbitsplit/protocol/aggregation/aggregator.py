@@ -1,0 +1,264 @@
+"""The aggregator role: it merges contributions and writes the record, one write at a time.
+
+Nothing leaves it before a quorum has stored the record that implies it. `responder.py` holds
+the replies until then.
+"""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from orbitsplit.protocol.aggregation.archive import ArchiveIndex
+from orbitsplit.protocol.aggregation.closing import RoundSchedule
+from orbitsplit.protocol.aggregation.ledger import Ledger
+from orbitsplit.protocol.aggregation.responder import Responder
+from orbitsplit.protocol.consensus.election import Campaign
+from orbitsplit.protocol.consensus.membership import propose_members
+from orbitsplit.protocol.consensus.peers import PeerMonitor
+from orbitsplit.protocol.consensus.record import Member, Record
+from orbitsplit.protocol.consensus.replication import Replicator
+from orbitsplit.protocol.consensus.succession import Succession
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.messages import (
+    Announcement,
+    ArchiveStatus,
+    BootQuery,
+    Handoff,
+    ReplicaStatus,
+    Retire,
+    Submission,
+    Write,
+)
+from orbitsplit.protocol.network import Network
+from orbitsplit.protocol.observations import CommitStarted, WriteObserved
+from orbitsplit.records.events import HandoffStarted, ReplicasChanged, TermStarted
+from orbitsplit.units import NEVER_US
+
+
+class Aggregator:
+    def __init__(
+        self,
+        context: NodeContext,
+        network: Network,
+        campaign: Campaign,
+        step_down: Callable[[], None],
+    ) -> None:
+        environment, adopted = context.environment, campaign.record
+        self.term = campaign.prepare.term
+        self._context = context
+        self._network = network
+        self._step_down = step_down
+        self._cause = campaign.cause
+        self._started_us = context.now_us
+        self._monitor = PeerMonitor(context, network)
+        self._ledger = Ledger(
+            adopted.round,
+            campaign.blobs,
+            environment.learner.merger,
+            environment.scenario.round.max_staleness_versions,
+        )
+        others = [member for member in adopted.list_voters() if member.satellite != context.node]
+        self._replicator = Replicator(context, network, self._monitor, adopted, others)
+        self._archive = ArchiveIndex(context, network, self._monitor, adopted)
+        self._succession = Succession(context, self._monitor, campaign.handoff)
+        self._schedule = RoundSchedule(environment)
+        self.responder = Responder(context, network, self._ledger, self._schedule)
+        self._is_writing = False
+        self._is_dirty = False  # the ledger, or a nonce, needs a write
+        self._has_flushed_for_handoff = False
+        # The adopted record is written back under this term before anything else.
+        self._write_record(
+            replace(
+                adopted, term=self.term, sequence=0, anchor_region=self._succession.anchor_region
+            )
+        )
+
+    def cancel_timers(self) -> None:
+        self._context.cancel_timers(self._handle_tick, self._advance_round)
+
+    def handle_submission(self, gateway: int, submission: Submission) -> None:
+        if submission.header.base_version > self._ledger.get_latest().number:
+            # Only a later term can have committed that version.
+            self._context.count_branch("deposed_aggregator_sees_later_base")
+            self._step_down()
+            return
+        was_empty = not self._ledger.manifest
+        self._is_dirty |= self._ledger.apply_submission(submission)
+        self.responder.add_request(gateway, submission.header)
+        if was_empty and self._ledger.manifest:
+            self._schedule.record_first_merge(self._ledger.get_latest(), self._context.now_us)
+            self._advance_round()
+        if not self._is_dirty and not self._is_writing:
+            self.responder.reply_immediately()
+
+    def handle_boot_query(self, gateway: int, query: BootQuery) -> None:
+        # Only a write that begins now proves that this aggregator's latest version is the latest.
+        self._is_dirty = True
+        self.responder.add_request(gateway, query)
+
+    def handle_replica_status(self, source: int, status: ReplicaStatus) -> None:
+        if status.promised_term > self.term:
+            self._context.count_branch("stale_aggregator_rejected")
+            self._step_down()
+            return
+        self._monitor.record_reply(source, status.incarnation)
+        self._replicator.handle_status(source, status)
+        if self._is_writing and self._replicator.has_quorum():
+            self._confirm_write()
+        self._advance_round()
+
+    def handle_archive_status(self, source: int, status: ArchiveStatus) -> None:
+        self._archive.handle_status(source, status, self._ledger.get_latest().number + 1)
+
+    def _handle_tick(self) -> None:
+        context, record = self._context, self._replicator.record
+        timeout_us = 2 * context.timing.failure_timeout_us
+        responsive = [
+            member
+            for member in record.list_voters()
+            if self._monitor.get_silence_us(member, self._started_us) < timeout_us
+        ]
+        if not record.has_quorum(responsive):
+            context.count_branch("aggregator_lost_quorum")
+            self._step_down()
+            return
+        if confirmed := self.responder.confirmed:
+            self._archive.poll_holders(confirmed)
+        has_new_holders = record.holders != tuple(self._archive.holders.values())
+        if not self._is_writing and (self._is_dirty or has_new_holders):
+            self._write_changes(record.members)
+        else:
+            self._replicator.send_heartbeat()
+            context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
+            self._advance_round()
+
+    def _advance_round(self) -> None:
+        """Begin the write or handoff that cannot wait for the next tick, if there is one."""
+        if self._is_writing:
+            return
+        context, record, succession = self._context, self._replicator.record, self._succession
+        if record.old_members:
+            self._write_changes(record.members)
+            return
+        if context.now_us >= self._get_close_us():
+            context.emit_observation(CommitStarted(context.now_us, context.node))
+            self._ledger.close_round(context.now_us)
+            self._write_changes(record.members)
+            return
+        succession.update_successor()
+        successor = succession.successor.satellite if succession.successor else None
+        members = propose_members(context.node, successor, record.members, self._monitor)
+        if members is not None and members != record.members:
+            self._write_changes(members, old_members=record.members)
+            return
+        handoff_us = succession.get_handoff_us()
+        if context.now_us >= handoff_us and members is not None:
+            if self._is_dirty and not self._has_flushed_for_handoff:
+                self._has_flushed_for_handoff = True
+                self._write_changes(record.members)
+                return
+            self._offer_handoff(record)
+        context.set_timer(
+            self._advance_round,
+            min(self._get_close_us(), handoff_us if handoff_us > context.now_us else NEVER_US),
+        )
+
+    def _get_close_us(self) -> int:
+        if not self._ledger.manifest:
+            return NEVER_US
+        context = self._context
+        close_us = self._schedule.get_close_us(self._ledger.get_latest())
+        if not context.environment.scenario.round.handoff and not self._has_flushed_for_handoff:
+            close_us = min(close_us, self._succession.get_handoff_us())
+        return close_us
+
+    def _offer_handoff(self, record: Record) -> None:
+        context, succession = self._context, self._succession
+        if successor := succession.successor:
+            succession.record_offer()
+            count = len(self._ledger.manifest)
+            context.emit_observation(
+                HandoffStarted(
+                    context.now_us, context.node, successor.satellite, succession.sets_at_us, count
+                )
+            )
+            open_sum = record.round.open_sum_digest
+            blobs = self.responder.confirmed_blobs
+            write = Write(record, {open_sum: blobs[open_sum]} if open_sum else {})
+            self._network.send(
+                successor.satellite, Handoff(write, successor.region, successor.end_us), "handoff"
+            )
+
+    def _write_changes(
+        self, members: tuple[Member, ...], old_members: tuple[Member, ...] = ()
+    ) -> None:
+        previous, archive = self._replicator.record, self._archive
+        self._ledger.drop_versions(archive.count_archived())
+        self._is_dirty = False
+        self.responder.prepare_replies()
+        self._write_record(
+            replace(
+                previous,
+                sequence=previous.sequence + 1,
+                members=members,
+                old_members=old_members,
+                round=self._ledger.export_state(),
+                holders=tuple(archive.holders.values()),
+                former_holders=archive.former_holders,
+            )
+        )
+
+    def _write_record(self, record: Record) -> None:
+        context = self._context
+        self._is_writing = True
+        self._replicator.start_write(record, self._ledger.retain_blobs(record.list_blob_digests()))
+        self._report_write(record)
+        context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
+
+    def _confirm_write(self) -> None:
+        context, record, responder = self._context, self._replicator.record, self.responder
+        previous, responder.confirmed = responder.confirmed, record
+        responder.confirmed_blobs = self._replicator.blobs
+        self._is_writing = False
+        self._report_write(record)
+        replicas = tuple(member.satellite for member in record.members)
+        if previous is None:
+            succession = self._succession
+            context.emit_observation(
+                TermStarted(
+                    context.now_us,
+                    context.node,
+                    self._cause,
+                    succession.anchor_region,
+                    succession.sets_at_us,
+                )
+            )
+            self._network.multicast(
+                range(context.environment.plan.satellite_count), Announcement(self.term, replicas)
+            )
+        elif previous.old_members:
+            context.emit_observation(ReplicasChanged(context.now_us, list(replicas)))
+            retired = {member.satellite for member in previous.old_members}.difference(replicas)
+            self._network.multicast(retired, Retire(record.get_position()))
+        if previous is None or previous.round.versions[-1] != record.round.versions[-1]:
+            version = responder.publish_version(record)
+            self._archive.poll_holders(record, version if previous else None)
+        responder.release_prepared_replies()
+        if not self._is_dirty:
+            responder.reply_immediately()
+
+    def _report_write(self, record: Record) -> None:
+        latest = record.round.versions[-1]
+        self._context.emit_observation(
+            WriteObserved(
+                self._context.now_us,
+                record.get_position(),
+                not self._is_writing,
+                record.members,
+                record.old_members,
+                record.holders,
+                latest.number,
+                len(self._ledger.manifest),
+                self._schedule.get_close_us(latest),
+            )
+        )

@@ -1,0 +1,163 @@
+"""The aggregator's working copy of the round: exactly-once merging and the commit.
+
+A relay has one contribution outstanding, and its base versions only rise. So one outcome per
+relay decides every request: an equal base repeats it, and a lower base is superseded.
+"""
+
+import numpy as np
+
+from orbitsplit.learning.merge import Merger
+from orbitsplit.protocol.consensus.record import (
+    ManifestEntry,
+    Outcome,
+    RoundState,
+    VersionInfo,
+    compute_digest,
+    decode_manifest,
+    decode_outcomes,
+    encode,
+)
+from orbitsplit.protocol.messages import BootQuery, BootReply, ContributionHeader, Submission
+
+SUPERSEDED = "superseded"
+DUPLICATE = "duplicate"
+UNKNOWN = "unknown"  # not an outcome: the aggregator has not received the payload
+
+
+def create_first_round(version_file: bytes, state: bytes) -> tuple[RoundState, dict[bytes, bytes]]:
+    """Return the round that holds version 0, with its blobs."""
+    empty = encode([])
+    info = VersionInfo(0, compute_digest(version_file), b"", compute_digest(empty), 0)
+    blobs = {compute_digest(blob): blob for blob in (version_file, state, empty)}
+    return RoundState((info,), compute_digest(state), b"", b"", empty, empty), blobs
+
+
+class Ledger:
+    def __init__(
+        self, state: RoundState, blobs: dict[bytes, bytes], merger: Merger, max_staleness: int
+    ) -> None:
+        self._merger = merger
+        self._max_staleness = max_staleness
+        self._blobs = dict(blobs)
+        self.versions = list(state.versions)
+        self._state_digest = state.state_digest
+        self._merged_sum_digest = state.merged_sum_digest
+        self._sum_digest: bytes | None = state.open_sum_digest  # None: the sum has changed
+        self._sum = merger.create_sum()
+        if state.open_sum_digest:
+            self._sum += np.frombuffer(blobs[state.open_sum_digest], dtype=np.int64)
+        self.manifest = decode_manifest(state.open_manifest)
+        self._outcomes = {outcome.relay: outcome for outcome in decode_outcomes(state.outcomes)}
+
+    def get_latest(self) -> VersionInfo:
+        return self.versions[-1]
+
+    def apply_submission(self, submission: Submission) -> bool:
+        """Merge or refuse a new contribution. Return whether the round's state changed.
+
+        Its base version must not be after the latest one.
+        """
+        header, payload = submission.header, submission.payload
+        recorded = self._outcomes.get(header.relay)
+        if recorded and header.base_version <= recorded.base_version:
+            return False
+        latest = self.get_latest().number
+        staleness = latest - header.base_version
+        reason = header.defect or ("stale" if staleness > self._max_staleness else None)
+        if reason is None:
+            if payload is None or compute_digest(payload) != header.payload_digest:
+                return False
+            weight = self._merger.get_weight(header.clip_count, staleness)
+            reason = "zero_weight" if weight <= 0 else self._merger.check_payload(payload)
+            if reason is None:
+                self._merger.add_payload(self._sum, payload, weight)
+                self._sum_digest = None
+                self.manifest.append(
+                    ManifestEntry(
+                        header.relay,
+                        header.base_version,
+                        weight,
+                        header.payload_digest,
+                        header.clip_count,
+                    )
+                )
+        self._outcomes[header.relay] = Outcome(
+            header.relay,
+            header.base_version,
+            header.payload_digest,
+            None if reason else latest + 1,
+            reason,
+        )
+        return True
+
+    def get_outcome(self, header: ContributionHeader) -> Outcome:
+        recorded = self._outcomes.get(header.relay)
+        if recorded is None or header.base_version > recorded.base_version:
+            reason = UNKNOWN
+        elif header.base_version < recorded.base_version:
+            reason = SUPERSEDED
+        elif header.payload_digest != recorded.payload_digest:
+            reason = DUPLICATE
+        else:
+            return recorded
+        return Outcome(header.relay, header.base_version, header.payload_digest, None, reason)
+
+    def answer_boot_query(self, query: BootQuery) -> BootReply:
+        recorded = self._outcomes.get(query.relay)
+        base_version = recorded.base_version if recorded else -1
+        return BootReply(query.relay, query.nonce, self.get_latest().number, base_version)
+
+    def close_round(self, now_us: int) -> None:
+        """Turn the open round, which must hold a contribution, into the next version."""
+        parent = self.get_latest()
+        manifest = sorted(self.manifest, key=lambda entry: (entry.relay, entry.base_version))
+        self._merged_sum_digest = self._save_sum()
+        file, state = self._merger.commit(
+            self._blobs[parent.digest],
+            self._blobs[self._state_digest],
+            self._sum,
+            sum(entry.weight for entry in manifest),
+            len(manifest),
+            parent.number + 1,
+        )
+        self._state_digest = self._add_blob(state)
+        self.versions.append(
+            VersionInfo(
+                parent.number + 1,
+                self._add_blob(file),
+                parent.digest,
+                self._add_blob(encode(manifest)),
+                now_us,
+            )
+        )
+        self._sum, self._sum_digest, self.manifest = self._merger.create_sum(), b"", []
+
+    def drop_versions(self, archived_count: int) -> None:
+        """Forget the versions below `archived_count`, except the latest."""
+        while len(self.versions) > 1 and self.versions[0].number < archived_count:
+            del self.versions[0]
+
+    def export_state(self) -> RoundState:
+        return RoundState(
+            tuple(self.versions),
+            self._state_digest,
+            self._merged_sum_digest,
+            self._save_sum(),
+            encode(self.manifest),
+            encode(list(self._outcomes.values())),
+        )
+
+    def retain_blobs(self, digests: list[bytes]) -> dict[bytes, bytes]:
+        """Return the blobs with `digests`, and forget all others."""
+        self._blobs = {digest: self._blobs[digest] for digest in digests}
+        return dict(self._blobs)
+
+    def _save_sum(self) -> bytes:
+        if self._sum_digest is None:
+            self._sum_digest = self._add_blob(self._sum.tobytes())
+        return self._sum_digest
+
+    def _add_blob(self, blob: bytes) -> bytes:
+        digest = compute_digest(blob)
+        self._blobs[digest] = blob
+        return digest

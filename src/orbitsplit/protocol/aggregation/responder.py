@@ -1,0 +1,140 @@
+"""The aggregator's replies to gateways: outcomes, nonces and versions.
+
+Replies are computed when a write begins and released when that write is confirmed; versions are
+served from the confirmed record only. So a deposed aggregator can say nothing that a later one
+contradicts.
+"""
+
+from orbitsplit.protocol.aggregation.closing import RoundSchedule
+from orbitsplit.protocol.aggregation.ledger import Ledger
+from orbitsplit.protocol.consensus.record import Record, VersionInfo
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.messages import (
+    BootQuery,
+    BootReply,
+    ContributionHeader,
+    OutcomeReply,
+    Replies,
+    VersionQuery,
+    VersionReply,
+)
+from orbitsplit.protocol.network import Network
+from orbitsplit.protocol.observations import OutcomesReleased, VersionPublished
+from orbitsplit.protocol.stored import StoredVersion
+from orbitsplit.records.events import DEFECTS
+
+RepliesByGateway = dict[int, list[OutcomeReply | BootReply]]
+
+
+class Responder:
+    def __init__(
+        self, context: NodeContext, network: Network, ledger: Ledger, schedule: RoundSchedule
+    ) -> None:
+        self._context = context
+        self._network = network
+        self._ledger = ledger
+        self._schedule = schedule
+        self.confirmed: Record | None = None  # the last record of this term that a quorum stored
+        self.confirmed_blobs: dict[bytes, bytes] = {}
+        self._requests: list[tuple[int, ContributionHeader | BootQuery]] = []
+        self._unconfirmed_replies: RepliesByGateway = {}
+        self._subscribers: set[int] = set()
+
+    def add_request(self, gateway: int, request: ContributionHeader | BootQuery) -> None:
+        self._requests.append((gateway, request))
+
+    def prepare_replies(self) -> None:
+        """Answer the queued requests from the ledger state that the next write will hold."""
+        self._unconfirmed_replies = self._answer_requests()
+
+    def release_prepared_replies(self) -> None:
+        replies, self._unconfirmed_replies = self._unconfirmed_replies, {}
+        self._release_replies(replies)
+
+    def reply_immediately(self) -> None:
+        """Answer the queued requests. The ledger must equal the confirmed record."""
+        self._release_replies(self._answer_requests())
+
+    def handle_version_query(self, gateway: int, query: VersionQuery) -> None:
+        if self.confirmed is None:
+            return
+        info = self.confirmed.round.versions[-1]
+        has_latest = query.known_version >= info.number
+        if has_latest:
+            self._subscribers.add(gateway)
+        self._send_version(info, [gateway], includes_file=not has_latest)
+
+    def get_version(self, number: int) -> StoredVersion | None:
+        """Return version `number` if the confirmed record still holds it."""
+        for info in self.confirmed.round.versions if self.confirmed else ():
+            if info.number == number:
+                return self._load_version(info)
+        return None
+
+    def publish_version(self, confirmed: Record) -> StoredVersion:
+        """Announce the latest version of `confirmed` as committed, and return it."""
+        context, state, blobs = self._context, confirmed.round, self.confirmed_blobs
+        version = self._load_version(state.versions[-1])
+        merged_sum = blobs.get(state.merged_sum_digest, b"")
+        context.emit_observation(
+            VersionPublished(
+                context.now_us, context.node, version, merged_sum, blobs[state.state_digest]
+            )
+        )
+        subscribers, self._subscribers = self._subscribers, set()
+        self._send_version(version.info, sorted(subscribers), includes_file=True)
+        return version
+
+    def _load_version(self, info: VersionInfo) -> StoredVersion:
+        blobs = self.confirmed_blobs
+        return StoredVersion(info, blobs[info.digest], blobs[info.manifest_digest])
+
+    def _send_version(self, info: VersionInfo, gateways: list[int], includes_file: bool) -> None:
+        context = self._context
+        current_until_us = context.now_us + context.timing.round_trip_us + context.timing.tick_us
+        close_us = self._schedule.get_earliest_close_us(info)
+        if context.environment.scenario.round.handoff and context.now_us < close_us:
+            current_until_us = close_us
+        file = self.confirmed_blobs[info.digest] if includes_file else None
+        self._network.multicast(
+            gateways, VersionReply(info, file, current_until_us), "version" if file else "control"
+        )
+
+    def _answer_requests(self) -> RepliesByGateway:
+        replies: RepliesByGateway = {}
+        for gateway, request in dict.fromkeys(self._requests):
+            replies.setdefault(gateway, []).append(
+                self._ledger.answer_boot_query(request)
+                if isinstance(request, BootQuery)
+                else self._create_outcome_reply(request)
+            )
+        self._requests = []
+        return replies
+
+    def _create_outcome_reply(self, header: ContributionHeader) -> OutcomeReply:
+        latest = self._ledger.get_latest()
+        is_current = header.base_version == latest.number
+        next_version_us = self._schedule.get_earliest_close_us(latest) if is_current else 0
+        outcome, minimum_version = self._ledger.get_outcome(header), latest.number
+        is_in_open_round = outcome.version == latest.number + 1
+        if is_in_open_round and self._schedule.is_close_imminent(latest, self._context.now_us):
+            minimum_version += 1  # a relay that trains cannot receive the version that is due
+        return OutcomeReply(outcome, minimum_version, next_version_us)
+
+    def _release_replies(self, replies: RepliesByGateway) -> None:
+        outcomes = []
+        for gateway, batch in replies.items():
+            self._network.send(gateway, Replies(tuple(batch)))
+            outcomes += [reply.outcome for reply in batch if isinstance(reply, OutcomeReply)]
+        if outcomes:
+            acknowledged_count = sum(outcome.version is not None for outcome in outcomes)
+            defects = tuple(
+                (outcome.relay, outcome.base_version)
+                for outcome in outcomes
+                if outcome.reason in DEFECTS
+            )
+            self._context.emit_observation(
+                OutcomesReleased(
+                    self._context.now_us, self._context.node, acknowledged_count, defects
+                )
+            )

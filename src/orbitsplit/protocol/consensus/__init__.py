@@ -1,0 +1,1 @@
+"""The replicated record: writes, elections, membership and succession."""

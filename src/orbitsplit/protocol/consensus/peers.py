@@ -1,0 +1,106 @@
+"""What an aggregator knows of other satellites' health, and how it picks among them."""
+
+from collections.abc import Collection
+
+from orbitsplit.protocol.consensus.record import Member, get_domain
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.messages import Probe
+from orbitsplit.protocol.network import Network
+
+
+class PeerMonitor:
+    """Tracks which satellites answer. Silence is the only evidence of a failure."""
+
+    def __init__(self, context: NodeContext, network: Network) -> None:
+        self._context = context
+        self._network = network
+        self._incarnations = {context.node: context.incarnation}
+        self._heard_us: dict[int, int] = {}
+        self._asked_us: dict[int, int] = {}  # the first request since the last reply
+        self._probed_us: dict[int, int] = {}
+        self._suspected_until_us: dict[int, int] = {}
+        self._by_distance: list[int] = []
+
+    def record_request(self, satellite: int) -> None:
+        self._asked_us.setdefault(satellite, self._context.now_us)
+
+    def record_reply(self, satellite: int, incarnation: int) -> None:
+        if incarnation >= self._incarnations.get(satellite, -1):
+            self._incarnations[satellite] = incarnation
+            self._heard_us[satellite] = self._context.now_us
+            self._asked_us.pop(satellite, None)
+            self._suspected_until_us.pop(satellite, None)
+
+    def suspect_satellite(self, satellite: int) -> None:
+        self._asked_us.pop(satellite, None)
+        self._suspected_until_us[satellite] = (
+            self._context.now_us + self._context.timing.suspicion_us
+        )
+
+    def is_suspected(self, satellite: int) -> bool:
+        context = self._context
+        if satellite == context.node:
+            return False
+        if (
+            context.now_us - self._asked_us.get(satellite, context.now_us)
+            >= context.timing.failure_timeout_us
+        ):
+            self.suspect_satellite(satellite)
+        return self._suspected_until_us.get(satellite, 0) > context.now_us
+
+    def has_restarted(self, member: Member) -> bool:
+        return self._incarnations.get(member.satellite, -1) > member.incarnation
+
+    def get_silence_us(self, member: Member, since_us: int) -> int:
+        heard_us = (
+            since_us
+            if self.has_restarted(member)
+            else self._heard_us.get(member.satellite, since_us)
+        )
+        return self._context.now_us - heard_us
+
+    def probe_member(self, satellite: int) -> Member | None:
+        """Return the incarnation of `satellite` if it replied recently. Otherwise send a Probe."""
+        context = self._context
+        heard_us = self._heard_us.get(satellite)
+        is_recent = (
+            heard_us is not None and context.now_us - heard_us < context.timing.failure_timeout_us
+        )
+        if is_recent or satellite == context.node:
+            return Member(satellite, self._incarnations[satellite])
+        if (
+            self._probed_us.get(satellite, -context.timing.round_trip_us)
+            + context.timing.round_trip_us
+            <= context.now_us
+        ):
+            self._probed_us[satellite] = context.now_us
+            self.record_request(satellite)
+            self._network.send(satellite, Probe())
+        return None
+
+    def fill_domains(self, chosen: list[int], preferred: Collection[int], count: int) -> list[int]:
+        """Extend `chosen` to at most `count` unsuspected satellites, one per domain if possible.
+
+        `preferred` satellites go first, and then the nearest.
+        """
+        chosen = list(chosen)
+
+        def add_satellites(candidates: Collection[int], needs_free_domain: bool) -> None:
+            for satellite in candidates:
+                if len(chosen) == count:
+                    return
+                is_taken = any(get_domain(satellite) == get_domain(other) for other in chosen)
+                if satellite in chosen or (needs_free_domain and is_taken):
+                    continue
+                if not self.is_suspected(satellite):
+                    chosen.append(satellite)
+
+        add_satellites(preferred, needs_free_domain=True)
+        if len(chosen) < count:
+            self._by_distance = self._by_distance or [
+                *self._network.list_by_distance(),
+                self._context.node,
+            ]
+            add_satellites(self._by_distance, needs_free_domain=True)
+            add_satellites([*preferred, *self._by_distance], needs_free_domain=False)
+        return chosen

@@ -1,0 +1,119 @@
+"""The replica role: it promises terms and stores records.
+
+Promises live in memory only. That is safe because a restarted satellite is a different member,
+which counts in no quorum until a membership change readmits it. The disk matters for a cold
+start and for `recover`.
+"""
+
+from collections.abc import Iterable
+
+from orbitsplit.protocol.consensus.record import (
+    NO_POSITION,
+    NO_TERM,
+    RECORD_KEY,
+    Member,
+    Position,
+    Record,
+    Term,
+    encode,
+    prefix_digest,
+)
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.messages import Prepare, Promise, ReplicaStatus, Write
+from orbitsplit.protocol.observations import CorruptionDetected
+from orbitsplit.protocol.stored import format_blob_key, format_version_key, read_blob, read_record
+
+
+class Replica:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self.member = Member(context.node, context.incarnation)
+        self.record: Record | None = None  # what this incarnation stored
+        self._disk_record = read_record(context.read)
+        # An earlier incarnation's record is never served, but nothing lower may replace it.
+        self.promised_term = self._disk_record.term if self._disk_record else NO_TERM
+        self.last_contact_us = context.now_us  # with an aggregator or a candidate
+        self.silence_timeout_us = context.timing.failure_timeout_us  # counted from that contact
+
+    def get_position(self) -> Position:
+        return self.record.get_position() if self.record else NO_POSITION
+
+    def get_status(self, is_missing_blobs: bool = False) -> ReplicaStatus:
+        return ReplicaStatus(
+            self.member.incarnation, self.promised_term, self.get_position(), is_missing_blobs
+        )
+
+    def read_blobs(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
+        """Return the intact blobs with `digests`, for a takeover.
+
+        If a blob of this replica's record is corrupt, the satellite asks to be restarted.
+        Otherwise every candidate could adopt that record, and wait for the blob for ever.
+        """
+        context, blobs = self._context, {}
+        for digest in digests:
+            if (blob := read_blob(context.read, digest)) is not None:
+                blobs[digest] = blob
+            elif self.record and digest in self.record.list_blob_digests():
+                context.count_branch("corrupt_blob_found")
+                context.emit_observation(CorruptionDetected(context.now_us, context.node))
+                break
+        return blobs
+
+    def accept_term(self, term: Term) -> bool:
+        """Promise to ignore terms below `term`, unless a higher one was promised."""
+        if term < self.promised_term:
+            return False
+        self.promised_term = term
+        self.last_contact_us = self._context.now_us
+        self.silence_timeout_us = self._context.timing.failure_timeout_us
+        return True
+
+    def handle_prepare(self, prepare: Prepare, is_aggregator: bool) -> Promise:
+        if prepare.is_pre_vote:
+            silence_us = self._context.now_us - self.last_contact_us
+            timeout_us = self.silence_timeout_us * 3 // 4
+            is_granted = not is_aggregator and (self.record is None or silence_us >= timeout_us)
+        else:
+            is_new_term = prepare.term > self.promised_term
+            is_granted = self.accept_term(prepare.term)
+            if is_new_term:  # a candidate writes as soon as it is elected, not at a tick
+                self.silence_timeout_us = min(
+                    self.silence_timeout_us, self._context.timing.campaign_timeout_us
+                )
+        return Promise(
+            prepare.term,
+            prepare.is_pre_vote,
+            is_granted,
+            self.member.incarnation,
+            self.promised_term,
+            self.record,
+        )
+
+    def handle_write(self, write: Write) -> ReplicaStatus:
+        record = write.record
+        if self.member not in record.list_voters() or not self.accept_term(record.term):
+            return self.get_status()
+        if self._disk_record and record.get_position() <= self._disk_record.get_position():
+            return self.get_status()
+        # A blob that an earlier write stored is read again, because it may be corrupt by now.
+        omitted = [digest for digest in record.list_blob_digests() if digest not in write.blobs]
+        if any(read_blob(self._context.read, digest) is None for digest in omitted):
+            return self.get_status(is_missing_blobs=True)
+        for digest, blob in write.blobs.items():
+            self._context.store_value(format_blob_key(digest), blob)
+        self._delete_unused_blobs(record)
+        self._context.store_value(RECORD_KEY, prefix_digest(encode(record)))
+        self.record = self._disk_record = record
+        return self.get_status()
+
+    def _delete_unused_blobs(self, record: Record) -> None:
+        if self._disk_record is None:
+            return
+        used = set(record.list_blob_digests())
+        for version in self._disk_record.round.versions:
+            digests = {version.digest, version.manifest_digest}
+            if not digests <= used and self._context.read(format_version_key(version.number)):
+                used |= digests  # the archive on this disk holds them too
+        for digest in self._disk_record.list_blob_digests():
+            if digest not in used:
+                self._context.delete_value(format_blob_key(digest))

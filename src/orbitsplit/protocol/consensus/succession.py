@@ -1,0 +1,104 @@
+"""When an aggregator sets, and which satellite receives the handoff."""
+
+from orbitsplit.contacts.plan import RegionPass
+from orbitsplit.protocol.consensus.peers import PeerMonitor
+from orbitsplit.protocol.consensus.record import get_domain
+from orbitsplit.protocol.context import Environment, NodeContext
+from orbitsplit.protocol.messages import Handoff
+from orbitsplit.protocol.observations import SuccessorChosen
+from orbitsplit.protocol.policies import SuccessorCandidate, rank_option
+from orbitsplit.units import NEVER_US, SECOND_US, to_seconds
+
+NO_REGION = -1
+SUCCESSOR_SEARCH_US = 4 * 3600 * SECOND_US  # within the blocks that a contact plan retains
+
+
+def rank_passes(environment: Environment, time_us: int) -> list[RegionPass]:
+    """Return the passes that could follow an aggregator that sets at `time_us`, best first."""
+    timing = environment.timing
+
+    def get_rank(entry: RegionPass) -> tuple[float, int]:
+        start_us = max(entry.start_us, time_us)
+        candidate = SuccessorCandidate(
+            entry.satellite,
+            entry.region,
+            entry.relay_count,
+            to_seconds(start_us - time_us),
+            to_seconds(entry.end_us - start_us),
+        )
+        return rank_option(environment.policies.successor, candidate)
+
+    passes = environment.plan.list_region_passes(time_us, time_us + timing.pass_window_us)
+    # A successor needs the time to arrange its own handoff.
+    return sorted(
+        (entry for entry in passes if entry.end_us > time_us + timing.handoff_lead_us), key=get_rank
+    )
+
+
+class Succession:
+    def __init__(self, context: NodeContext, monitor: PeerMonitor, handoff: Handoff | None) -> None:
+        self._context = context
+        self._monitor = monitor
+        self.successor: RegionPass | None = None
+        self._offered_us: int | None = None
+        if handoff:
+            self.anchor_region, self.sets_at_us = handoff.anchor_region, handoff.sets_at_us
+        else:
+            now_us = context.now_us
+            passes = context.environment.plan.list_region_passes(now_us, now_us + 1)
+            own = [
+                (entry.end_us, entry.region) for entry in passes if entry.satellite == context.node
+            ]
+            self.sets_at_us, self.anchor_region = max(own, default=(now_us, NO_REGION))
+
+    def update_successor(self) -> None:
+        """Choose a successor if there is none, or if it is silent or did not take over."""
+        context, timing = self._context, self._context.timing
+        now_us = context.now_us
+        if self.successor and now_us >= self._get_offer_expiry_us():
+            context.count_branch("successor_did_not_take_over")
+            self._monitor.suspect_satellite(self.successor.satellite)
+        if self.successor and not (
+            self._monitor.is_suspected(self.successor.satellite) or self.successor.end_us <= now_us
+        ):
+            return
+        self.successor = self._offered_us = None
+        if self.sets_at_us - now_us > 3 * timing.pass_window_us:
+            return
+        candidates = self._list_candidates(max(self.sets_at_us, now_us))
+        # Both are replicas during the handoff, and a replica set takes one from each domain.
+        candidates.sort(key=lambda entry: get_domain(entry.satellite) == get_domain(context.node))
+        if candidates:
+            self.successor = candidates[0]
+            context.emit_observation(
+                SuccessorChosen(now_us, context.node, self.successor.satellite)
+            )
+
+    def get_handoff_us(self) -> int:
+        """Return when the successor must be sent the Handoff; NEVER_US if none is waiting."""
+        if self.successor is None or self._offered_us is not None:
+            return NEVER_US
+        return self.sets_at_us - self._context.timing.handoff_lead_us
+
+    def record_offer(self) -> None:
+        self._offered_us = self._context.now_us
+
+    def _list_candidates(self, time_us: int) -> list[RegionPass]:
+        """Return the usable passes of the first pass window from `time_us` on that has any."""
+        context = self._context
+        for start_us in range(
+            time_us, time_us + SUCCESSOR_SEARCH_US, context.timing.pass_window_us
+        ):
+            if candidates := [
+                entry
+                for entry in rank_passes(context.environment, start_us)
+                if entry.satellite != context.node
+                and not self._monitor.is_suspected(entry.satellite)
+            ]:
+                return candidates
+        return []
+
+    def _get_offer_expiry_us(self) -> int:
+        if self._offered_us is None:
+            return NEVER_US
+        return self._offered_us + 2 * self._context.timing.round_trip_us

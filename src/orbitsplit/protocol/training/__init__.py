@@ -1,0 +1,1 @@
+"""Split training between a relay and its sensors."""

@@ -1,1 +1,0 @@
-"""The clock, link model, transport, storage, supervisor and fault injection."""

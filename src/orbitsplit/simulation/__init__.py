@@ -1,0 +1,1 @@
+"""The deterministic simulation: clock, cells, link model and scenario faults."""

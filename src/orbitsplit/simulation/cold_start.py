@@ -1,0 +1,113 @@
+"""A cold start: the coordinator installs a record under a new epoch while no node runs.
+
+Nodes never do this themselves, because a retired replica set that did would fork the history.
+"""
+
+from collections.abc import Callable, Iterable
+
+from msgspec.structs import replace
+
+from orbitsplit.errors import JobError
+from orbitsplit.protocol.aggregation.ledger import DUPLICATE, create_first_round
+from orbitsplit.protocol.consensus.record import (
+    NO_TERM,
+    REPLICA_COUNT,
+    Member,
+    Record,
+    Term,
+    decode_outcomes,
+    get_domain,
+)
+from orbitsplit.protocol.consensus.succession import NO_REGION, rank_passes
+from orbitsplit.protocol.messages import Write
+from orbitsplit.protocol.stored import StoredVersion
+from orbitsplit.records.events import (
+    ContributionAcknowledged,
+    ContributionRefused,
+    ReaderAdopted,
+    RelayAdopted,
+    Row,
+)
+from orbitsplit.records.names import format_contribution_id
+from orbitsplit.simulation.world import World
+
+UNRECORDED_MESSAGE = "a client saw {}, which no surviving satellite's disk records"
+
+
+def create_first_write(world: World) -> Write:
+    state, blobs = create_first_round(
+        world.learner.initial_version, world.learner.merger.initial_state
+    )
+    return Write(Record(NO_TERM, 0, (), (), NO_REGION, state, (), ()), blobs)
+
+
+def assign_epoch(world: World, write: Write, now_us: int, satellites: list[int]) -> Write:
+    """Return `write` for a new replica set among `satellites`, which all boot at `now_us`."""
+    available = set(satellites)
+    risen = [
+        entry.satellite for entry in rank_passes(world, now_us) if entry.satellite in available
+    ]
+    for first in dict.fromkeys(risen + satellites):
+        routes = world.router.find_routes(first, available - {first}, now_us, 0)
+        if len(routes) >= REPLICA_COUNT - 1:
+            break
+    else:
+        raise JobError(
+            f"no {REPLICA_COUNT} running satellites can reach each other over crosslinks, so no "
+            "round can be replicated; `orbitsplit plan` shows the crosslinks' reach"
+        )
+    nearest = [
+        first,
+        *sorted(routes, key=lambda satellite: (routes[satellite].arrival_us, satellite)),
+    ]
+    by_domain = {get_domain(satellite): satellite for satellite in reversed(nearest)}
+    chosen = list(dict.fromkeys([*by_domain.values(), *nearest]))[:REPLICA_COUNT]
+    incarnation = now_us // 1000
+    record = replace(
+        write.record,
+        term=Term(incarnation, 0, first, incarnation),
+        sequence=0,
+        members=tuple(Member(satellite, incarnation) for satellite in sorted(chosen)),
+        old_members=(),
+    )
+    return Write(record, write.blobs)
+
+
+def check_against_history(record: Record, history: Iterable[Row]) -> None:
+    """Raise JobError if `record` lacks a version or an outcome that a client has seen."""
+    latest = record.round.versions[-1]
+    outcomes = {outcome.relay: outcome for outcome in decode_outcomes(record.round.outcomes)}
+    for row in history:
+        if isinstance(row, ReaderAdopted | RelayAdopted):
+            if row.version < latest.number or (row.version, row.digest) == (
+                latest.number,
+                latest.digest,
+            ):
+                continue
+            subject = f"version {row.version}"
+        elif isinstance(row, ContributionAcknowledged) or (
+            isinstance(row, ContributionRefused) and row.reason != DUPLICATE
+        ):
+            outcome = outcomes.get(row.relay)
+            seen = (row.base_version, row.payload_digest, getattr(row, "version", None))
+            if outcome and (
+                outcome.base_version > row.base_version
+                or (outcome.base_version, outcome.payload_digest, outcome.version) == seen
+            ):
+                continue
+            subject = f"the outcome of {format_contribution_id(row.relay, row.base_version)}"
+        else:
+            continue
+        raise JobError(UNRECORDED_MESSAGE.format(subject))
+
+
+def check_latest_version(write: Write, is_conflicting: Callable[[StoredVersion], bool]) -> None:
+    """Raise JobError if the latest version of `write` lost its number to another commit.
+
+    A deposed aggregator's unconfirmed version can have the same weights as the committed one.
+    """
+    info = write.record.round.versions[-1]
+    if is_conflicting(
+        StoredVersion(info, write.blobs[info.digest], write.blobs[info.manifest_digest])
+    ):
+        raise JobError(UNRECORDED_MESSAGE.format(f"version {info.number}"))

@@ -1,0 +1,74 @@
+"""The end of a job: after training stops, every contribution needs an outcome and every copy a holder."""
+
+from collections.abc import Iterator
+
+from orbitsplit.protocol.consensus.record import ARCHIVE_COPY_COUNT, Member
+from orbitsplit.simulation.progress import Progress
+from orbitsplit.simulation.supervisor import Supervisor
+from orbitsplit.simulation.world import World
+from orbitsplit.units import NEVER_US, SECOND_US, to_microseconds
+
+REPAIR_WINDOW_COUNT = 6  # how long the end of a job waits for lost copies to be rebuilt
+# A drain continues beyond stop.max_commit_gap_s, in steps, for a relay in a coverage gap.
+DRAIN_EXTENSION_US = 3600 * SECOND_US
+MAX_DRAIN_US = 48 * DRAIN_EXTENSION_US
+
+
+class Drain:
+    def __init__(self, world: World, progress: Progress, supervisor: Supervisor) -> None:
+        self._world = world
+        self._progress = progress
+        self._supervisor = supervisor
+        self.extended_until_us = 0
+        self._drained_us = NEVER_US
+
+    def is_finished(self, now_us: int, since_us: int) -> bool:
+        """Return whether the job may end. `since_us` is the stop or a later fault's end."""
+        if not self._progress.is_round_empty() or not self._are_relays_drained(now_us, since_us):
+            return False
+        self._drained_us = min(self._drained_us, now_us)
+        return (
+            self._is_repaired()
+            or now_us - self._drained_us > REPAIR_WINDOW_COUNT * self._world.timing.pass_window_us
+        )
+
+    def _are_relays_drained(self, now_us: int, since_us: int) -> bool:
+        """An unreachable relay times out, and its contribution is recorded as lost."""
+        timeout_us = to_microseconds(self._world.scenario.stop.max_commit_gap_s)
+        if now_us <= max(since_us + timeout_us, self.extended_until_us):
+            return next(self._iterate_undrained_nodes(), None) is None
+        if self._is_awaiting_pass(now_us, since_us):
+            self.extended_until_us = now_us + DRAIN_EXTENSION_US
+            return False
+        return True
+
+    def _is_awaiting_pass(self, now_us: int, since_us: int) -> bool:
+        """Return whether an undrained relay has had under 3W of planned contact since `since_us`."""
+        plan, nodes = self._world.plan, list(self._iterate_undrained_nodes())
+        end_us = min(since_us + MAX_DRAIN_US, plan.get_coverage_end_us() or NEVER_US)
+        if not nodes or now_us >= end_us or self._drained_us != NEVER_US:
+            return False
+        contacts = plan.list_ground_contacts(since_us, now_us)
+        durations_us = contacts["end_us"].clip(max=now_us) - contacts["start_us"].clip(since_us)
+        return any(
+            durations_us[contacts["source"] == node].sum() < 3 * plan.pass_window_us
+            for node in nodes
+        )
+
+    def _iterate_undrained_nodes(self) -> Iterator[int]:
+        first_relay, activities = self._world.names.satellite_count, self._progress.relay_activities
+        for relay in range(self._world.names.relay_count):
+            activity = activities.get(relay, "submitting")  # unknown after a resume
+            down_until_us = self._supervisor.down_until_us.get(first_relay + relay)
+            if activity != "idle" and (
+                down_until_us is None or (activity == "submitting" and down_until_us != NEVER_US)
+            ):
+                yield first_relay + relay
+
+    def _is_repaired(self) -> bool:
+        write = self._progress.confirmed
+        if write is None or write.old_members or len(write.holders) < ARCHIVE_COPY_COUNT:
+            return False
+        holders = [Member(holder.satellite, holder.incarnation) for holder in write.holders]
+        is_archived = all(holder.version_count > write.version for holder in write.holders)
+        return is_archived and all(map(self._supervisor.is_alive, [*write.members, *holders]))

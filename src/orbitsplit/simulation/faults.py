@@ -1,0 +1,169 @@
+"""The scenario's faults: when each fires, and on which nodes. No node sees this schedule."""
+
+import heapq
+import math
+import random
+from dataclasses import dataclass
+
+from orbitsplit.protocol import observations as o
+from orbitsplit.protocol.policies import create_generator, draw_sample
+from orbitsplit.records.events import FaultFired, HandoffArrived, HandoffStarted
+from orbitsplit.scenario.sections.control import Fault
+from orbitsplit.simulation.fault_targets import ROLE_TARGETS, list_target_nodes
+from orbitsplit.simulation.progress import Progress
+from orbitsplit.simulation.world import World
+from orbitsplit.units import NEVER_US, round_up, to_microseconds
+
+
+@dataclass
+class FaultState:
+    index: int
+    fault: Fault
+    fixed_nodes: list[int]  # of the targets that are not roles
+    is_on_ground: bool
+    armed_us: int
+    event_count: int = 0  # of the trigger, since it was armed
+    fired_count: int = 0
+
+
+def get_trigger(observation: o.Observation, is_new_version: bool) -> str | None:
+    match observation:
+        case o.RelayObserved(activity="training"):
+            return "training_started"
+        case o.OutcomesReleased() if observation.acknowledged_count:
+            return "acknowledged"
+        case HandoffStarted():
+            return "handoff_started"
+        case HandoffArrived():
+            return "handoff_arrived"
+        case o.CommitStarted():
+            return "commit_started"
+        case o.VersionPublished() if is_new_version:
+            return "version_published"
+    return None
+
+
+class FaultSchedule:
+    def __init__(self, world: World, progress: Progress) -> None:
+        self._world = world
+        self._progress = progress
+        self._slot_us = world.timing.slot_us
+        self._states = []
+        for index, fault in enumerate(world.scenario.faults):
+            targets = [target for target in fault.targets if target not in ROLE_TARGETS]
+            nodes = [
+                node for target in targets for node in list_target_nodes(world, world.names, target)
+            ]
+            is_on_ground = max(nodes, default=0) >= world.names.satellite_count
+            self._states.append(
+                FaultState(index, fault, nodes, is_on_ground, self._to_slot(fault.at_s))
+            )
+        self._pending: list[tuple[int, int, list[int]]] = []  # time, fault index and victims
+
+    def skip_fired(self, rows: list[FaultFired], now_us: int) -> None:
+        """Continue a resumed job, in which the faults of `rows` have fired."""
+        for row in rows:
+            if row.fault_index >= 0:
+                self._states[row.fault_index].fired_count += 1
+        for state in self._states:
+            if state.fired_count:
+                self._rearm_fault(state, now_us)
+
+    def cancel_faults(self) -> None:
+        self._pending.clear()
+        for state in self._states:
+            state.armed_us = NEVER_US
+
+    def get_next_us(self) -> int:
+        times_us = [state.armed_us for state in self._states if state.fault.trigger is None]
+        return min([self._pending[0][0] if self._pending else NEVER_US, *times_us])
+
+    def get_next_ground_us(self) -> int:
+        """Return the earliest time at which a fault could hit a relay or sensor."""
+        times_us = [state.armed_us for state in self._states if state.is_on_ground]
+        times_us += [
+            time_us for time_us, index, _ in self._pending if self._states[index].is_on_ground
+        ]
+        return min(times_us, default=NEVER_US)
+
+    def handle_trigger(self, now_us: int, trigger: str) -> None:
+        for state in self._states:
+            if state.fault.trigger == trigger and state.armed_us <= now_us:
+                state.event_count += 1
+                if state.event_count >= state.fault.occurrence:
+                    self._schedule_fault(state, now_us + self._slot_us)
+
+    def pop_due(self, now_us: int) -> list[FaultFired]:
+        for state in self._states:
+            if state.fault.trigger is None and state.armed_us <= now_us:
+                self._schedule_fault(state, now_us)
+        fired = []
+        while self._pending and self._pending[0][0] <= now_us:
+            _, index, nodes = heapq.heappop(self._pending)
+            state = self._states[index]
+            fault = state.fault
+            state.fired_count += 1
+            end_us = now_us + self._to_slot(fault.duration_s) if fault.duration_s else NEVER_US
+            fired.append(
+                FaultFired(
+                    now_us,
+                    index,
+                    fault.kind,
+                    nodes,
+                    fault.disk,
+                    now_us if fault.kind == "move" else end_us,
+                    fault.rate_factor,
+                )
+            )
+        return fired
+
+    def _schedule_fault(self, state: FaultState, time_us: int) -> None:
+        fault = state.fault
+        generator = create_generator(self._world.scenario.seed, "fault", state.index, time_us)
+        nodes = self._resolve_targets(state, generator)
+        if not nodes:  # no satellite has the role yet
+            state.armed_us = time_us + (0 if fault.trigger else self._to_slot(1))
+            return
+        delay_us = self._to_slot(fault.delay_s + generator.uniform(0, fault.jitter_s))
+        heapq.heappush(self._pending, (time_us + delay_us, state.index, nodes))
+        self._rearm_fault(state, time_us)
+
+    def _rearm_fault(self, state: FaultState, now_us: int) -> None:
+        state.event_count = 0
+        if state.fault.every_s is None:
+            state.armed_us = NEVER_US
+            return
+        period_us = self._to_slot(state.fault.every_s)
+        state.armed_us += (max(now_us - state.armed_us, 0) // period_us + 1) * period_us
+
+    def _resolve_targets(self, state: FaultState, generator: random.Random) -> list[int]:
+        fault, progress = state.fault, self._progress
+        nodes = set(state.fixed_nodes)
+        aggregator = progress.get_aggregator()
+        for role, satellite in (
+            ("aggregator", aggregator),
+            ("successor", progress.get_successor()),
+        ):
+            if role in fault.targets and satellite is not None:
+                nodes.add(satellite)
+        holders = (
+            [holder.satellite for holder in progress.confirmed.holders]
+            if progress.confirmed
+            else []
+        )
+        groups = {
+            "replica": [other for other in progress.list_replicas() if other != aggregator],
+            "archive": holders,
+        }
+        for target in fault.targets:
+            if target in groups:
+                nodes.update(
+                    draw_sample(
+                        generator, [other for other in groups[target] if other not in nodes], 1
+                    )
+                )
+        count = fault.count or math.ceil((fault.fraction or 1) * len(nodes))
+        return draw_sample(generator, sorted(nodes), count)
+
+    def _to_slot(self, seconds: float) -> int:
+        return round_up(to_microseconds(seconds), self._slot_us)

@@ -1,0 +1,69 @@
+"""A client's history log. It outlives the client, so it also records what a crash destroyed."""
+
+from orbitsplit.backends.host_files import HostFiles
+from orbitsplit.protocol.messages import ContributionHeader
+from orbitsplit.records import events
+from orbitsplit.records.events import Row, StepRow
+
+STEP_OUTCOMES = (events.StepApplied, events.StepRefused, events.StepAbandoned)
+CONTRIBUTION_OUTCOMES = (
+    events.ContributionAcknowledged,
+    events.ContributionRefused,
+    events.ContributionLost,
+    events.ContributionSuperseded,
+)
+
+
+def close_contributions(
+    files: HostFiles,
+    name: str,
+    time_us: int,
+    reason: str,
+    retained: ContributionHeader | None = None,
+) -> None:
+    """Record as lost each contribution without an outcome, except the one still on disk.
+
+    The history has no digest of work that was trained but never sent, so that digest is empty.
+    """
+    open_relays: dict[tuple[int, bytes], int] = {}  # by base version and payload digest
+    for row in files.read_log(name):
+        if isinstance(row, events.TrainingFinished) and row.clip_count and reason == "crash":
+            open_relays[row.base_version, b""] = row.relay
+        elif isinstance(row, events.ContributionSent):
+            open_relays.pop((row.base_version, b""), None)
+            open_relays[row.base_version, row.payload_digest] = row.relay
+        elif isinstance(row, CONTRIBUTION_OUTCOMES):
+            open_relays.pop((row.base_version, row.payload_digest), None)
+    if retained:
+        for digest in (retained.payload_digest, b""):
+            open_relays.pop((retained.base_version, digest), None)
+    files.append_log(
+        name,
+        [
+            events.ContributionLost(time_us, relay, base_version, digest, reason)
+            for (base_version, digest), relay in open_relays.items()
+        ],
+    )
+
+
+def close_steps(files: HostFiles, name: str, time_us: int) -> None:
+    """Record as abandoned each open step in a log whose writer was killed."""
+    open_rows: dict[int, StepRow] = {}
+    for row in files.read_log(name):
+        if isinstance(row, events.StepSent):
+            open_rows[row.sensor] = row
+        elif isinstance(row, STEP_OUTCOMES):
+            open_rows.pop(row.sensor, None)
+    rows: list[Row] = [
+        events.StepAbandoned(
+            max(time_us, row.time_us),
+            row.sensor,
+            row.relay,
+            row.attachment,
+            row.base_version,
+            row.step,
+            "crash",
+        )
+        for row in open_rows.values()
+    ]
+    files.append_log(name, rows)

@@ -1,0 +1,254 @@
+"""The link model of one satellite or relay: it turns sends into timed events.
+
+Nothing is queued between slot boundaries, so a satellite's outgoing channels are run one slot
+ahead. Its shared uplink is run one slot behind, because it receives the relays' offers a slot
+after they are made. A finished upload waits in the radio until the satellite next polls it.
+
+The link layer acknowledges each message. A sender whose message was lost, or whose peer is down
+or cut off, notices the missing acknowledgement after a timeout and cannot tell which it was.
+"""
+
+import math
+from collections.abc import Mapping
+
+from orbitsplit.protocol.messages import (
+    TRAFFIC_PRIORITIES,
+    LinkMessage,
+    TrafficKind,
+    measure_message,
+)
+from orbitsplit.protocol.policies import create_generator
+from orbitsplit.records.events import Row, Transmission
+from orbitsplit.simulation.channel import Channel, Completion, Transfer
+from orbitsplit.simulation.conditions import Conditions, LinkQuality, get_link_quality
+from orbitsplit.simulation.control import Delivery, Undelivered, UplinkOffer
+from orbitsplit.simulation.world import World
+from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
+
+AnyEnvelope = Delivery | Undelivered | UplinkOffer
+Send = tuple[int, LinkMessage, TrafficKind]
+
+
+class Links:
+    """The relay's side, and what it shares with the satellite's."""
+
+    def __init__(self, world: World, conditions: Conditions, node: int) -> None:
+        self._world = world
+        self._conditions = conditions
+        self._node = node
+        self._slot_us = world.timing.slot_us
+        self._counter = 0
+        self.envelopes: list[AnyEnvelope] = []
+        self.log: list[Row] = []
+
+    def get_wake_us(self) -> int:
+        return NEVER_US
+
+    def get_backlog(self) -> Mapping[int, int]:
+        return {}
+
+    def receive_offers(self, now_us: int, offers: list[UplinkOffer]) -> None:
+        """Only a satellite has an uplink."""
+
+    def update_rates(self, now_us: int) -> None:
+        """Only a satellite has channels."""
+
+    def transmit_messages(self, now_us: int, sends: list[Send]) -> None:
+        for satellite, message, kind in sends:
+            if factor := self._conditions.get_rate_factor(self._node, satellite):
+                self._counter += 1
+                self.envelopes.append(
+                    UplinkOffer(
+                        now_us + self._slot_us,
+                        self._node,
+                        now_us,
+                        self._counter,
+                        satellite,
+                        self._node,
+                        message,
+                        kind,
+                        factor,
+                    )
+                )
+            else:
+                self._report_undelivered(now_us, self._node, satellite, message)
+
+    def _report_undelivered(
+        self, now_us: int, source: int, destination: int, message: LinkMessage
+    ) -> None:
+        self._counter += 1
+        arrival_us = now_us + self._world.timing.link_timeout_us
+        self.envelopes.append(
+            Undelivered(arrival_us, self._node, now_us, self._counter, source, destination, message)
+        )
+
+
+class SatelliteLinks(Links):
+    def __init__(self, world: World, conditions: Conditions, node: int, boot_us: int) -> None:
+        super().__init__(world, conditions, node)
+        links = world.scenario.links
+        self._generator = create_generator(world.scenario.seed, "links", node, boot_us)
+        self._satellite_count = world.names.satellite_count
+        self._uplink = Channel(links.satellite_uplink_kbit_s, self.log)
+        self._downlink = Channel(links.satellite_downlink_kbit_s, self.log)
+        self._crosslinks: dict[int, Channel] = {}  # only those with a queue
+        self._crosslink_quality = get_link_quality(links, "crosslink")
+        self._region_qualities = [
+            get_link_quality(links, "relay", region) for region in world.relays.region_names
+        ]
+        self._has_contact_faults = bool(
+            links.contact_failure_fraction or links.contact_early_end_fraction
+        )
+
+    def get_wake_us(self) -> int:
+        outgoing_us = self._downlink.next_event_us
+        for channel in self._crosslinks.values():
+            outgoing_us = min(outgoing_us, channel.next_event_us)
+        incoming_us = self._uplink.next_event_us
+        if self._uplink.has_only("upload"):
+            incoming_us = round_up(incoming_us, self._world.timing.poll_us)
+        event_us = min(outgoing_us - self._slot_us, incoming_us)
+        return event_us if event_us < NEVER_US // 2 else NEVER_US
+
+    def get_backlog(self) -> Mapping[int, int]:
+        return {
+            neighbor: channel.estimate_drain_us() for neighbor, channel in self._crosslinks.items()
+        }
+
+    def receive_offers(self, now_us: int, offers: list[UplinkOffer]) -> None:
+        offered_us = now_us - self._slot_us
+        if self._uplink.next_event_us <= offered_us:
+            self._complete_transfers(now_us, self._uplink.advance_time(offered_us))
+        for offer in offers:
+            if offer.arrival_us == now_us:  # an earlier one waited out a pause
+                transfer = self._create_transfer(
+                    offered_us, offer.peer, self._node, offer.message, offer.kind, offer.rate_factor
+                )
+                if transfer is None:
+                    self._report_undelivered(now_us, offer.peer, self._node, offer.message)
+                else:
+                    self._uplink.add_transfer(offered_us, transfer)
+        if self._uplink.next_event_us <= now_us:
+            self._complete_transfers(now_us, self._uplink.advance_time(now_us))
+
+    def update_rates(self, now_us: int) -> None:
+        for channel in (self._uplink, self._downlink, *self._crosslinks.values()):
+            channel.update_rates(now_us, self._conditions.get_rate_factor)
+            self._complete_transfers(now_us, channel.advance_time(now_us))
+        self._remove_empty_channels()
+
+    def transmit_messages(self, now_us: int, sends: list[Send]) -> None:
+        slot_end_us = now_us + self._slot_us
+        free_us: dict[int, int] = {}
+        if len(sends) > 1:
+            sends.sort(key=lambda send: TRAFFIC_PRIORITIES[send[2]])
+        for destination, message, kind in sends:
+            factor = self._conditions.get_rate_factor(self._node, destination)
+            transfer = self._create_transfer(now_us, self._node, destination, message, kind, factor)
+            if transfer is None:
+                self._report_undelivered(now_us, self._node, destination, message)
+                continue
+            if destination >= self._satellite_count:
+                self._downlink.add_transfer(now_us, transfer)
+                continue
+            start_us = free_us.get(destination, now_us)
+            if destination not in self._crosslinks:
+                # Most messages cross an idle link within the slot, and need no queue.
+                finish_us = start_us + compute_transmission_us(
+                    transfer.remaining_bytes, transfer.link_kbit_s
+                )
+                if finish_us < min(slot_end_us, transfer.close_us):
+                    free_us[destination] = finish_us
+                    self.log.append(
+                        Transmission(
+                            start_us,
+                            finish_us,
+                            self._node,
+                            destination,
+                            transfer.remaining_bytes,
+                            kind,
+                        )
+                    )
+                    self._complete_transfers(now_us, [(transfer, finish_us, True)])
+                    continue
+                self._crosslinks[destination] = Channel(math.inf, self.log)
+            self._crosslinks[destination].add_transfer(start_us, transfer)
+        for channel in (self._downlink, *self._crosslinks.values()):
+            if channel.next_event_us <= slot_end_us:
+                self._complete_transfers(now_us, channel.advance_time(slot_end_us))
+        self._remove_empty_channels()
+
+    def _remove_empty_channels(self) -> None:
+        if self._crosslinks:
+            self._crosslinks = {
+                neighbor: channel
+                for neighbor, channel in self._crosslinks.items()
+                if not channel.is_empty()
+            }
+
+    def _get_quality(self, source: int, destination: int) -> LinkQuality:
+        relay = max(source, destination) - self._satellite_count
+        if relay < 0:
+            return self._crosslink_quality
+        return self._region_qualities[int(self._world.relays.region_index[relay])]
+
+    def _create_transfer(
+        self,
+        time_us: int,
+        source: int,
+        destination: int,
+        message: LinkMessage,
+        kind: TrafficKind,
+        factor: float,
+    ) -> Transfer | None:
+        """Return None if the link is closed at `time_us`."""
+        plan = self._world.plan
+        contact = plan.get_contact(source, destination, time_us)
+        if contact is None or not factor:
+            return None
+        close_us = plan.get_real_end_us(contact) if self._has_contact_faults else contact.end_us
+        if close_us <= time_us:
+            return None
+        byte_count = self._get_quality(source, destination).draw_byte_count(
+            self._generator, measure_message(message)
+        )
+        return Transfer(
+            source,
+            destination,
+            message,
+            kind,
+            TRAFFIC_PRIORITIES[kind],
+            byte_count,
+            contact.kbit_s,
+            contact.kbit_s * factor,
+            close_us,
+            contact.delay_us,
+        )
+
+    def _complete_transfers(self, now_us: int, completions: list[Completion]) -> None:
+        for transfer, finish_us, is_complete in completions:
+            source, destination = transfer.source, transfer.destination
+            delays_us = (
+                self._get_quality(source, destination).draw_delays_us(self._generator)
+                if is_complete
+                else []
+            )
+            if not delays_us:
+                self._report_undelivered(now_us, source, destination, transfer.message)
+            is_polled = transfer.kind == "upload" and source >= self._satellite_count
+            period_us = self._world.timing.poll_us if is_polled else self._slot_us
+            for index, delay_us in enumerate(delays_us):
+                arrival_us = round_up(finish_us + transfer.light_us + delay_us, period_us)
+                arrival_us += index * self._slot_us
+                self._counter += 1
+                self.envelopes.append(
+                    Delivery(
+                        arrival_us,
+                        self._node,
+                        now_us,
+                        self._counter,
+                        destination,
+                        source,
+                        transfer.message,
+                    )
+                )

@@ -1,0 +1,62 @@
+"""Fails a job that no longer commits versions, and names the cause."""
+
+from orbitsplit.errors import JobError
+from orbitsplit.simulation.progress import Progress
+from orbitsplit.simulation.supervisor import Supervisor
+from orbitsplit.simulation.world import World
+from orbitsplit.units import to_microseconds, to_seconds
+
+
+class LivenessMonitor:
+    def __init__(self, world: World, progress: Progress, supervisor: Supervisor) -> None:
+        self._world = world
+        self._progress = progress
+        self._supervisor = supervisor
+
+    def check_commit_gap(self, now_us: int, since_us: int, is_stopped: bool) -> None:
+        """Raise JobError on divergence or a timeout. Time before `since_us` does not count."""
+        progress = self._progress
+        gap_us = now_us - max(progress.commit_us, since_us)
+        limit_s = self._world.scenario.stop.max_commit_gap_s
+        has_timed_out = gap_us > to_microseconds(limit_s) + self._world.timing.round_us
+        # A relay trains once per version, so nothing can commit once every relay has diverged.
+        diverged_count = len(progress.diverged_relays)
+        if (
+            diverged_count
+            and (has_timed_out or diverged_count == self._world.names.relay_count)
+            and self._progress.is_round_empty()
+            and not is_stopped
+        ):
+            raise JobError(
+                f"training diverged: all {diverged_count} contributions after version "
+                f"{progress.version} had non-finite or out-of-range values; lower training.learning_rate"
+            )
+        if has_timed_out and not (is_stopped and self._progress.is_round_empty()):
+            cause = f"the round was waiting for {self.describe_wait(now_us, is_stopped)}"
+            end_us = self._world.plan.get_coverage_end_us()
+            if end_us is not None and end_us < now_us:
+                cause = (
+                    f"the contact plan in constellation.path ends at {end_us // 10**6:,} s, "
+                    "with the last contact of a relay"
+                )
+            raise JobError(
+                f"no version committed for stop.max_commit_gap_s = {limit_s:g} s after version "
+                f"{max(progress.version, 0)}; {cause}"
+            )
+
+    def describe_wait(self, now_us: int, is_stopped: bool) -> str:
+        """Return what the round is waiting for, as a noun phrase for a status or an error."""
+        progress, aggregator = self._progress, self._progress.get_aggregator()
+        if (
+            progress.confirmed is None
+            or aggregator is None
+            or self._supervisor.is_unavailable(aggregator)
+        ):
+            return "an aggregator"
+        relays = f"{progress.count_relays('training')} relays training, {progress.count_relays('submitting')} uploading"
+        if is_stopped:
+            return f"the drain ({relays})"
+        if not progress.confirmed.contribution_count:
+            return f"a first contribution ({relays})"
+        remaining_s = max(to_seconds(progress.confirmed.close_us - now_us), 0)
+        return f"the round to close in {remaining_s:.0f} s ({progress.confirmed.contribution_count} merged, {relays})"

@@ -1,0 +1,314 @@
+"""The main loop: it advances the clock, injects faults, and ends the job once it has drained."""
+
+from collections.abc import Iterable
+from operator import itemgetter
+from typing import Protocol
+
+from orbitsplit.backends.fleet import Fleet
+from orbitsplit.backends.recovery import find_highest_record
+from orbitsplit.errors import JobError
+from orbitsplit.protocol import observations as o
+from orbitsplit.protocol.consensus.record import QUORUM_SIZE
+from orbitsplit.protocol.stored import Reader, StoredVersion
+from orbitsplit.records import events
+from orbitsplit.records.events import FaultFired, Row
+from orbitsplit.simulation import control
+from orbitsplit.simulation.cold_start import (
+    assign_epoch,
+    check_against_history,
+    check_latest_version,
+    create_first_write,
+)
+from orbitsplit.simulation.drain import Drain
+from orbitsplit.simulation.faults import FaultSchedule, get_trigger
+from orbitsplit.simulation.liveness import LivenessMonitor
+from orbitsplit.simulation.progress import Progress
+from orbitsplit.simulation.supervisor import Supervisor
+from orbitsplit.simulation.world import World
+from orbitsplit.units import NEVER_US, round_up, to_microseconds
+
+UNPLANNED = -1
+MAX_DEATHS_PER_HOST = 25  # between two commits
+LOGGED_OBSERVATIONS = (
+    events.HandoffStarted,
+    events.HandoffArrived,
+    events.TermStarted,
+    events.ReplicasChanged,
+)
+
+
+class Experimenter(Protocol):
+    """The owner of a simulation: it stores the results and decides when training stops."""
+
+    def record_event(self, row: Row) -> None: ...
+
+    def save_payload(self, created: o.PayloadCreated) -> None: ...
+
+    def publish_version(self, published: o.VersionPublished) -> str | None:
+        """Take a committed version, possibly again. Return a reason to stop training, if any."""
+
+    def has_conflicting_version(self, version: StoredVersion) -> bool:
+        """Return whether another version was published under the number of `version`."""
+
+    def reserve_time(self, until_us: int) -> None:
+        """Persist a resume time of at least `until_us`."""
+
+    def show_progress(self) -> None:
+        """Called after every slot."""
+
+    def list_disks(self) -> list[Reader]:
+        """Return the satellites' disks. No node is running."""
+
+    def read_history(self) -> Iterable[Row]:
+        """Return the rows of the relays and the reader."""
+
+
+class Simulation:
+    def __init__(self, world: World, fleet: Fleet, experimenter: Experimenter) -> None:
+        self._world = world
+        self._timing = world.timing
+        self._fleet = fleet
+        self._experimenter = experimenter
+        self.progress = Progress()
+        self.supervisor = Supervisor(world, fleet)
+        self.faults = FaultSchedule(world, self.progress)
+        self._liveness = LivenessMonitor(world, self.progress, self.supervisor)
+        self._drain = Drain(world, self.progress, self.supervisor)
+        self.now_us = 0
+        self.stop_reason: str | None = None
+        self._stop_us = NEVER_US  # when the relays receive StopTraining
+        self._is_stopped = False
+        max_time_s = world.scenario.stop.max_time_s
+        self._max_time_us = (
+            round_up(to_microseconds(max_time_s), self._timing.slot_us) if max_time_s else NEVER_US
+        )
+        self._check_us = 0
+        self._cold_start_us = NEVER_US
+        self._fault_end_us = 0  # stalls are counted from here
+        self._seen_faults: set[int] = set()
+        self._death_counts: dict[int, int] = {}
+
+    def start(self, start_us: int, past_events: list[Row]) -> None:
+        """Boot the fleet. `start_us` is above 0 for a resumed job, which has `past_events`."""
+        self.now_us = self._fault_end_us = start_us
+        self._reserve_time()
+        fired = [
+            row
+            for row in past_events
+            if isinstance(row, FaultFired) and row.fault_index != UNPLANNED
+        ]
+        self.faults.skip_fired(fired, start_us)
+        active = [row for row in fired if row.end_us > start_us or row.kind == "move"]
+        for row in active:
+            if row.kind in ("crash", "pause"):
+                self.supervisor.hold_nodes(row.nodes, row.end_us)
+            else:
+                self._apply_fault(row)
+        for event in past_events:
+            if isinstance(event, events.TrainingStopped):
+                self.stop_reason, self._is_stopped, self._stop_us = event.reason, True, start_us
+                self.faults.cancel_faults()
+                self._fleet.apply_commands(start_us, [control.StopTraining()])
+        self._install_record("resume" if start_us else None, ground_boot_us=start_us)
+
+    def run(self) -> None:
+        """Run until training has stopped and the fleet has drained."""
+        while not self._is_finished():
+            self.run_slot()
+        end_us = self.now_us + self._timing.slot_us
+        self._fleet.apply_commands(end_us, [control.EndJob()])
+        while self._replace_dead_hosts():  # a replacement closes what its predecessor left open
+            self._fleet.apply_commands(end_us, [control.EndJob()])
+
+    def run_slot(self) -> None:
+        scheduled_us = min(
+            self.faults.get_next_us(),
+            self.supervisor.get_next_us(),
+            self._cold_start_us,
+            self._check_us,
+            NEVER_US if self._is_stopped else min(self._stop_us, self._max_time_us),
+        )
+        self.now_us = max(min(self._fleet.get_wake_us(), scheduled_us), self.now_us)
+        if self.now_us >= scheduled_us:
+            self._run_scheduled_actions()
+        horizon_us = self.now_us + self._timing.slot_us
+        if self._world.scenario.runtime.cell_lookahead:
+            horizon_us = max(
+                horizon_us,
+                min(self.faults.get_next_ground_us(), self.supervisor.get_next_ground_us()),
+            )
+        observations = self._fleet.run_slot(self.now_us, horizon_us)
+        for _, observation in sorted(observations, key=itemgetter(0)):
+            self._handle_observation(observation)
+        self._replace_dead_hosts()
+        self._experimenter.show_progress()
+
+    def request_stop(self, reason: str) -> None:
+        if self.stop_reason is None:
+            self.stop_reason, self._stop_us = reason, self.now_us + self._timing.slot_us
+
+    def describe_wait(self) -> str:
+        return self._liveness.describe_wait(self.now_us, self._is_stopped)
+
+    def _is_finished(self) -> bool:
+        return self._is_stopped and self._drain.is_finished(
+            self.now_us, max(self._stop_us, self._fault_end_us)
+        )
+
+    def _run_scheduled_actions(self) -> None:
+        now_us = self.now_us
+        if now_us >= self._check_us:
+            self._reserve_time()
+            since_us = max(self._fault_end_us, self._drain.extended_until_us)
+            self._liveness.check_commit_gap(now_us, since_us, self._is_stopped)
+        if not self._is_stopped and now_us >= min(self._stop_us, self._max_time_us):
+            self.stop_reason, self._is_stopped, self._stop_us = (
+                self.stop_reason or "max_time",
+                True,
+                now_us,
+            )
+            self._experimenter.record_event(events.TrainingStopped(now_us, self.stop_reason))
+            self.faults.cancel_faults()
+            self._fleet.apply_commands(now_us, [control.StopTraining()])
+        for row in self.faults.pop_due(now_us):
+            self._experimenter.record_event(row)
+            self._apply_fault(row)
+            if row.end_us != NEVER_US and row.fault_index not in self._seen_faults:
+                self._seen_faults.add(row.fault_index)
+                self._fault_end_us = max(self._fault_end_us, row.end_us)
+        if now_us >= self.supervisor.get_next_us():
+            self.supervisor.end_due_faults(now_us)
+        if now_us >= self._cold_start_us:
+            self._cold_start_us = NEVER_US
+            if self.progress.started is None or self._is_quorum_lost():
+                self._restart_fleet()
+
+    def _apply_fault(self, row: FaultFired) -> None:
+        if row.kind == "crash":
+            self._fleet.kill_processes(row.time_us, row.nodes)
+            self.supervisor.crash_nodes(row.time_us, row.nodes, row.disk, row.end_us)
+            self._schedule_cold_start_if_quorum_lost()
+        elif row.kind == "pause":
+            self.supervisor.pause_nodes(row.time_us, row.nodes, row.end_us)
+        elif row.kind == "move":
+            self._fleet.apply_commands(
+                row.time_us, [control.MoveSensors(control.pack_nodes(row.nodes))]
+            )
+        else:
+            self.supervisor.start_link_fault(
+                row.time_us, row.kind, row.nodes, row.rate_factor, row.end_us
+            )
+
+    def _handle_observation(self, observation: o.Observation) -> None:
+        previous_version = self.progress.version
+        self.progress.handle_observation(observation)
+        if isinstance(observation, LOGGED_OBSERVATIONS):
+            self._experimenter.record_event(observation)
+        elif isinstance(observation, o.PayloadCreated):
+            self._experimenter.save_payload(observation)
+        elif isinstance(observation, o.CorruptionDetected):
+            if observation.satellite not in self.supervisor.down_until_us:
+                self.crash_unplanned([observation.satellite])
+        elif isinstance(observation, o.WriteObserved):
+            self._schedule_cold_start_if_quorum_lost()
+        elif isinstance(observation, o.VersionPublished):
+            self._death_counts.clear()
+            if reason := self._experimenter.publish_version(observation):
+                self.request_stop(reason)
+        if trigger := get_trigger(observation, self.progress.version > max(previous_version, 0)):
+            self.faults.handle_trigger(self.now_us, trigger)
+
+    def _replace_dead_hosts(self) -> bool:
+        """Treat the nodes of each host that died as crashed. Return whether there was one."""
+        time_us = self.now_us + self._timing.slot_us
+        dead_hosts = self._fleet.replace_dead_hosts(time_us)
+        for ranges, disk in dead_hosts:
+            self.crash_unplanned(list(control.unpack_nodes(ranges)), disk)
+        return bool(dead_hosts)
+
+    def crash_unplanned(self, nodes: list[int], disk: str = "intact") -> None:
+        """Restart `nodes`, which failed outside the scenario's schedule."""
+        time_us, names = self.now_us + self._timing.slot_us, self._world.names
+        self._death_counts[nodes[0]] = self._death_counts.get(nodes[0], 0) + 1
+        if self._death_counts[nodes[0]] > MAX_DEATHS_PER_HOST:
+            raise JobError(
+                f"the process of {names.format(nodes[0])} died {MAX_DEATHS_PER_HOST} times without a commit"
+            )
+        ground = [node for node in nodes if node >= names.satellite_count]
+        boot_us = time_us + self._timing.slot_us
+        ground_boot_us = self._get_ground_boot_us(boot_us)
+        self._experimenter.record_event(
+            FaultFired(
+                time_us, UNPLANNED, "crash", nodes, disk, ground_boot_us if ground else boot_us, 0.0
+            )
+        )
+        self.supervisor.crash_nodes(time_us, nodes, disk, boot_us)
+        self.supervisor.hold_nodes(ground, ground_boot_us)
+        self._schedule_cold_start_if_quorum_lost()
+
+    def _get_ground_boot_us(self, time_us: int) -> int:
+        """Return a time after `time_us` that no cell has run ahead to."""
+        return round_up(time_us + self._timing.max_training_us, self._timing.slot_us)
+
+    def _schedule_cold_start_if_quorum_lost(self) -> None:
+        if self._cold_start_us == NEVER_US and self._is_quorum_lost():
+            self._cold_start_us = round_up(
+                self.now_us + self._timing.failure_timeout_us, self._timing.slot_us
+            )
+
+    def _is_quorum_lost(self) -> bool:
+        return any(
+            sum(map(self.supervisor.is_alive, members)) < QUORUM_SIZE
+            for members in self.progress.list_replica_sets()
+        )
+
+    def _restart_fleet(self) -> None:
+        names = self._world.names
+        node_count = names.satellite_count + names.relay_count + names.sensor_count
+        self.supervisor.crash_nodes(self.now_us, range(node_count), "intact", self.now_us)
+        self._install_record("quorum_lost", self._get_ground_boot_us(self.now_us))
+
+    def _install_record(self, reason: str | None, ground_boot_us: int) -> None:
+        world, names, now_us = self._world, self._world.names, self.now_us
+        write = (
+            find_highest_record(self._experimenter.list_disks()) if reason else None
+        ) or create_first_write(world)
+        if reason:
+            self._experimenter.record_event(events.ColdStarted(now_us, reason))
+            check_against_history(write.record, self._experimenter.read_history())
+            check_latest_version(write, self._experimenter.has_conflicting_version)
+        supervisor = self.supervisor
+        supervisor.hold_nodes(range(names.satellite_count), now_us)
+        supervisor.hold_nodes(
+            range(
+                names.satellite_count,
+                names.satellite_count + names.relay_count + names.sensor_count,
+            ),
+            ground_boot_us,
+        )
+        satellites = [
+            satellite
+            for satellite in range(names.satellite_count)
+            if supervisor.down_until_us[satellite] <= now_us
+        ]
+        try:
+            write = assign_epoch(world, write, now_us, satellites)
+        except JobError:
+            # Too few satellites are up. The start waits for the next that returns, if one does.
+            returns_us = [
+                supervisor.down_until_us[satellite] for satellite in range(names.satellite_count)
+            ]
+            next_us = min((time_us for time_us in returns_us if time_us > now_us), default=NEVER_US)
+            if next_us == NEVER_US:
+                raise
+            self._cold_start_us = next_us
+            return
+        self.progress.start_epoch(now_us, write.record)
+        supervisor.end_due_faults(now_us, [control.InstallRecord(write)])
+
+    def _reserve_time(self) -> None:
+        self._check_us = round_up(self.now_us + self._timing.round_us // 2, self._timing.slot_us)
+        self._experimenter.reserve_time(
+            self._get_ground_boot_us(self._check_us) + 2 * self._timing.slot_us
+        )
+        self._world.prepare_until(self.now_us)

@@ -1,0 +1,104 @@
+"""Which host runs which node. No result depends on it."""
+
+import functools
+from dataclasses import dataclass
+
+import numpy as np
+
+from orbitsplit.protocol.consensus.record import DOMAIN_COUNT, get_domain
+from orbitsplit.simulation.control import NodeRanges, pack_nodes
+from orbitsplit.simulation.world import World
+
+MAX_HOST_COUNT = 900  # every host may connect to one process, which must fit 1,024 descriptors
+MIN_SENSOR_GROUP_COUNT = 32
+RELAYS_PER_SENSOR_GROUP = 16
+MIN_HOSTS_FOR_SEPARATE_TIERS = 8
+
+
+def count_sensor_groups(relay_count: int) -> int:
+    return min(
+        relay_count, max(MIN_SENSOR_GROUP_COUNT, min(relay_count // RELAYS_PER_SENSOR_GROUP, 128))
+    )
+
+
+def count_default_processes(satellite_count: int, relay_count: int) -> int:
+    return min(satellite_count + relay_count + count_sensor_groups(relay_count), MAX_HOST_COUNT)
+
+
+@dataclass(frozen=True)
+class Placement:
+    host_count: int
+    node_hosts: list[int]  # of satellites and relays, by node number
+    group_hosts: list[int]
+    sensor_groups: np.ndarray
+
+    @functools.cached_property
+    def _nodes_by_host(self) -> list[list[int]]:
+        nodes: list[list[int]] = [[] for _ in range(self.host_count)]
+        for node, host in enumerate(self.node_hosts):
+            nodes[host].append(node)
+        return nodes
+
+    def list_nodes(self, host: int) -> list[int]:
+        return self._nodes_by_host[host]
+
+    def list_ranges(self, host: int) -> NodeRanges:
+        """Return all nodes of `host`, sensors included."""
+        nodes = list(self.list_nodes(host))
+        for group in self.list_groups(host):
+            nodes += (self.list_members(group) + len(self.node_hosts)).tolist()
+        return pack_nodes(nodes)
+
+    def list_groups(self, host: int) -> list[int]:
+        return [group for group, index in enumerate(self.group_hosts) if index == host]
+
+    def list_members(self, group: int) -> np.ndarray:
+        return np.flatnonzero(self.sensor_groups == group)
+
+
+def assign_satellites(satellite_count: int, host_count: int) -> list[int]:
+    """Return a host for each satellite. With three or more hosts, each has at most two domains."""
+    hosts = []
+    for satellite in range(satellite_count):
+        domain = get_domain(satellite)
+        domain_hosts = range(domain, host_count, DOMAIN_COUNT) or range(
+            domain % host_count, host_count, host_count
+        )
+        hosts.append(domain_hosts[satellite // DOMAIN_COUNT % len(domain_hosts)])
+    return hosts
+
+
+def place_nodes(world: World, process_limit: int) -> Placement:
+    satellite_count, relay_count = world.names.satellite_count, world.names.relay_count
+    group_count = count_sensor_groups(relay_count)
+    host_count = min(process_limit, count_default_processes(satellite_count, relay_count))
+    if host_count < MIN_HOSTS_FOR_SEPARATE_TIERS:
+        satellite_host_count, first_ground_host = min(host_count, satellite_count), 0
+    else:
+        # The clock waits for satellites, so they do not share a process with training.
+        share = host_count * satellite_count // (satellite_count + relay_count + group_count)
+        satellite_host_count = first_ground_host = min(max(share, 3), host_count - 1)
+    ground_count = min(host_count - first_ground_host, relay_count + group_count)
+    if ground_count <= group_count:  # a relay shares the process of its home sensors
+        group_hosts = [group % ground_count for group in range(group_count)]
+        relay_hosts = [group_hosts[relay % group_count] for relay in range(relay_count)]
+    else:
+        relay_host_count = min(relay_count, ground_count - min(group_count, ground_count // 3 or 1))
+        relay_hosts = list(range(relay_count))
+        if relay_host_count < relay_count:  # relays that share a process share sensor hosts too
+            by_group = sorted(range(relay_count), key=lambda relay: relay % group_count)
+            for rank, relay in enumerate(by_group):
+                relay_hosts[relay] = rank * relay_host_count // relay_count
+        group_hosts = [
+            relay_host_count + group % (ground_count - relay_host_count)
+            for group in range(group_count)
+        ]
+    node_hosts = assign_satellites(satellite_count, satellite_host_count)
+    node_hosts += [first_ground_host + host for host in relay_hosts]
+    group_hosts = [first_ground_host + host for host in group_hosts]
+    return create_placement(world, node_hosts, group_hosts)
+
+
+def create_placement(world: World, node_hosts: list[int], group_hosts: list[int]) -> Placement:
+    sensor_groups = world.sensors.home_relay % len(group_hosts)
+    return Placement(max(node_hosts + group_hosts) + 1, node_hosts, group_hosts, sensor_groups)

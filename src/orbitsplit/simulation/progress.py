@@ -1,0 +1,76 @@
+"""What the experimenter knows of a job from the nodes' observations."""
+
+from orbitsplit.protocol import observations as o
+from orbitsplit.protocol.consensus.record import NO_POSITION, Member, Record
+
+
+class Progress:
+    def __init__(self) -> None:
+        self.started: o.WriteObserved | None = None  # the highest write that began
+        self.confirmed: o.WriteObserved | None = None  # the highest that reached a quorum
+        # Those above `confirmed`. A candidate may adopt any of them, not only the highest.
+        self.unconfirmed: list[o.WriteObserved] = []
+        self.relay_activities: dict[int, str] = {}
+        self._successors: dict[int, int] = {}
+        self.version = -1
+        self.commit_us = 0
+        self.diverged_relays: set[int] = set()  # refused for a defect, with `version` as the base
+
+    def handle_observation(self, observation: o.Observation) -> None:
+        match observation:
+            case o.RelayObserved():
+                self.relay_activities[observation.relay] = observation.activity
+            case o.WriteObserved():
+                if observation.position >= (self.started.position if self.started else NO_POSITION):
+                    self.started = observation
+                if observation.is_confirmed and observation.position > (
+                    self.confirmed.position if self.confirmed else NO_POSITION
+                ):
+                    self.confirmed = observation
+                confirmed = self.confirmed.position if self.confirmed else NO_POSITION
+                self.unconfirmed = [
+                    write
+                    for write in (*self.unconfirmed, observation)
+                    if write.position > confirmed
+                ]
+            case o.SuccessorChosen():
+                self._successors[observation.satellite] = observation.successor
+            case o.OutcomesReleased():
+                self.diverged_relays.update(
+                    relay for relay, version in observation.defects if version == self.version
+                )
+            case o.VersionPublished() if observation.version.info.number > self.version:
+                self.version, self.commit_us = observation.version.info.number, observation.time_us
+                self.diverged_relays.clear()
+
+    def start_epoch(self, now_us: int, record: Record) -> None:
+        """Replace the observed writes by `record`, which a start or a cold start installs."""
+        self.confirmed = None
+        self.started = o.WriteObserved(
+            now_us, record.get_position(), False, record.members, (), (), -1, 0, 0
+        )
+        self.unconfirmed = [self.started]
+
+    def is_round_empty(self) -> bool:
+        write = self.confirmed
+        return write is not None and write is self.started and not write.contribution_count
+
+    def list_replica_sets(self) -> list[tuple[Member, ...]]:
+        """Return the replica sets of every write that a candidate could adopt."""
+        writes = [write for write in (*self.unconfirmed, self.confirmed) if write]
+        return [
+            members for write in writes for members in (write.members, write.old_members) if members
+        ]
+
+    def get_aggregator(self) -> int | None:
+        return self.started.position[0].satellite if self.started else None
+
+    def get_successor(self) -> int | None:
+        aggregator = self.get_aggregator()
+        return None if aggregator is None else self._successors.get(aggregator)
+
+    def list_replicas(self) -> list[int]:
+        return [member.satellite for member in self.confirmed.members] if self.confirmed else []
+
+    def count_relays(self, activity: str) -> int:
+        return list(self.relay_activities.values()).count(activity)

@@ -1,0 +1,98 @@
+"""A fixed group of sensors that share a process and a history log."""
+
+from collections import deque
+from collections.abc import Iterable
+
+import numpy as np
+
+from orbitsplit.backends.host_files import HostFiles
+from orbitsplit.protocol.training.sensor import Sensor
+from orbitsplit.protocol.training.steps import Buffer, FromSensor, Invitation, ToSensor
+from orbitsplit.records.events import Row
+from orbitsplit.simulation.control import NodeRanges
+from orbitsplit.simulation.history import close_steps
+from orbitsplit.simulation.world import World
+from orbitsplit.units import NEVER_US
+
+
+class SensorGroup:
+    def __init__(self, world: World, files: HostFiles, index: int, members: np.ndarray) -> None:
+        self._world = world
+        self._files = files
+        self._members = members
+        self._member_nodes = members + world.names.satellite_count + world.names.relay_count
+        self._log_name = f"history/sensors-{index}.log"
+        self._history: list[Row] = []
+        self._boot_us: dict[int, int] = {}  # of the sensors that are up
+        self._sensors: dict[int, Sensor] = {}  # created on first use
+        self._expiries: deque[tuple[int, int]] = deque()
+        self._has_read_log = False
+
+    def select_members(self, nodes: NodeRanges) -> list[int]:
+        bounds = np.searchsorted(self._member_nodes, np.array(nodes).reshape(-1, 2))
+        return [
+            sensor
+            for start, stop in bounds.tolist()
+            for sensor in self._members[start:stop].tolist()
+        ]
+
+    def start_sensors(self, now_us: int, sensors: list[int]) -> None:
+        self._close_inherited_steps(now_us)
+        self._boot_us.update(dict.fromkeys(sensors, now_us))
+
+    def stop_sensors(self, now_us: int, sensors: Iterable[int], reason: str) -> None:
+        self._close_inherited_steps(now_us)
+        is_mobile = self._world.mobility.is_mobile
+        for sensor in sensors:
+            if sensor in self._boot_us and (sensor in self._sensors or is_mobile[sensor]):
+                state = self._get_sensor(sensor)
+                state.advance_time(now_us - 1)
+                state.abandon_step(now_us, reason)
+            self._boot_us.pop(sensor, None)
+            self._sensors.pop(sensor, None)
+        self.write_history()
+
+    def stop_all(self, now_us: int, reason: str) -> None:
+        self.stop_sensors(now_us, list(self._boot_us), reason)
+
+    def prepare_moves(self, now_us: int, sensors: list[int]) -> list[Sensor]:
+        """Bring `sensors` up to the moment before a forced move, and return those that are up."""
+        states = [self._get_sensor(sensor) for sensor in sensors if sensor in self._boot_us]
+        for state in states:
+            state.advance_time(now_us - 1)
+        return states
+
+    def deliver_message(
+        self, time_us: int, sensor: int, message: ToSensor, buffer: Buffer
+    ) -> tuple[FromSensor, Buffer] | None:
+        if time_us < self._boot_us.get(sensor, NEVER_US):
+            return None
+        if isinstance(message, Invitation):
+            self._expiries.append((message.expires_us, sensor))
+        return self._get_sensor(sensor).handle_message(time_us, message, buffer)
+
+    def release_rounds(self, global_us: int) -> None:
+        """Time out the rounds that no cell can still reach, which frees their activations."""
+        safe_us = global_us - self._world.timing.max_training_us - self._world.timing.slot_us
+        while self._expiries and self._expiries[0][0] < safe_us:
+            expires_us, sensor = self._expiries.popleft()
+            if state := self._sensors.get(sensor):
+                state.advance_time(expires_us + 1)
+
+    def write_history(self) -> None:
+        if self._history:
+            self._files.append_log(self._log_name, self._history)
+            self._history.clear()
+
+    def _close_inherited_steps(self, now_us: int) -> None:
+        if not self._has_read_log:
+            self._has_read_log = True
+            close_steps(self._files, self._log_name, now_us)
+
+    def _get_sensor(self, sensor: int) -> Sensor:
+        state = self._sensors.get(sensor)
+        if state is None:
+            state = self._sensors[sensor] = Sensor(
+                self._world, sensor, self._boot_us[sensor], self._history
+            )
+        return state

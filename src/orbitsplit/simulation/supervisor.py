@@ -1,0 +1,98 @@
+"""Which nodes are up: it crashes, pauses and restarts them, and knows their incarnations."""
+
+import heapq
+from collections.abc import Collection, Iterable
+
+from orbitsplit.backends.fleet import Fleet
+from orbitsplit.protocol.consensus.record import Member
+from orbitsplit.simulation import control
+from orbitsplit.simulation.control import Command, pack_nodes
+from orbitsplit.simulation.world import World
+from orbitsplit.units import NEVER_US
+
+
+class Supervisor:
+    def __init__(self, world: World, fleet: Fleet) -> None:
+        self._fleet = fleet
+        self._satellite_count = world.names.satellite_count
+        self.down_until_us: dict[int, int] = {}
+        self._paused_until_us: dict[int, int] = {}
+        self._incarnations: dict[int, int] = {}  # of the satellites that are up
+        self._link_fault_ends: list[tuple[int, int]] = []
+        self._link_fault_count = 0
+        self._next_us = self._next_ground_us = NEVER_US
+
+    def get_next_us(self) -> int:
+        """Return the time of the next restart, or of the end of a pause or link fault."""
+        return self._next_us
+
+    def get_next_ground_us(self) -> int:
+        """Like `get_next_us`, but only for changes that can affect a relay or sensor."""
+        return self._next_ground_us
+
+    def is_alive(self, member: Member) -> bool:
+        return self._incarnations.get(member.satellite) == member.incarnation
+
+    def is_unavailable(self, node: int) -> bool:
+        return node in self.down_until_us or node in self._paused_until_us
+
+    def hold_nodes(self, nodes: Iterable[int], until_us: int) -> None:
+        """Mark `nodes` as not running, and start them at `until_us` at the earliest."""
+        for node in nodes:
+            self.down_until_us[node] = max(until_us, self.down_until_us.get(node, 0))
+            self._paused_until_us.pop(node, None)
+            self._incarnations.pop(node, None)
+        self._update_times()
+
+    def crash_nodes(self, now_us: int, nodes: Collection[int], disk: str, until_us: int) -> None:
+        self.hold_nodes(nodes, until_us)
+        self._fleet.apply_commands(now_us, [control.StopNodes(pack_nodes(nodes), disk)])
+
+    def pause_nodes(self, now_us: int, nodes: Collection[int], until_us: int) -> None:
+        running = [node for node in nodes if node not in self.down_until_us]
+        for node in running:
+            self._paused_until_us[node] = max(until_us, self._paused_until_us.get(node, 0))
+        self._update_times()
+        self._fleet.apply_commands(now_us, [control.SetPaused(pack_nodes(running), is_paused=True)])
+
+    def start_link_fault(
+        self, now_us: int, kind: str, nodes: Collection[int], rate_factor: float, until_us: int
+    ) -> None:
+        self._link_fault_count += 1
+        heapq.heappush(self._link_fault_ends, (until_us, self._link_fault_count))
+        self._update_times()
+        self._fleet.apply_commands(
+            now_us,
+            [control.SetLinkFault(self._link_fault_count, kind, pack_nodes(nodes), rate_factor)],
+        )
+
+    def end_due_faults(self, now_us: int, first_commands: Iterable[Command] = ()) -> None:
+        commands = list(first_commands)
+        while self._link_fault_ends and self._link_fault_ends[0][0] <= now_us:
+            commands.append(
+                control.SetLinkFault(heapq.heappop(self._link_fault_ends)[1], "", [], 1.0)
+            )
+        if resumed := _pop_due(self._paused_until_us, now_us):
+            commands.append(control.SetPaused(pack_nodes(resumed), is_paused=False))
+        if started := _pop_due(self.down_until_us, now_us):
+            self._incarnations.update(
+                (node, now_us // 1000) for node in started if node < self._satellite_count
+            )
+            commands.append(control.StartNodes(pack_nodes(started)))
+        self._update_times()
+        self._fleet.apply_commands(now_us, commands)
+
+    def _update_times(self) -> None:
+        entries = [*self.down_until_us.items(), *self._paused_until_us.items()]
+        link_us = self._link_fault_ends[0][0] if self._link_fault_ends else NEVER_US
+        self._next_us = min([link_us, *(time_us for _, time_us in entries)])
+        self._next_ground_us = min(
+            [link_us, *(time_us for node, time_us in entries if node >= self._satellite_count)]
+        )
+
+
+def _pop_due(times_us: dict[int, int], now_us: int) -> list[int]:
+    due = [node for node, time_us in times_us.items() if time_us <= now_us]
+    for node in due:
+        del times_us[node]
+    return due

@@ -1,0 +1,64 @@
+"""Everything that a job derives from its scenario before any process starts."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from orbitsplit.backends.shared_buffers import BufferArena
+from orbitsplit.contacts.plan import build_contact_plan
+from orbitsplit.contacts.routing import Router
+from orbitsplit.data.datasets import Dataset, load_dataset
+from orbitsplit.data.partition import build_partition
+from orbitsplit.fleet.mobility import Mobility
+from orbitsplit.fleet.relays import build_relays
+from orbitsplit.fleet.sensors import build_sensors
+from orbitsplit.learning.learner import build_learner
+from orbitsplit.protocol.context import Environment
+from orbitsplit.protocol.policies import load_policies
+from orbitsplit.protocol.timing import derive_timing
+from orbitsplit.records.names import NodeNames
+from orbitsplit.scenario import Scenario
+from orbitsplit.simulation.fault_targets import check_fault_targets
+
+
+@dataclass(frozen=True, kw_only=True)
+class World(Environment):
+    dataset: Dataset
+    names: NodeNames
+    arena: BufferArena
+
+    def prepare_until(self, time_us: int) -> None:
+        """Compute the contacts and moves that nodes will look up until some time after `time_us`."""
+        self.plan.prepare_until(time_us + 2 * self.timing.round_us + 5 * self.timing.pass_window_us)
+        self.mobility.prepare_until(time_us + self.timing.round_us + self.timing.max_training_us)
+
+
+def build_world(scenario: Scenario, cache_directory: Path | None = None) -> World:
+    """Build the world of `scenario`. Raise InputError for whatever is wrong in its inputs."""
+    relays = build_relays(scenario)
+    sensors = build_sensors(scenario, relays)
+    plan = build_contact_plan(scenario, relays, cache_directory)
+    dataset = load_dataset(scenario)
+    partition = build_partition(scenario, dataset, relays, sensors)
+    learner = build_learner(scenario, dataset, partition)
+    timing = derive_timing(scenario, plan, sensors, relays.count, learner)
+    world = World(
+        scenario=scenario,
+        timing=timing,
+        plan=plan,
+        router=Router(plan, timing.slot_us),
+        relays=relays,
+        sensors=sensors,
+        mobility=Mobility(scenario, relays, sensors, cache_directory=cache_directory),
+        partition=partition,
+        learner=learner,
+        policies=load_policies(scenario),
+        dataset=dataset,
+        arena=BufferArena(
+            relays.count,
+            scenario.training.sensors_per_round,
+            max(learner.activation_byte_count, learner.front_byte_count),
+        ),
+        names=NodeNames(plan.satellite_count, relays.count, sensors.count),
+    )
+    check_fault_targets(world, world.names)
+    return world

@@ -1,0 +1,112 @@
+"""Large packet bodies bypass the forwarding processes without changing a result."""
+
+import msgspec
+import pytest
+
+import orbitsplit
+from orbitsplit.backends.detached_bodies import MIN_DETACHED_BYTES, DetachedBodies
+from orbitsplit.protocol.messages import BlobReply, Branch, DetachedBody, Packet
+from orbitsplit.simulation.control import Delivery, EnvelopeBatch
+from orbitsplit.simulation.placement import place_nodes
+from orbitsplit.simulation.world import build_world
+
+BODY = BlobReply({b"digest": bytes(MIN_DETACHED_BYTES)})
+
+
+class Hosts:
+    """Five hosts, of which host `i` has satellite `i`. Frames stay in `sent` until delivered."""
+
+    def __init__(self, path, overrides=(), process_limit=5):
+        self.world = build_world(orbitsplit.load_scenario(path, overrides))
+        self.sent, self.accepted = [], []
+        self.bodies = [
+            DetachedBodies(
+                self.world,
+                place_nodes(self.world, process_limit),
+                index,
+                lambda host, frame, _: self.sent.append((host, frame)),
+                self.accepted.append,
+            )
+            for index in range(5)
+        ]
+
+    def send_packet(self, created_us=0):
+        """Send `BODY` on the first hop of the route 0, 1, 2. Return the frames that leave."""
+        route = Branch(1, False, (Branch(2, True, ()),))
+        packet = Packet(0, BODY, "record", MIN_DETACHED_BYTES, route, (), False)
+        self.sent.clear()
+        self.bodies[0].send_frame(
+            1, EnvelopeBatch(7, [Delivery(0, 0, created_us, 1, 1, 0, packet)]), ()
+        )
+        self.bodies[0].flush_bodies()
+        return list(self.sent)
+
+    def deliver_packet(self, batch):
+        packet = batch.envelopes[0].message
+        last_hop = msgspec.structs.replace(packet, branch=packet.branch.children[0])
+        self.bodies[2].receive_batch(EnvelopeBatch(8, [Delivery(0, 1, 0, 1, 2, 1, last_hop)]))
+
+
+@pytest.fixture
+def scenario_path(repository_directory):
+    return repository_directory / "tests/scenarios/tiny.toml"
+
+
+def test_batch_waits_for_its_body(scenario_path):
+    hosts = Hosts(scenario_path)
+    (_, batch), (host, body) = hosts.send_packet()
+    assert isinstance(batch.envelopes[0].message.body, DetachedBody)
+    assert host == 2
+    hosts.deliver_packet(batch)
+    assert hosts.accepted == []
+    hosts.bodies[2].receive_body(body)
+    assert hosts.accepted[0].envelopes[0].message.body == BODY
+
+
+def test_packet_is_lost_if_its_body_died_with_a_process(scenario_path):
+    hosts = Hosts(scenario_path)
+    hosts.deliver_packet(hosts.send_packet(created_us=500)[0][1])
+    hosts.bodies[2].void_bodies(499)
+    assert hosts.accepted == []
+    hosts.bodies[2].void_bodies(500)
+    assert hosts.accepted == [EnvelopeBatch(8, [])]
+
+
+def test_body_outlasts_any_delay_of_its_packet(scenario_path):
+    hosts = Hosts(scenario_path)
+    (_, batch), (_, body) = hosts.send_packet()
+    hosts.bodies[2].receive_body(body)
+    hosts.bodies[2].receive_body(hosts.send_packet(100 * hosts.world.timing.round_us)[1][1])
+    hosts.deliver_packet(batch)
+    assert hosts.accepted[0].envelopes[0].message.body == BODY
+
+
+@pytest.mark.parametrize(
+    ("overrides", "process_limit"), [({"links.duplicate_fraction": 0.1}, 5), ({}, 1000)]
+)
+def test_body_stays_attached_if_it_could_be_duplicated_or_killed(
+    scenario_path, overrides, process_limit
+):
+    [(_, batch)] = Hosts(scenario_path, overrides, process_limit).send_packet()
+    assert batch.envelopes[0].message.body == BODY
+
+
+def test_digest_does_not_depend_on_detached_bodies(scenario_path, tmp_path):
+    overrides = [
+        "model.hidden_units=[96]",
+        "links.loss_fraction=0.05",
+        'faults=[{trigger="acknowledged", occurrence=2, targets=["aggregator"], duration_s=5}]',
+    ]
+    runs = [
+        orbitsplit.run_job(
+            scenario_path,
+            tmp_path / str(count),
+            overrides=overrides,
+            process_limit=count,
+            report=False,
+        )
+        for count in (1, 12)
+    ]
+    assert runs[0].info["update_byte_count"] > MIN_DETACHED_BYTES
+    assert runs[0].summary["final_digest"] == runs[1].summary["final_digest"]
+    assert runs[1].verdict.passed
