@@ -13,6 +13,7 @@ import struct
 from pathlib import Path
 from typing import NamedTuple
 
+from orbitsplit.backends.processes import create_memory_file
 from orbitsplit.contacts.routing import Router
 from orbitsplit.learning.learner import Learner
 from orbitsplit.protocol.policies import load_policies
@@ -30,23 +31,24 @@ class Assignment(NamedTuple):
     world: World
     placement: Placement
     run_directory: Path
+    socket_directory: Path
 
 
 class AssignmentFile:
     """Create it before forking. Writing to it invalidates the assignment that was last read."""
 
     def __init__(self) -> None:
-        self._stream = os.fdopen(os.memfd_create("assignment"), "r+b")
+        self._stream = os.fdopen(create_memory_file("assignment"), "r+b")
 
     def write_assignment(self, assignment: Assignment) -> None:
-        world, placement, run_directory = assignment
+        world, *other_values = assignment
         fields = {
             field.name: getattr(world, field.name)
             for field in dataclasses.fields(world)
             if field.name not in UNPICKLED_FIELDS
         }
         buffers: list[pickle.PickleBuffer] = []
-        data = pickle.dumps((fields, placement, run_directory), 5, buffer_callback=buffers.append)
+        data = pickle.dumps((fields, other_values), 5, buffer_callback=buffers.append)
         lengths = [buffer.raw().nbytes for buffer in buffers]
         padded_lengths = (round_up(length, ALIGNMENT) for length in lengths)
         *offsets, index_offset = itertools.accumulate(padded_lengths, initial=ALIGNMENT)
@@ -64,7 +66,7 @@ class AssignmentFile:
         index_offset, index_length = _HEADER.unpack_from(view)
         data, offsets, lengths = pickle.loads(view[index_offset : index_offset + index_length])
         buffers = [view[offset:][:length] for offset, length in zip(offsets, lengths, strict=True)]
-        fields, placement, run_directory = pickle.loads(data, buffers=buffers)
+        fields, other_values = pickle.loads(data, buffers=buffers)
         scenario, dataset = fields["scenario"], inherited.dataset
         world = World(
             **fields,
@@ -74,4 +76,4 @@ class AssignmentFile:
             router=Router(fields["plan"], fields["timing"].slot_us),
         )
         world.arena.memory = inherited.arena.memory
-        return Assignment(world, placement, run_directory)
+        return Assignment(world, *other_values)

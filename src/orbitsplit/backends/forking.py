@@ -37,8 +37,14 @@ def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, so
     forkers = []
     for first in range(forker_count):
         channel, forker_channel = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        if (forker_pid := os.fork()) == 0:
-            with _exit_afterwards():
+        try:
+            forker_pid = os.fork()
+        except BlockingIOError:  # The process limit, which is reported below.
+            channel.close()
+            forker_channel.close()
+            break
+        if forker_pid == 0:
+            with _exit_afterwards(), contextlib.suppress(BlockingIOError):
                 die_with_parent(parent_pid)
                 _close_descriptors(forker_channel.fileno())
                 for index in indices[first::forker_count]:
@@ -59,7 +65,10 @@ def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, so
         for pid, stream in children.values():
             stream.close()
             kill_child(pid)
-        raise JobError(f"only {len(children)} of {len(indices)} processes could be started")
+        raise JobError(
+            f"only {len(children)} of {len(indices)} processes could be started; raise ulimit -u "
+            "or the cgroup's pids.max, or lower --processes"
+        )
     return [children[index] for index in indices]
 
 

@@ -24,7 +24,6 @@ from orbitsplit.scenario import has_factory
 from orbitsplit.simulation.host import CommandLog
 from orbitsplit.simulation.world import World
 
-SOCKET_DIRECTORY_NAME = "sockets"
 _START_SIGNAL = b"\0"  # no frame from the coordinator to an idle host begins with it
 
 
@@ -98,9 +97,9 @@ def _serve_job(
     assignment: Assignment, command_log: CommandLog, index: int, stream: socket.socket
 ) -> bool:
     """Return whether the coordinator has released this host for another job."""
-    world, placement, run_directory = assignment
-    # A socket's path is limited to 107 bytes, which a run directory's may exceed.
-    descriptor = os.open(run_directory / SOCKET_DIRECTORY_NAME, os.O_PATH)
+    world, placement, run_directory, socket_directory = assignment
+    # A socket's path is limited to 107 bytes, which TMPDIR may exceed.
+    descriptor = os.open(socket_directory, os.O_PATH)
     process = HostProcess(stream)
     process.run(
         world,

@@ -69,7 +69,7 @@ class HostProcess:
                 self._poller.close()
         except DiskLostError:
             return  # To the rest of the fleet, this is a crash like any other.
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             is_expected = isinstance(error, JobError | InputError | OSError)
             self._coordinator.send_frame(
                 control.HostFailure(str(error) if is_expected else traceback.format_exc())

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.backends.transport import Connection, Poller
+from orbitsplit.errors import JobError
 from orbitsplit.protocol.training.steps import Buffer
 from orbitsplit.simulation.control import PeerFrame
 
@@ -76,7 +77,13 @@ class UnixPeers(Peers):
         self._directory = directory
         (directory / str(index)).unlink(missing_ok=True)
         listener = socket.socket(socket.AF_UNIX)
-        listener.bind(str(directory / str(index)))
+        try:
+            listener.bind(str(directory / str(index)))
+        except OSError as error:
+            raise JobError(
+                f"cannot create a Unix socket in {directory.resolve()}: {error.strerror}; "
+                "set TMPDIR to a directory on a local file system"
+            ) from error
         listener.listen(LISTEN_BACKLOG)
         super().__init__(listener, poller, handle_frame, connection_limit)
 

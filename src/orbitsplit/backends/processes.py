@@ -1,4 +1,4 @@
-"""Linux process control: lifetime, reaping and stop detection."""
+"""Linux process control: lifetime, reaping, stop detection and anonymous files."""
 
 import ctypes
 import itertools
@@ -9,7 +9,8 @@ from pathlib import Path
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
-_prctl = ctypes.CDLL(None, use_errno=True).prctl
+_MFD_CLOEXEC = 1
+_libc = ctypes.CDLL(None, use_errno=True)
 _own_pid = 0
 _parent_pid = 0
 
@@ -41,10 +42,25 @@ def is_process_stopped(pid: int) -> bool:
     return stat.rpartition(b") ")[2].startswith(b"T")
 
 
+def create_memory_file(name: str) -> int:
+    """Return the descriptor of an anonymous file in memory.
+
+    Interpreters built against an old glibc, as conda's and uv's are, lack `os.memfd_create`.
+    """
+    descriptor: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise _create_libc_error(f"memfd_create({name!r})")
+    return descriptor
+
+
 def _set_process_option(option: int, value: int) -> None:
-    if _prctl(option, ctypes.c_ulong(value), 0, 0, 0) != 0:
-        error_number = ctypes.get_errno()
-        raise OSError(error_number, f"prctl({option}, {value}): {os.strerror(error_number)}")
+    if _libc.prctl(option, ctypes.c_ulong(value), 0, 0, 0) != 0:
+        raise _create_libc_error(f"prctl({option}, {value})")
+
+
+def _create_libc_error(call: str) -> OSError:
+    error_number = ctypes.get_errno()
+    return OSError(error_number, f"{call}: {os.strerror(error_number)}")
 
 
 def _record_own_pid() -> None:

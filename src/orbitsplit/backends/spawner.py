@@ -1,14 +1,17 @@
 """Starts and kills the host processes of one machine."""
 
-import shutil
 import socket
+from pathlib import Path
 from typing import Any, Protocol
 
 from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.fleet import describe_process
-from orbitsplit.backends.host_pool import SOCKET_DIRECTORY_NAME, HostPool
+from orbitsplit.backends.host_pool import HostPool
+from orbitsplit.backends.socket_directory import SocketDirectory
 from orbitsplit.backends.transport import Poller
 from orbitsplit.simulation.host import CommandLog
+from orbitsplit.simulation.placement import Placement
+from orbitsplit.simulation.world import World
 
 
 class Spawner(Protocol):
@@ -30,18 +33,18 @@ class Spawner(Protocol):
 
 
 class ForkSpawner:
-    def __init__(self, pool: HostPool, assignment: Assignment) -> None:
+    def __init__(
+        self, pool: HostPool, world: World, placement: Placement, run_directory: Path
+    ) -> None:
         self._pool = pool
-        self._assignment = assignment
-        self._socket_directory = assignment.run_directory / SOCKET_DIRECTORY_NAME
-        shutil.rmtree(self._socket_directory, ignore_errors=True)
-        self._socket_directory.mkdir(mode=0o700)
+        self._socket_directory = SocketDirectory()
+        self._assignment = Assignment(world, placement, run_directory, self._socket_directory.path)
         self.poller = Poller()
         self._descriptions: dict[int, dict[str, Any]] = {}
 
     def start_hosts(self, hosts: list[int], command_log: CommandLog) -> list[socket.socket]:
         streams = self._pool.start_hosts(self._assignment, hosts, command_log)
-        world, placement, _ = self._assignment
+        world, placement, *_ = self._assignment
         for host in hosts:
             self._descriptions[host] = describe_process(
                 world, placement, host, self._pool.children.pids[host]
@@ -64,4 +67,4 @@ class ForkSpawner:
         if not self._pool.idle_streams:
             self._pool.kill_hosts()
         self.poller.close()
-        shutil.rmtree(self._socket_directory, ignore_errors=True)
+        self._socket_directory.close()

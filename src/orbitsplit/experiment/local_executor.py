@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.backends.processes import is_process_stopped
+from orbitsplit.backends.socket_directory import remove_orphaned_socket_directories
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import Resources, can_fit, estimate_resources, measure_machine
 from orbitsplit.experiment.executor import Task, TaskResult
@@ -128,6 +129,7 @@ class LocalExecutor:
         finally:
             self._server.kill()
             self._server.wait()
+            remove_orphaned_socket_directories()
 
     def _kill_idle_processes(self) -> None:
         if self._idle_tasks:

@@ -92,7 +92,7 @@ def run_remote_job(
         if verify and result.outcome == "completed":
             verify_task = msgspec.structs.replace(local_task, kind="verify")
             _run_task(session, verify_task, partial(publish_progress, is_computed=True))
-        names = set(os.listdir(directory)) - {SCENARIO_FILE_NAME, "sockets"}
+        names = set(os.listdir(directory)) - {SCENARIO_FILE_NAME}
         archive = pack_files(directory, names if result.outcome != "lost" else [])
     return msgspec.msgpack.encode((msgspec.structs.replace(result, task=task), archive))
 

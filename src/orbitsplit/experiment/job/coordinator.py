@@ -8,7 +8,6 @@ from typing import Any
 
 import msgspec
 
-from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.cluster.machines import ClusterSpawner
 from orbitsplit.backends.fleet import Fleet, LocalFleet
@@ -203,7 +202,7 @@ class Job:
                 world, RunFiles(world, self._directory, count_free_descriptors(1))
             )
         else:
-            spawner = ForkSpawner(self._pool, Assignment(world, placement, self._directory))
+            spawner = ForkSpawner(self._pool, world, placement, self._directory)
             self._fleet = ProcessFleet(world, placement, spawner, self.show_progress)
         self._simulation = Simulation(world, self._fleet, self)
         self._simulation.start(self._start_us, list(self._events))
