@@ -89,7 +89,7 @@ def test_f1_no_pass_to_hand_off_to(late):
 
 def test_f1_reported_setting_time_after_the_end_of_the_job(builder):
     del builder.events[1:3]
-    builder.events[0].sets_at_us = 10_000 * SECOND_US
+    builder.events[0].pass_end_us = 10_000 * SECOND_US
     builder.assert_violation("F1", "its pass over region 0 ended at 300 s")
 
 
@@ -101,7 +101,7 @@ def test_f1_loss_excuses_lateness_but_not_a_missing_transmission(late):
 
 
 def test_f1_reported_setting_time_must_match_the_contacts(late):
-    late.events[0] = replace(late.events[0], sets_at_us=320 * SECOND_US)
+    late.events[0] = replace(late.events[0], pass_end_us=320 * SECOND_US)
     late.assert_violation("F1", "had no contact with region 0")
 
 

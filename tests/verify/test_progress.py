@@ -21,7 +21,7 @@ def remove_late_contacts(builder, relays):
     for relay in relays:
         builder.add_ground_contact(relay, 1, 250, 460)
         builder.add_ground_contact(relay, 1, 1200, 3000)
-    builder.events[2].sets_at_us = 460 * 10**6 if len(relays) == 2 else 3000 * 10**6
+    builder.events[2].pass_end_us = 460 * 10**6 if len(relays) == 2 else 3000 * 10**6
     builder.facts["training_duration_s"] = 60.0  # too long for the contact that ends at 460 s
 
 

@@ -157,7 +157,7 @@ class Transmission(Row, tag=40):
 class HandoffStarted(Row, tag=50):
     satellite: int
     successor: int
-    sets_at_us: int  # the end of the aggregator's pass over its anchor region
+    pass_end_us: int  # the end of the aggregator's pass over its anchor region
     contribution_count: int  # in the open round
 
 
@@ -172,7 +172,7 @@ class TermStarted(Row, tag=52):
     satellite: int
     cause: str
     anchor_region: int  # -1: the satellite is over no region
-    sets_at_us: int
+    pass_end_us: int
 
 
 class ReplicasChanged(Row, tag=53):

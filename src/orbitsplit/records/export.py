@@ -163,7 +163,7 @@ class _RowFormatter:
             "satellites": ("satellites", lambda items: list(map(format_satellite, items))),
             "sensors": ("sensors", lambda items: [f"sensor-{item}" for item in items]),
             "nodes": ("nodes", lambda items: list(map(run.names.format, items))),
-            "sets_at_us": ("sets_at_s", _convert_time),
+            "pass_end_us": ("sets_at_s", _convert_time),
             "end_us": ("end_s", _convert_time),
             # As numbers, 64-bit values would be rounded by JavaScript and jq.
             "checksums": ("checksums", lambda items: [f"{item:016x}" for item in items]),

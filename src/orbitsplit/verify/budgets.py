@@ -11,10 +11,10 @@ from collections.abc import Callable
 import numpy as np
 
 from orbitsplit.records.events import FaultFired, RelayAdopted
-from orbitsplit.verify.evidence import Evidence, format_time
 from orbitsplit.verify.links import BoolArray, Contacts, FloatArray, IntArray
 from orbitsplit.verify.measures import compute_inclusion_waits
 from orbitsplit.verify.progress import report_missing_contacts
+from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
 ROUNDING_US = 1
@@ -23,25 +23,25 @@ _LOAD_UNIT = 10**9
 _MAX_LOAD = 1000
 
 
-def check_budgets(evidence: Evidence, check: Check) -> None:
-    links, names, settings = evidence.transmissions, evidence.names, evidence.scenario.links
+def check_budgets(records: RunRecords, check: Check) -> None:
+    links, names, settings = records.transmissions, records.names, records.scenario.links
     is_valid = (links.start_us <= links.end_us) & (links.byte_count >= 0)
     for index in np.flatnonzero(~is_valid).tolist():
-        check.add_violation(f"{_describe_transmission(evidence, index)} is malformed")
-    if len(is_valid) == 0 and evidence.latest_version > 0:
+        check.add_violation(f"{_describe_transmission(records, index)} is malformed")
+    if len(is_valid) == 0 and records.latest_version > 0:
         check.add_finding(
             "links/ records no transmission, although versions were committed",
-            evidence.interruptions.has_gap(0, 0),
+            records.interruptions.has_gap(0, 0),
         )
     check.notes.append(f"{len(is_valid):,} transmissions")
     check.measures["transmission_count"] = len(is_valid)
     durations_us = np.maximum(links.end_us - links.start_us, 0) + 2 * ROUNDING_US
     kbit_s = np.where(is_valid, links.byte_count, 0) * 8000 / durations_us
 
-    if evidence.contacts is None:
-        report_missing_contacts(evidence, check, "link rates")
+    if records.contacts is None:
+        report_missing_contacts(records, check, "link rates")
     else:
-        _check_links(evidence, check, evidence.contacts, kbit_s)
+        _check_links(records, check, records.contacts, kbit_s)
     for direction, satellites, relays, budget_kbit_s in (
         ("uplink", links.destination, links.source, settings.satellite_uplink_kbit_s),
         ("downlink", links.source, links.destination, settings.satellite_downlink_kbit_s),
@@ -59,24 +59,24 @@ def check_budgets(evidence: Evidence, check: Check) -> None:
         check.notes.append(f"peak {direction} {peak_load:.0%} of a satellite's budget")
         check.measures[f"peak_{direction}_fraction"] = peak_load
     # A process or machine that dies unplanned can take the end of its link log with it.
-    has_complete_logs = not evidence.faults.cold_starts_us and all(
-        fault.fault_index >= 0 for fault in evidence.faults.faults
+    has_complete_logs = not records.faults.cold_starts_us and all(
+        fault.fault_index >= 0 for fault in records.faults.faults
     )
-    if evidence.is_finished and has_complete_logs:
-        _check_paid_bytes(evidence, check)
-    _report_inclusion_waits(evidence, check)
+    if records.is_finished and has_complete_logs:
+        _check_paid_bytes(records, check)
+    _report_inclusion_waits(records, check)
 
 
-def _check_links(evidence: Evidence, check: Check, contacts: Contacts, kbit_s: FloatArray) -> None:
-    links, names = evidence.transmissions, evidence.names
-    contact_indices = _match_contacts(evidence, contacts)
+def _check_links(records: RunRecords, check: Check, contacts: Contacts, kbit_s: FloatArray) -> None:
+    links, names = records.transmissions, records.names
+    contact_indices = _match_contacts(records, contacts)
     is_open = contact_indices >= 0
     # A job that has not finished writes the contacts only up to its last start of one.
     is_judged = links.start_us < contacts.start_us.max(initial=0) + 1
-    if evidence.is_finished:
+    if records.is_finished:
         is_judged[:] = True
     for index in np.flatnonzero(~is_open & is_judged).tolist():
-        check.add_violation(f"{_describe_transmission(evidence, index)} is outside every contact")
+        check.add_violation(f"{_describe_transmission(records, index)} is outside every contact")
     if unjudged_count := int((~is_open & ~is_judged).sum()):
         check.omissions.append(f"{unjudged_count:,} transmissions after the end of contacts.csv")
 
@@ -97,26 +97,26 @@ def _check_links(evidence: Evidence, check: Check, contacts: Contacts, kbit_s: F
         _sweep_loads(check, groups, start_us, end_us, loads, describe_link)
 
     sweep_links(np.flatnonzero(is_open), None)
-    for fault in evidence.faults.faults:
+    for fault in records.faults.faults:
         if fault.kind not in ("link_outage", "partition"):
             continue
-        indices = np.flatnonzero(is_open & _select_affected(evidence, fault))
+        indices = np.flatnonzero(is_open & _select_affected(records, fault))
         if fault.kind == "link_outage" and fault.rate_factor > 0:
             sweep_links(indices, fault)
             continue
         for index in indices.tolist():
             check.add_violation(
-                f"{_describe_transmission(evidence, index)} crossed a link that the "
+                f"{_describe_transmission(records, index)} crossed a link that the "
                 f"{fault.kind} at {format_time(fault.time_us)} had cut"
             )
 
 
-def _match_contacts(evidence: Evidence, contacts: Contacts) -> IntArray:
+def _match_contacts(records: RunRecords, contacts: Contacts) -> IntArray:
     """Return the index of the contact that contains each transmission, or -1."""
-    links = evidence.transmissions
+    links = records.transmissions
     if len(contacts.source) == 0:
         return np.full(len(links.source), -1)
-    node_count = evidence.names.satellite_count + evidence.names.relay_count
+    node_count = records.names.satellite_count + records.names.relay_count
     # NumPy orders complex numbers by real part, then imaginary part: here by link, then time.
     contact_keys = contacts.source * node_count + contacts.destination + 1j * contacts.start_us
     keys = links.source * node_count + links.destination + 1j * (links.start_us + ROUNDING_US)
@@ -130,9 +130,9 @@ def _match_contacts(evidence: Evidence, contacts: Contacts) -> IntArray:
     return np.where(is_inside, indices, -1)
 
 
-def _select_affected(evidence: Evidence, fault: FaultFired) -> BoolArray:
+def _select_affected(records: RunRecords, fault: FaultFired) -> BoolArray:
     """Return which transmissions use a link of `fault` while it lasts."""
-    links, satellite_count = evidence.transmissions, evidence.names.satellite_count
+    links, satellite_count = records.transmissions, records.names.satellite_count
     is_affected = (links.end_us - ROUNDING_US > fault.time_us) & (
         links.start_us + ROUNDING_US < fault.end_us
     )
@@ -176,12 +176,12 @@ def _sweep_loads(
     return float(totals.max(initial=0)) / _LOAD_UNIT
 
 
-def _check_paid_bytes(evidence: Evidence, check: Check) -> None:
+def _check_paid_bytes(records: RunRecords, check: Check) -> None:
     """Require that each relay's links carried the versions that it adopted and its merged work."""
-    links, facts, sent = evidence.transmissions, evidence.facts, evidence.sent_contributions
-    adoptions = {(row.relay, row.version) for row in evidence.get_rows(RelayAdopted)}
+    links, facts, sent = records.transmissions, records.facts, records.sent_contributions
+    adoptions = {(row.relay, row.version) for row in records.get_rows(RelayAdopted)}
     download_counts = Counter(relay for relay, _ in adoptions)
-    upload_counts = Counter(sent[key].relay for key in evidence.merged_versions if key in sent)
+    upload_counts = Counter(sent[key].relay for key in records.merged_versions if key in sent)
     for subject, counts, nodes, byte_count in (
         ("adopted versions", download_counts, links.destination, facts.version_byte_count),
         ("merged contributions", upload_counts, links.source, facts.update_byte_count),
@@ -195,16 +195,16 @@ def _check_paid_bytes(evidence: Evidence, check: Check) -> None:
                 )
 
 
-def _report_inclusion_waits(evidence: Evidence, check: Check) -> None:
-    relay_count = evidence.names.relay_count
+def _report_inclusion_waits(records: RunRecords, check: Check) -> None:
+    relay_count = records.names.relay_count
     inclusions = [
         (relay, version)
-        for version, manifest in evidence.manifests.items()
+        for version, manifest in records.manifests.items()
         for entry in manifest.contributions
         if (relay := entry.parse_relay()) is not None and relay < relay_count
     ]
-    waits = compute_inclusion_waits(inclusions, relay_count, evidence.latest_version)
-    if evidence.latest_version > 0:
+    waits = compute_inclusion_waits(inclusions, relay_count, records.latest_version)
+    if records.latest_version > 0:
         check.notes.append(
             f"relays' longest waits for inclusion: median {statistics.median(waits):g} versions, "
             f"worst {max(waits)} (relay-{waits.index(max(waits))})"
@@ -214,8 +214,8 @@ def _report_inclusion_waits(evidence: Evidence, check: Check) -> None:
     check.measures["max_wait_versions_by_relay"] = waits
 
 
-def _describe_transmission(evidence: Evidence, index: int) -> str:
-    links, names = evidence.transmissions, evidence.names
+def _describe_transmission(records: RunRecords, index: int) -> str:
+    links, names = records.transmissions, records.names
     return (
         f"the transmission of {links.byte_count[index]:g} bytes from "
         f"{names.format(int(links.source[index]))} to "

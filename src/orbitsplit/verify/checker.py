@@ -11,17 +11,17 @@ from orbitsplit.records.run import is_sweep_directory, list_job_directories, loa
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.budgets import check_budgets
 from orbitsplit.verify.copies import check_copies
-from orbitsplit.verify.evidence import Evidence, format_time
 from orbitsplit.verify.handoffs import check_handoffs
 from orbitsplit.verify.intervals import merge_intervals
 from orbitsplit.verify.merges import check_merges
 from orbitsplit.verify.outcomes import check_outcomes
 from orbitsplit.verify.progress import check_progress
+from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.steps import check_gradients
 from orbitsplit.verify.verdict import Check, SweepVerdict, Verdict
 from orbitsplit.verify.versions import check_versions
 
-PROMISES: tuple[tuple[str, str, Callable[[Evidence, Check], None]], ...] = (
+PROMISES: tuple[tuple[str, str, Callable[[RunRecords, Check], None]], ...] = (
     ("P1", "One ordered chain of versions", check_versions),
     ("P2", "Acknowledged contributions are merged once", check_merges),
     ("P3", "Versions survive the loss of two satellites", check_copies),
@@ -42,22 +42,22 @@ def verify_path(path: str | os.PathLike[str]) -> Verdict | SweepVerdict:
 
 def verify_run(path: str | os.PathLike[str]) -> Verdict:
     """Judge one job. Raise InputError if `path` is not a readable run directory."""
-    evidence = Evidence(load_run(path))
+    records = RunRecords(load_run(path))
     checks = []
     for promise, title, run_check in PROMISES:
         check = Check(promise, title)
-        if evidence.scenario.training.scheme == "central" and promise != "P1":
+        if records.scenario.training.scheme == "central" and promise != "P1":
             check.notes.append("does not apply to training.scheme = 'central', which has no fleet")
         else:
-            run_check(evidence, check)
+            run_check(records, check)
         checks.append(check)
-    _report_log_gaps(evidence, checks)
-    return Verdict(str(path), evidence.state, checks)
+    _report_log_gaps(records, checks)
+    return Verdict(str(path), records.state, checks)
 
 
-def _report_log_gaps(evidence: Evidence, checks: list[Check]) -> None:
+def _report_log_gaps(records: RunRecords, checks: list[Check]) -> None:
     """Name the unsynced periods, if a reboot or an absent row shows that they may have a gap."""
-    interruptions = evidence.interruptions
+    interruptions = records.interruptions
     if not interruptions.has_rebooted and not any(check.unconfirmed_count for check in checks):
         return
     periods = ", ".join(

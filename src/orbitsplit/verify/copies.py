@@ -10,36 +10,36 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
-from orbitsplit.verify.evidence import Evidence, compute_digest
+from orbitsplit.verify.run_records import RunRecords, compute_digest
 from orbitsplit.verify.verdict import Check
 
 REQUIRED_COPY_COUNT = 3
 _MAX_THREAD_COUNT = 8
 
 
-def check_copies(evidence: Evidence, check: Check) -> None:
-    end_us, repair_us = evidence.end_us, 3 * evidence.pass_window_us
+def check_copies(records: RunRecords, check: Check) -> None:
+    end_us, repair_us = records.end_us, 3 * records.pass_window_us
     crashes = [
         (satellite, fault)
-        for fault in evidence.faults.faults
+        for fault in records.faults.faults
         if fault.kind == "crash"
-        for satellite in evidence.faults.list_satellite_victims(fault)
+        for satellite in records.faults.list_satellite_victims(fault)
     ]
     crashed = {satellite for satellite, fault in crashes if fault.end_us > end_us}
-    satellites = sorted(set(range(evidence.names.satellite_count)) - crashed)
-    digests = {manifest.digest for manifest in evidence.manifests.values()}
+    satellites = sorted(set(range(records.names.satellite_count)) - crashed)
+    digests = {manifest.digest for manifest in records.manifests.values()}
     holders: defaultdict[str, set[int]] = defaultdict(set)
-    damaged_satellites = _find_holders(evidence, satellites, digests, holders)
-    if evidence.state == "unfinished":  # A disk that changed while it was copied is read again.
+    damaged_satellites = _find_holders(records, satellites, digests, holders)
+    if records.state == "unfinished":  # A disk that changed while it was copied is read again.
         scarce_digests = {item for item in digests if len(holders[item]) < REQUIRED_COPY_COUNT}
         if scarce_digests:
-            damaged_satellites = _find_holders(evidence, satellites, scarce_digests, holders)
+            damaged_satellites = _find_holders(records, satellites, scarce_digests, holders)
 
-    is_repair_open = not evidence.is_finished and any(
+    is_repair_open = not records.is_finished and any(
         fault.time_us > end_us - repair_us for _, fault in crashes
     )
     repairing_versions = []
-    for number, manifest in evidence.manifests.items():
+    for number, manifest in records.manifests.items():
         copies = sorted(holders[manifest.digest])
         if len(copies) >= REQUIRED_COPY_COUNT:
             continue
@@ -48,12 +48,12 @@ def check_copies(evidence: Evidence, check: Check) -> None:
         else:
             check.add_violation(
                 f"version {number} is intact on {len(copies)} live satellites' disks "
-                f"{[evidence.names.format(node) for node in copies]}, "
+                f"{[records.names.format(node) for node in copies]}, "
                 f"expected at least {REQUIRED_COPY_COUNT}"
             )
     min_copy_count = min((len(holders[digest]) for digest in digests), default=0)
     check.notes.append(
-        f"{len(evidence.manifests)} versions, each on at least {min_copy_count} disks"
+        f"{len(records.manifests)} versions, each on at least {min_copy_count} disks"
     )
     if crashed:
         check.notes.append(f"{len(crashed)} crashed satellites count as lost")
@@ -61,20 +61,20 @@ def check_copies(evidence: Evidence, check: Check) -> None:
         check.notes.append(f"{len(damaged_satellites)} disks are damaged")
     if repairing_versions:
         check.notes.append(f"repair after a recent crash is open for versions {repairing_versions}")
-    if not check.passed and evidence.faults.list_third_losses(repair_us):
+    if not check.passed and records.faults.list_third_losses(repair_us):
         check.notes.append("three satellites were lost within 3W, which is beyond the promise")
     check.measures["min_copy_count"] = min_copy_count
 
 
 def _find_holders(
-    evidence: Evidence,
+    records: RunRecords,
     satellites: list[int],
     digests: Collection[str],
     holders: defaultdict[str, set[int]],
 ) -> list[int]:
     """Add the satellites that hold each digest to `holders`. Return those with damaged disks."""
     paths = [
-        evidence.run.path / "nodes" / evidence.names.format(satellite) / "node.sqlite"
+        records.run.path / "nodes" / records.names.format(satellite) / "node.sqlite"
         for satellite in satellites
     ]
     damaged_satellites = []

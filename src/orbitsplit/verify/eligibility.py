@@ -14,7 +14,6 @@ from operator import itemgetter
 
 from orbitsplit.records.events import DEFECTS, ContributionRefused, FaultFired, RelayAdopted
 from orbitsplit.units import NEVER_US, to_microseconds
-from orbitsplit.verify.evidence import Evidence
 from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.intervals import (
     Interval,
@@ -25,6 +24,7 @@ from orbitsplit.verify.intervals import (
 )
 from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.measures import list_commit_times
+from orbitsplit.verify.run_records import RunRecords
 
 Window = tuple[int, int, float]  # start_us, end_us and kbit_s of a usable part of a contact
 
@@ -61,11 +61,11 @@ class _Link:
 
 
 class Eligibility:
-    def __init__(self, evidence: Evidence, contacts: Contacts) -> None:
-        self._evidence = evidence
-        self._window_us = evidence.pass_window_us
-        self._training_us = to_microseconds(evidence.facts.training_duration_s)
-        names, links = evidence.names, evidence.scenario.links
+    def __init__(self, records: RunRecords, contacts: Contacts) -> None:
+        self._records = records
+        self._window_us = records.pass_window_us
+        self._training_us = to_microseconds(records.facts.training_duration_s)
+        names, links = records.names, records.scenario.links
         first_relay = names.satellite_count
         self._uplinks = self._build_links(
             contacts.select_rows(contacts.source >= first_relay), links.satellite_uplink_kbit_s
@@ -83,11 +83,11 @@ class Eligibility:
             for uplink, downlink in zip(self._uplinks, self._downlinks, strict=True)
         ]
         self._covered_starts = intersect_majority(self._contact_starts)
-        self._diverged_periods = _list_diverged_periods(evidence)
+        self._diverged_periods = _list_diverged_periods(records)
         first_sensor = first_relay + names.relay_count
         self._sensor_outages = [
             fault
-            for fault in evidence.faults.faults
+            for fault in records.faults.faults
             if is_disconnecting(fault)
             and sum(node >= first_sensor for node in fault.nodes) == names.sensor_count
         ]
@@ -126,10 +126,10 @@ class Eligibility:
         return bound_us
 
     def _find_cycle_end_us(self, relay: int, time_us: int) -> int:
-        evidence, downlink = self._evidence, self._downlinks[relay]
-        facts = evidence.facts
+        records, downlink = self._records, self._downlinks[relay]
+        facts = records.facts
         time_us = downlink.find_transfer_end_us(time_us, facts.version_byte_count)
-        relay_faults = evidence.faults.list_node_faults(facts.satellite_count + relay)
+        relay_faults = records.faults.list_node_faults(facts.satellite_count + relay)
         interruptions = [fault for fault in relay_faults if fault.kind in ("crash", "pause")]
         for fault in sorted(interruptions + self._sensor_outages, key=lambda item: item.time_us):
             if fault.time_us < time_us + self._training_us and time_us < fault.end_us:
@@ -139,7 +139,7 @@ class Eligibility:
         return downlink.find_transfer_end_us(time_us, facts.version_byte_count)
 
     def _build_links(self, contacts: Contacts, budget_kbit_s: float) -> list[_Link]:
-        names, faults = self._evidence.names, self._evidence.faults
+        names, faults = self._records.names, self._records.faults
         windows: list[list[Window]] = [[] for _ in range(names.relay_count)]
         columns = (column.tolist() for column in vars(contacts).values())
         for source, destination, start_us, end_us, kbit_s in zip(*columns, strict=True):
@@ -151,16 +151,16 @@ class Eligibility:
         return [_Link(relay_windows) for relay_windows in windows]
 
 
-def _list_diverged_periods(evidence: Evidence) -> list[list[Interval]]:
+def _list_diverged_periods(records: RunRecords) -> list[list[Interval]]:
     """Return, for each relay, when the latest version was the base of its defective contribution."""
-    commits = [(0, 0), *list_commit_times(evidence.get_rows(RelayAdopted))]
+    commits = [(0, 0), *list_commit_times(records.get_rows(RelayAdopted))]
     ends_us = [*(time_us for time_us, _ in commits[1:]), NEVER_US]
     latest_periods = {
         version: (start_us, end_us)
         for (start_us, version), end_us in zip(commits, ends_us, strict=True)
     }
-    periods: list[list[Interval]] = [[] for _ in range(evidence.names.relay_count)]
-    for row in evidence.get_rows(ContributionRefused):
+    periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
+    for row in records.get_rows(ContributionRefused):
         if row.reason in DEFECTS and row.base_version in latest_periods:
             periods[row.relay].append(latest_periods[row.base_version])
     return [merge_intervals(relay_periods) for relay_periods in periods]

@@ -15,9 +15,9 @@ from orbitsplit.learning.merge import Merger, build_merger
 from orbitsplit.records import events
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.units import to_microseconds
-from orbitsplit.verify.evidence import (
-    Evidence,
+from orbitsplit.verify.run_records import (
     Manifest,
+    RunRecords,
     compute_digest,
     format_time,
     get_payload_key,
@@ -25,18 +25,18 @@ from orbitsplit.verify.evidence import (
 from orbitsplit.verify.verdict import Check
 
 
-def check_merges(evidence: Evidence, check: Check) -> None:
-    manifests = [manifest for number, manifest in evidence.manifests.items() if number > 0]
+def check_merges(records: RunRecords, check: Check) -> None:
+    manifests = [manifest for number, manifest in records.manifests.items() if number > 0]
     versions_by_id: dict[str, int] = {}
     for manifest in manifests:
-        _check_entries(evidence, check, manifest, versions_by_id)
-    acknowledged_count, open_count = _check_acknowledgements(evidence, check, versions_by_id)
+        _check_entries(records, check, manifest, versions_by_id)
+    acknowledged_count, open_count = _check_acknowledgements(records, check, versions_by_id)
 
-    _check_duplicate_work(evidence, check)
-    merger = _load_merger(evidence, check) if manifests else None
+    _check_duplicate_work(records, check)
+    merger = _load_merger(records, check) if manifests else None
     # As in the job: the rounding of a matrix product depends on the number of BLAS threads.
     with threadpool_limits(1):
-        audited_count, recomputed_count = _audit_versions(evidence, check, merger, manifests)
+        audited_count, recomputed_count = _audit_versions(records, check, merger, manifests)
     check.notes.append(
         f"{acknowledged_count:,} acknowledged, {len(versions_by_id):,} merged, "
         f"checksums of {audited_count} versions audited, {recomputed_count} recomputed"
@@ -52,23 +52,23 @@ def check_merges(evidence: Evidence, check: Check) -> None:
 
 
 def _audit_versions(
-    evidence: Evidence, check: Check, merger: Merger | None, manifests: list[Manifest]
+    records: RunRecords, check: Check, merger: Merger | None, manifests: list[Manifest]
 ) -> tuple[int, int]:
     """Return the numbers of versions whose checksums and whose bytes could be compared."""
     # The strategy's state is not stored, so recomputation must start at version 1.
     state = merger.initial_state if merger else None
     audited_count = recomputed_count = 0
     for expected_version, manifest in enumerate(manifests, start=1):
-        merged_sum = _load_sum(evidence, check, manifest.version)
+        merged_sum = _load_sum(records, check, manifest.version)
         if merged_sum is not None:
-            audited_count += _check_checksums(evidence, check, manifest, merged_sum)
+            audited_count += _check_checksums(records, check, manifest, merged_sum)
         if merger is None:
             continue
         _check_weights(check, merger, manifest)
         if state is None or merged_sum is None or manifest.version != expected_version:
             state = None
             continue
-        state = _recompute_version(evidence, check, merger, manifest, merged_sum, state)
+        state = _recompute_version(records, check, merger, manifest, merged_sum, state)
         recomputed_count += state is not None
     if merger and recomputed_count < len(manifests):
         check.omissions.append(
@@ -77,21 +77,21 @@ def _audit_versions(
     return audited_count, recomputed_count
 
 
-def _check_duplicate_work(evidence: Evidence, check: Check) -> None:
+def _check_duplicate_work(records: RunRecords, check: Check) -> None:
     """Require that each merged id has its own training, so that no work is merged under two."""
     trainings = {
         (row.relay, row.base_version, row.clip_count)
-        for row in evidence.get_rows(events.TrainingFinished)
+        for row in records.get_rows(events.TrainingFinished)
     }
     first_ids: dict[tuple[int, bytes], str] = {}
-    for key in evidence.merged_versions:
-        if (sent := evidence.sent_contributions.get(key)) is None:
+    for key in records.merged_versions:
+        if (sent := records.sent_contributions.get(key)) is None:
             continue  # `_check_entries` reports this.
         if (sent.relay, sent.base_version, sent.clip_count) not in trainings:
             check.add_finding(
                 f"{key[0]} is merged, but its relay finished no training from base_version "
                 f"{sent.base_version} with clip_count {sent.clip_count}",
-                evidence.has_work_gap(sent.relay, sent.base_version, sent.time_us - 1),
+                records.has_work_gap(sent.relay, sent.base_version, sent.time_us - 1),
             )
         first_id = first_ids.setdefault((sent.relay, sent.payload_digest), key[0])
         if first_id != key[0] and any(sent.checksums):  # Separate trainings can both yield zeros.
@@ -99,9 +99,9 @@ def _check_duplicate_work(evidence: Evidence, check: Check) -> None:
 
 
 def _check_entries(
-    evidence: Evidence, check: Check, manifest: Manifest, versions_by_id: dict[str, int]
+    records: RunRecords, check: Check, manifest: Manifest, versions_by_id: dict[str, int]
 ) -> None:
-    version, max_staleness = manifest.version, evidence.scenario.round.max_staleness_versions
+    version, max_staleness = manifest.version, records.scenario.round.max_staleness_versions
     if not manifest.contributions:
         check.add_violation(f"version {version} holds no contribution")
     for entry in manifest.contributions:
@@ -118,11 +118,11 @@ def _check_entries(
                 f"{subject} has staleness {version - 1 - entry.base_version}, "
                 f"outside 0 to round.max_staleness_versions = {max_staleness}"
             )
-        sent = evidence.sent_contributions.get((entry.id, entry.payload_digest))
+        sent = records.sent_contributions.get((entry.id, entry.payload_digest))
         if sent is None:
             check.add_finding(
                 f"{subject} was never sent with digest {entry.payload_digest}",
-                evidence.has_entry_gap(manifest, entry),
+                records.has_entry_gap(manifest, entry),
             )
         elif entry.relay not in (sent.relay, f"relay-{sent.relay}") or (
             (entry.base_version, entry.clip_count) != (sent.base_version, sent.clip_count)
@@ -135,41 +135,41 @@ def _check_entries(
             check.add_finding(
                 f"{subject} was first sent at {format_time(sent.time_us)}, "
                 f"after the round closed at {manifest.time_s} s",
-                evidence.has_entry_gap(manifest, entry),
+                records.has_entry_gap(manifest, entry),
             )
 
 
 def _check_acknowledgements(
-    evidence: Evidence, check: Check, versions_by_id: dict[str, int]
+    records: RunRecords, check: Check, versions_by_id: dict[str, int]
 ) -> tuple[int, int]:
     """Return the numbers of acknowledged payloads and of those whose round is still open."""
     acknowledged_keys, open_keys = set(), set()
-    for row in evidence.get_rows(events.ContributionAcknowledged):
+    for row in records.get_rows(events.ContributionAcknowledged):
         key = get_payload_key(row)
         acknowledged_keys.add(key)
-        merged_version = evidence.merged_versions.get(key)
+        merged_version = records.merged_versions.get(key)
         subject = f"{key[0]} was acknowledged for version {row.version}"
         if merged_version is not None:
             if merged_version != row.version:
                 check.add_violation(f"{subject}, but merged in version {merged_version}")
         elif key[0] in versions_by_id:
             check.add_violation(f"{subject}, but another payload was merged under its id")
-        elif evidence.is_finished or row.version <= evidence.latest_version:
+        elif records.is_finished or row.version <= records.latest_version:
             check.add_violation(f"{subject} at {format_time(row.time_us)}, but is in no manifest")
         else:
             open_keys.add(key)
     return len(acknowledged_keys), len(open_keys)
 
 
-def _load_merger(evidence: Evidence, check: Check) -> Merger | None:
-    initial_file, manifest = evidence.read_version_file(0), evidence.manifests.get(0)
+def _load_merger(records: RunRecords, check: Check) -> Merger | None:
+    initial_file, manifest = records.read_version_file(0), records.manifests.get(0)
     if initial_file is None or manifest is None or compute_digest(initial_file) != manifest.digest:
         reason = "version 0 is missing or corrupt"
     else:
-        facts = evidence.facts
+        facts = records.facts
         try:
             return build_merger(
-                evidence.scenario, initial_file, facts.buffer_names, facts.relay_count
+                records.scenario, initial_file, facts.buffer_names, facts.relay_count
             )
         except InputError as error:
             reason = f"the strategy cannot be loaded ({error})"
@@ -177,10 +177,10 @@ def _load_merger(evidence: Evidence, check: Check) -> Merger | None:
     return None
 
 
-def _load_sum(evidence: Evidence, check: Check, version: int) -> NDArray[np.int64] | None:
+def _load_sum(records: RunRecords, check: Check, version: int) -> NDArray[np.int64] | None:
     name = f"audit/{format_version_stem(version)}.safetensors"
     try:
-        merged_sum = safetensors.numpy.load((evidence.run.path / name).read_bytes()).get("sum")
+        merged_sum = safetensors.numpy.load((records.run.path / name).read_bytes()).get("sum")
     except (OSError, safetensors.SafetensorError) as error:
         check.add_violation(f"{name} cannot be read: {error}")
         return None
@@ -191,12 +191,12 @@ def _load_sum(evidence: Evidence, check: Check, version: int) -> NDArray[np.int6
 
 
 def _check_checksums(
-    evidence: Evidence, check: Check, manifest: Manifest, merged_sum: NDArray[np.int64]
+    records: RunRecords, check: Check, manifest: Manifest, merged_sum: NDArray[np.int64]
 ) -> bool:
     """Return whether every entry was sent, so that the checksums could be compared."""
     terms = []
     for entry in manifest.contributions:
-        sent = evidence.sent_contributions.get((entry.id, entry.payload_digest))
+        sent = records.sent_contributions.get((entry.id, entry.payload_digest))
         if sent is None:
             return False
         terms.append((entry.weight, sent.checksums))
@@ -227,7 +227,7 @@ def _check_weights(check: Check, merger: Merger, manifest: Manifest) -> None:
 
 
 def _recompute_version(
-    evidence: Evidence,
+    records: RunRecords,
     check: Check,
     merger: Merger,
     manifest: Manifest,
@@ -236,7 +236,7 @@ def _recompute_version(
 ) -> bytes | None:
     """Return the strategy's next state, or None if the version cannot be computed at all."""
     version, entries = manifest.version, manifest.contributions
-    parent_file = evidence.read_version_file(version - 1)
+    parent_file = records.read_version_file(version - 1)
     if parent_file is None or compute_digest(parent_file) != manifest.parent_digest:
         return None  # P1 reports this.
     total_weight = sum(entry.weight for entry in entries)
@@ -248,7 +248,7 @@ def _recompute_version(
         check.add_violation(f"version {version} cannot be recomputed: {error}")
         return None
     if compute_digest(version_file) != manifest.digest:
-        factory = evidence.scenario.strategy.factory
+        factory = records.scenario.strategy.factory
         hint = f" (or strategy.factory = {factory!r} has changed since the job)" if factory else ""
         check.add_violation(f"version {version} does not follow from its parent and sum{hint}")
     return next_state

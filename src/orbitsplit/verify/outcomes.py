@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 
 from orbitsplit.records import events
 from orbitsplit.records.names import format_contribution_id
-from orbitsplit.verify.evidence import Evidence, PayloadKey, format_time, get_payload_key
+from orbitsplit.verify.run_records import PayloadKey, RunRecords, format_time, get_payload_key
 from orbitsplit.verify.steps import check_step_outcomes
 from orbitsplit.verify.verdict import Check
 
@@ -22,12 +22,12 @@ _OUTCOME_NAMES: dict[type[events.ContributionRow], str] = {
 }
 
 
-def check_outcomes(evidence: Evidence, check: Check) -> None:
+def check_outcomes(records: RunRecords, check: Check) -> None:
     outcomes: defaultdict[PayloadKey, list[events.ContributionRow]] = defaultdict(list)
     for row_type in _OUTCOME_NAMES:
-        for row in evidence.get_rows(row_type):
+        for row in records.get_rows(row_type):
             outcomes[get_payload_key(row)].append(row)
-    reasons = _ReasonChecker(evidence)
+    reasons = _ReasonChecker(records)
     counts: Counter[str] = Counter()
     refusal_counts: Counter[str] = Counter()
     for key, rows in outcomes.items():
@@ -37,38 +37,38 @@ def check_outcomes(evidence: Evidence, check: Check) -> None:
         if isinstance(outcome, events.ContributionRefused):
             refusal_counts[outcome.reason] += 1
         rows.sort(key=lambda row: row.time_us)
-        _check_sequence(evidence, check, key, rows)
+        _check_sequence(records, check, key, rows)
         for row in rows:
             if objection := reasons.find_objection(key, row):
                 check.add_finding(
                     f"{key[0]} was {_describe_outcome(row)}, but {objection}",
                     _needs_earlier_row(row)
-                    and evidence.has_work_gap(row.relay, row.base_version, row.time_us - 1),
+                    and records.has_work_gap(row.relay, row.base_version, row.time_us - 1),
                 )
-    for key, sent in evidence.sent_contributions.items():
+    for key, sent in records.sent_contributions.items():
         if key not in outcomes:
             counts["open"] += 1
-            if evidence.is_finished:
+            if records.is_finished:
                 check.add_violation(
                     f"{key[0]} was sent at {format_time(sent.time_us)} and has no outcome"
                 )
-    if evidence.is_finished:
-        _check_unsent_work(evidence, check)
+    if records.is_finished:
+        _check_unsent_work(records, check)
     check.notes.append(
-        f"{len(evidence.sent_contributions):,} contributions"
+        f"{len(records.sent_contributions):,} contributions"
         + "".join(f", {count:,} {name}" for name, count in sorted(counts.items()))
     )
     check.measures.update(contribution_counts=dict(counts), refusal_counts=dict(refusal_counts))
-    check_step_outcomes(evidence, check)
+    check_step_outcomes(records, check)
 
 
-def _check_unsent_work(evidence: Evidence, check: Check) -> None:
+def _check_unsent_work(records: RunRecords, check: Check) -> None:
     """Require that each trained round is sent or lost, unless its relay stays out of contact."""
-    faults, contacts, end_us = evidence.faults, evidence.contacts, evidence.end_us
-    rows = [*evidence.sent_contributions.values(), *evidence.get_rows(events.ContributionLost)]
+    faults, contacts, end_us = records.faults, records.contacts, records.end_us
+    rows = [*records.sent_contributions.values(), *records.get_rows(events.ContributionLost)]
     recorded_ids = {(row.relay, row.base_version) for row in rows}
-    for row in evidence.get_rows(events.TrainingFinished):
-        key, node = (row.relay, row.base_version), evidence.names.satellite_count + row.relay
+    for row in records.get_rows(events.TrainingFinished):
+        key, node = (row.relay, row.base_version), records.names.satellite_count + row.relay
         if (
             row.clip_count
             and key not in recorded_ids
@@ -99,22 +99,22 @@ def _describe_outcome(row: events.ContributionRow) -> str:
 
 
 def _check_sequence(
-    evidence: Evidence, check: Check, key: PayloadKey, rows: list[events.ContributionRow]
+    records: RunRecords, check: Check, key: PayloadKey, rows: list[events.ContributionRow]
 ) -> None:
     row_types = {type(row) for row in rows}
-    sent = evidence.sent_contributions.get(key)
-    node = evidence.names.satellite_count + rows[0].relay
+    sent = records.sent_contributions.get(key)
+    node = records.names.satellite_count + rows[0].relay
     for row in rows:
         is_sent = sent is not None and sent.time_us <= row.time_us
         if not is_sent and not isinstance(row, events.ContributionLost):
             check.add_violation(f"{key[0]} was {_describe_outcome(row)}, but had not been sent")
     for first, second in itertools.pairwise(rows):
-        if not evidence.faults.has_crashed(node, first.time_us, second.time_us):
+        if not records.faults.has_crashed(node, first.time_us, second.time_us):
             check.add_violation(
                 f"{key[0]} has two outcomes without a crash of its relay between them: "
                 f"{_describe_outcome(first)} and {_describe_outcome(second)}"
             )
-    version = evidence.merged_versions.get(key)
+    version = records.merged_versions.get(key)
     if events.ContributionRefused in row_types:
         if version is not None:
             check.add_violation(f"{key[0]} was refused, but is merged in version {version}")
@@ -123,18 +123,18 @@ def _check_sequence(
     elif version is not None and row_types == {events.ContributionSuperseded}:
         check.add_finding(
             f"{key[0]} was only superseded, but is merged in version {version}",
-            evidence.has_work_gap(rows[0].relay, rows[0].base_version, rows[0].time_us - 1),
+            records.has_work_gap(rows[0].relay, rows[0].base_version, rows[0].time_us - 1),
         )
 
 
 class _ReasonChecker:
-    def __init__(self, evidence: Evidence) -> None:
-        self._evidence = evidence
+    def __init__(self, records: RunRecords) -> None:
+        self._records = records
         self._sent_by_id: defaultdict[str, list[events.ContributionSent]] = defaultdict(list)
         # By relay: the times at which it first sent a higher base, and those bases.
         self._rising_bases: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
         for key, sent in sorted(
-            evidence.sent_contributions.items(), key=lambda item: item[1].time_us
+            records.sent_contributions.items(), key=lambda item: item[1].time_us
         ):
             self._sent_by_id[key[0]].append(sent)
             bases = self._rising_bases[sent.relay]
@@ -146,10 +146,10 @@ class _ReasonChecker:
         if isinstance(row, events.ContributionRefused):
             return self._find_refusal_objection(key, row)
         if isinstance(row, events.ContributionLost):
-            sent = self._evidence.sent_contributions.get(key)
+            sent = self._records.sent_contributions.get(key)
             start_us = sent.time_us if sent and sent.time_us <= row.time_us else 0
-            node = self._evidence.names.satellite_count + row.relay
-            if not self._evidence.faults.has_crashed(node, start_us, row.time_us):
+            node = self._records.names.satellite_count + row.relay
+            if not self._records.faults.has_crashed(node, start_us, row.time_us):
                 return "its relay had not crashed"
         elif isinstance(row, events.ContributionSuperseded):
             bases = self._rising_bases[row.relay]
@@ -161,16 +161,16 @@ class _ReasonChecker:
     def _find_refusal_objection(
         self, key: PayloadKey, row: events.ContributionRefused
     ) -> str | None:
-        evidence = self._evidence
-        sent = evidence.sent_contributions.get(key)
+        records = self._records
+        sent = records.sent_contributions.get(key)
         if sent is None:
             return None  # `_check_sequence` reports this.
         match row.reason:
             case "stale":
-                latest_version = evidence.find_latest_version(row.time_us)
-                limit = evidence.scenario.round.max_staleness_versions
+                latest_version = records.find_latest_version(row.time_us)
+                limit = records.scenario.round.max_staleness_versions
                 # In a job that has not finished, later versions may not be stored yet.
-                is_known = evidence.is_finished or latest_version < evidence.latest_version
+                is_known = records.is_finished or latest_version < records.latest_version
                 if is_known and latest_version - row.base_version <= limit:
                     return (
                         f"the latest version was {latest_version} and "
@@ -187,10 +187,10 @@ class _ReasonChecker:
             case "wrong_shape":
                 sizes = {
                     upload.offset + upload.byte_count
-                    for upload in evidence.uploads.get(key, ())
+                    for upload in records.uploads.get(key, ())
                     if upload.is_last_part
                 }
-                if not sizes - {evidence.facts.update_byte_count}:
+                if not sizes - {records.facts.update_byte_count}:
                     return "its relay had uploaded no payload of a wrong size"
             case "zero_weight":
                 if sent.clip_count > 0:

@@ -11,25 +11,25 @@ import numpy as np
 
 from orbitsplit.units import to_microseconds, to_seconds
 from orbitsplit.verify.eligibility import Eligibility
-from orbitsplit.verify.evidence import Evidence, format_time
-from orbitsplit.verify.excuses import list_excused_periods, sample_partitions
+from orbitsplit.verify.exemptions import list_excused_periods, sample_partitions
 from orbitsplit.verify.intervals import Interval, merge_intervals
 from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
 _MIN_PASS_COUNT = 30  # Each is below the median with probability 1/2.
 
 
-def check_progress(evidence: Evidence, check: Check) -> None:
-    _check_uploads(evidence, check)
-    contacts = evidence.contacts
+def check_progress(records: RunRecords, check: Check) -> None:
+    _check_uploads(records, check)
+    contacts = records.contacts
     if contacts is None:
-        report_missing_contacts(evidence, check, "commit gaps")
+        report_missing_contacts(records, check, "commit gaps")
         return
-    _check_pass_window(evidence, check, contacts)
-    limit_us, stop_us = 3 * evidence.pass_window_us, evidence.stop_us
-    commit_times_us, excuses = evidence.commit_times_us, list_excused_periods(evidence)
-    eligibility = Eligibility(evidence, contacts)
+    _check_pass_window(records, check, contacts)
+    limit_us, stop_us = 3 * records.pass_window_us, records.stop_us
+    commit_times_us, excuses = records.commit_times_us, list_excused_periods(records)
+    eligibility = Eligibility(records, contacts)
 
     def find_start_us(start_us: int, end_us: int, periods: list[Interval]) -> int | None:
         starts = merge_intervals((first - limit_us, last + 1) for first, last in periods)
@@ -43,7 +43,7 @@ def check_progress(evidence: Evidence, check: Check) -> None:
     for previous_us, end_us in gaps:
         start_us = find_start_us(previous_us, end_us, excuses)
         if is_late(start_us, end_us):
-            partitions = list(sample_partitions(evidence, contacts, previous_us, end_us))
+            partitions = list(sample_partitions(records, contacts, previous_us, end_us))
             start_us = find_start_us(previous_us, end_us, excuses + partitions)
         if start_us is not None and is_late(start_us, end_us):
             message = (
@@ -52,7 +52,7 @@ def check_progress(evidence: Evidence, check: Check) -> None:
                 f"from {format_time(start_us)} was eligible"
             )
             # Only the part of the gap outside the unsynced periods is known to hold no reception.
-            periods = excuses + partitions + evidence.interruptions.periods
+            periods = excuses + partitions + records.interruptions.periods
             start_us = find_start_us(previous_us, end_us, periods)
             check.add_finding(message, not is_late(start_us, end_us))
         elif is_late(find_start_us(previous_us, end_us, []), end_us):
@@ -88,48 +88,48 @@ def check_progress(evidence: Evidence, check: Check) -> None:
     )
 
 
-def report_missing_contacts(evidence: Evidence, check: Check, subject: str) -> None:
-    if evidence.is_finished:
+def report_missing_contacts(records: RunRecords, check: Check, subject: str) -> None:
+    if records.is_finished:
         check.add_violation(f"contacts.csv is missing, so nothing supports the {subject}")
     else:
         check.omissions.append(f"{subject}, because the job has not written contacts.csv")
 
 
-def _check_pass_window(evidence: Evidence, check: Check, contacts: Contacts) -> None:
+def _check_pass_window(records: RunRecords, check: Check, contacts: Contacts) -> None:
     """Require that W, a median over the plan's first hours, is not above every recorded pass.
 
     A job can end within those hours, so the median itself cannot be recomputed.
     """
-    scenario, satellite_count = evidence.scenario, evidence.names.satellite_count
+    scenario, satellite_count = records.scenario, records.names.satellite_count
     uplinks = contacts.select_rows((contacts.source >= satellite_count) & (contacts.start_us > 0))
     durations_us = uplinks.end_us - uplinks.start_us
     if len(durations_us) == 0:
         return
     check.measures["median_pass_s"] = to_seconds(float(np.median(durations_us)))
     # The relays of a region see the same pass, so they are not independent samples.
-    regions = np.array(evidence.facts.relay_regions)[uplinks.source - satellite_count]
+    regions = np.array(records.facts.relay_regions)[uplinks.source - satellite_count]
     pass_count = len(np.unique(regions * satellite_count + uplinks.destination))
     if (
         pass_count >= _MIN_PASS_COUNT
         and scenario.constellation.kind != "contact_plan"  # Its W is that of the whole file.
         and not (scenario.links.always_connected or scenario.links.contact_early_end_fraction)
-        and evidence.pass_window_us > durations_us.max() + evidence.slot_us
+        and records.pass_window_us > durations_us.max() + records.slot_us
     ):
         check.add_violation(
-            f"run.json has pass_window_s = {evidence.facts.pass_window_s:g}, but the longest of "
+            f"run.json has pass_window_s = {records.facts.pass_window_s:g}, but the longest of "
             f"{len(durations_us):,} passes in contacts.csv is {format_time(durations_us.max())}"
         )
 
 
-def _check_uploads(evidence: Evidence, check: Check) -> None:
+def _check_uploads(records: RunRecords, check: Check) -> None:
     """Require that the relay sent every byte of each merged payload before the round closed."""
-    expected_count = evidence.facts.update_byte_count
-    for key, version in evidence.merged_versions.items():
-        manifest = evidence.manifests[version]
+    expected_count = records.facts.update_byte_count
+    for key, version in records.merged_versions.items():
+        manifest = records.manifests[version]
         close_us = to_microseconds(manifest.time_s)
         ranges = merge_intervals(
             (row.offset, row.offset + row.byte_count)
-            for row in evidence.uploads.get(key, ())
+            for row in records.uploads.get(key, ())
             if row.time_us <= close_us
         )
         if ranges != [(0, expected_count)]:
@@ -137,5 +137,5 @@ def _check_uploads(evidence: Evidence, check: Check) -> None:
             check.add_finding(
                 f"{key[0]} is merged in version {version}, but its relay had uploaded the byte "
                 f"ranges {ranges} of {expected_count} bytes",
-                evidence.has_entry_gap(manifest, entry),
+                records.has_entry_gap(manifest, entry),
             )

@@ -3,22 +3,22 @@
 from collections.abc import Iterable
 
 from orbitsplit.records import events
-from orbitsplit.verify.evidence import Evidence, compute_digest, format_time
+from orbitsplit.verify.run_records import RunRecords, compute_digest, format_time
 from orbitsplit.verify.verdict import Check
 
 Adoption = events.RelayAdopted | events.SensorAdopted | events.ReaderAdopted
 
 
-def check_versions(evidence: Evidence, check: Check) -> None:
-    for message in evidence.manifest_errors:
+def check_versions(records: RunRecords, check: Check) -> None:
+    for message in records.manifest_errors:
         check.add_violation(message)
-    _check_chain(evidence, check)
-    digests = {number: manifest.digest for number, manifest in evidence.manifests.items()}
-    relay_rows = evidence.get_rows(events.RelayAdopted)
-    sensor_rows = evidence.get_rows(events.SensorAdopted)
-    reader_rows = evidence.get_rows(events.ReaderAdopted)
+    _check_chain(records, check)
+    digests = {number: manifest.digest for number, manifest in records.manifests.items()}
+    relay_rows = records.get_rows(events.RelayAdopted)
+    sensor_rows = records.get_rows(events.SensorAdopted)
+    reader_rows = records.get_rows(events.ReaderAdopted)
     client_count = sum(
-        _check_adoptions(evidence, check, digests, adoptions)
+        _check_adoptions(records, check, digests, adoptions)
         for adoptions in (
             (("reader", row) for row in reader_rows),
             ((f"relay-{row.relay}", row) for row in relay_rows),
@@ -27,20 +27,20 @@ def check_versions(evidence: Evidence, check: Check) -> None:
     )
     adoption_count = len(relay_rows) + len(sensor_rows) + len(reader_rows)
     check.notes.append(
-        f"versions 0 to {evidence.latest_version}, "
+        f"versions 0 to {records.latest_version}, "
         f"{adoption_count:,} adoptions by {client_count:,} clients"
     )
-    if unstored_versions := sorted(digests.keys() - evidence.manifests.keys()):
+    if unstored_versions := sorted(digests.keys() - records.manifests.keys()):
         check.notes.append(f"adopted but absent from versions/: {unstored_versions}")
-    check.measures.update(latest_version=evidence.latest_version, adoption_count=adoption_count)
+    check.measures.update(latest_version=records.latest_version, adoption_count=adoption_count)
 
 
-def _check_chain(evidence: Evidence, check: Check) -> None:
-    manifests = evidence.manifests
-    if evidence.is_finished and not manifests:
+def _check_chain(records: RunRecords, check: Check) -> None:
+    manifests = records.manifests
+    if records.is_finished and not manifests:
         check.add_violation("versions/ holds no manifest")
     for number, manifest in manifests.items():
-        data = evidence.read_version_file(number)
+        data = records.read_version_file(number)
         if data is None:
             check.add_violation(f"version {number} has a manifest but no safetensors file")
         elif (digest := compute_digest(data)) != manifest.digest:
@@ -66,19 +66,19 @@ def _check_chain(evidence: Evidence, check: Check) -> None:
 
 
 def _check_adoptions(
-    evidence: Evidence,
+    records: RunRecords,
     check: Check,
     digests: dict[int, str],
     adoptions: Iterable[tuple[str, Adoption]],
 ) -> int:
     """Return the number of clients. Adds versions without a manifest to `digests`."""
-    manifests = evidence.manifests
+    manifests = records.manifests
     last_rows: dict[str, Adoption] = {}
     for client, row in adoptions:
         digest = row.digest.hex()
         if row.version not in digests:
             digests[row.version] = digest
-            if evidence.is_finished or row.version < evidence.latest_version:
+            if records.is_finished or row.version < records.latest_version:
                 check.add_violation(
                     f"{client} adopted version {row.version}, which has no manifest"
                 )
@@ -87,7 +87,7 @@ def _check_adoptions(
                 f"{client} adopted version {row.version} with digest {digest}, "
                 f"but its digest is {digests[row.version]}"
             )
-        elif row.version > evidence.find_latest_version(row.time_us) and row.version in manifests:
+        elif row.version > records.find_latest_version(row.time_us) and row.version in manifests:
             check.add_violation(
                 f"{client} adopted version {row.version} at {format_time(row.time_us)}, "
                 f"before its round closed at {manifests[row.version].time_s} s"

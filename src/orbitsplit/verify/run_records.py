@@ -70,7 +70,7 @@ class Manifest(msgspec.Struct):
     contributions: list[ManifestEntry]
 
 
-class Evidence:
+class RunRecords:
     def __init__(self, run: Run) -> None:
         self.run = run
         self.names = run.names
