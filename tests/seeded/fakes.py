@@ -3,8 +3,6 @@
 from collections import defaultdict
 
 from orbitsplit.backends.fleet import LocalFleet
-from orbitsplit.protocol.access.contribution import PAYLOAD_KEY
-from orbitsplit.protocol.consensus.record import compute_digest
 from orbitsplit.simulation.control import Delivery
 
 
@@ -16,7 +14,6 @@ class MemoryFiles:
         self.disks = defaultdict(dict)
         self._synced_states = defaultdict(lambda: [{}])
         self.logs = defaultdict(list)
-        self.payloads = {}
 
     def read(self, node, key):
         return self.disks[node].get(key)
@@ -26,8 +23,6 @@ class MemoryFiles:
         self.disks[node] = {key: value for key, value in merged.items() if value is not None}
         if needs_sync:
             self._synced_states[node].append(self.disks[node])
-        if payload := stores.get(PAYLOAD_KEY):
-            self.payloads[compute_digest(payload)] = payload
 
     def close_disk(self, node, time_us, disk):
         states = self._synced_states[node]
@@ -42,8 +37,7 @@ class MemoryFiles:
         self.disks[node][key] = self.disks[node][key][::-1] + b"corrupt"
 
     def append_log(self, name, rows):
-        if name.startswith("history/"):
-            self.logs[name] += rows
+        self.logs[name] += rows
 
     def read_log(self, name):
         return iter(self.logs[name])

@@ -137,7 +137,7 @@ def run_mutation(name, seed_count):
         )
         failures = [line.split("::")[1].split()[0] for line in lines if line.startswith("FAILED")]
         lines = run_python("-m", "tests.seeded", f"--seeds={seed_count}", "--fail-fast")
-        return failures + [line[:150] for line in lines if line.startswith("seed ")]
+        return failures + [line[:150] for line in lines if line.startswith("seed ")][:1]
 
 
 def main():

@@ -1,14 +1,15 @@
-"""The promises, judged from the clients' rows and the published versions."""
+"""The campaign's verdict: every check of `verify`, and the protocol's stricter design rules."""
 
-import itertools
-from collections import Counter, defaultdict
+from collections import defaultdict
 
-from orbitsplit.protocol.consensus.record import decode_manifest
 from orbitsplit.records import events
+from orbitsplit.verify import verify_run
+
+TIMED_PROMISES = ("P3", "P4", "F1")
 
 
 class ViolationError(Exception):
-    pass
+    """The message starts with the promise or rule, and a colon."""
 
 
 def require(condition, message):
@@ -16,99 +17,76 @@ def require(condition, message):
         raise ViolationError(message)
 
 
-def check_adoptions(rows, versions):
-    adopted = defaultdict(int)
+def select_rows(rows, row_type):
+    return [row for row in rows if isinstance(row, row_type)]
+
+
+def find_promise_violations(run_directory, has_time_bounds):
+    for check in verify_run(run_directory).checks:
+        if has_time_bounds or check.promise not in TIMED_PROMISES:
+            yield from (f"{check.promise}: {text}" for text in check.violations + check.unconfirmed)
+
+
+def find_repeated_handoffs(rows):
+    """Without a fault or a lost message, each handoff starts a term, and only a handoff does."""
+    offer = None
     for row in rows:
-        if isinstance(row, events.RelayAdopted | events.SensorAdopted):
-            client = (type(row), row.relay if isinstance(row, events.RelayAdopted) else row.sensor)
-            require(row.version >= adopted[client], f"P1: the adopted version fell: {row}")
-            require(
-                row.version < len(versions)
-                and versions[row.version].version.info.digest == row.digest,
-                f"P1: not the committed digest: {row}",
-            )
-            adopted[client] = row.version
+        if isinstance(row, events.HandoffStarted):
+            if offer:
+                yield f"handoff: {offer} started no term before {row}"
+            offer = row
+        elif isinstance(row, events.TermStarted):
+            if row.cause == "takeover":
+                yield f"handoff: a takeover without a fault: {row}"
+            offer = None
 
 
-def check_merges(world, versions, payloads):
-    """Recompute each version from its payloads. Return the version of each merged payload."""
-    merger, merged, merged_ids = world.learner.merger, {}, set()
-    for parent, published in itertools.pairwise(versions):
-        info, total = published.version.info, merger.create_sum()
-        manifest = decode_manifest(published.version.manifest)
-        require(
-            manifest and info.parent_digest == parent.version.info.digest,
-            f"P1: version {info.number} is empty or not in the chain",
+def find_slow_takeovers(rows, window_us):
+    """The only fault within W before and after a crash of the aggregator costs at most W / 2."""
+    faults, terms = select_rows(rows, events.FaultFired), select_rows(rows, events.TermStarted)
+    for fault in faults:
+        earlier = [term for term in terms if term.time_us < fault.time_us]
+        later = terms[len(earlier) :]
+        is_isolated = not any(
+            other is not fault
+            and other.time_us < fault.time_us + window_us
+            and fault.time_us - window_us < other.end_us
+            for other in faults
         )
-        for entry in manifest:
-            require(
-                (entry.relay, entry.base_version) not in merged_ids, f"P2: merged twice: {entry}"
+        if (
+            fault.kind == "crash"
+            and is_isolated
+            and earlier
+            and later
+            and earlier[-1].satellite in fault.nodes
+            and later[0].time_us - fault.time_us > len(fault.nodes) * window_us // 2
+        ):
+            yield f"takeover: {later[0]} is over W / 2 per lost satellite after {fault}"
+
+
+def find_changed_outcomes(history):
+    """Work that was acknowledged or merged is never reported as superseded."""
+    outcomes = defaultdict(set)
+    for row in select_rows(
+        history, events.ContributionAcknowledged | events.ContributionSuperseded
+    ):
+        types = outcomes[row.relay, row.base_version, row.payload_digest]
+        types.add(type(row))
+        if len(types) > 1:
+            yield f"outcome: both acknowledged and superseded: {row}"
+
+
+def find_repeated_adoptions(history, rows, satellite_count):
+    """A relay adopts a version again only after it has restarted."""
+    latest = {}
+    for row in select_rows(history, events.RelayAdopted):
+        previous, latest[row.relay] = latest.get(row.relay), row
+        if previous and previous.version == row.version:
+            has_restarted = any(
+                isinstance(other, events.ColdStarted)
+                or (other.kind == "crash" and satellite_count + row.relay in other.nodes)
+                for other in select_rows(rows, events.FaultFired | events.ColdStarted)
+                if previous.time_us <= other.time_us <= row.time_us
             )
-            merged_ids.add((entry.relay, entry.base_version))
-            merged[entry.relay, entry.base_version, entry.payload_digest] = info.number
-            merger.add_payload(total, payloads[entry.payload_digest], entry.weight)
-        weight = sum(entry.weight for entry in manifest)
-        expected = merger.commit(
-            parent.version.file, parent.state, total, weight, len(manifest), info.number
-        )
-        require(
-            expected == (published.version.file, published.state),
-            f"P2: version {info.number} does not follow from its payloads",
-        )
-    return merged
-
-
-def check_outcomes(rows, merged, version_count, is_drained):
-    sent, answered, outcomes = set(), set(), defaultdict(set)
-    for row in rows:
-        if not isinstance(row, events.ContributionRow):
-            continue
-        key = (row.relay, row.base_version, row.payload_digest)
-        if isinstance(row, events.ContributionSent):
-            sent.add(key)
-        elif isinstance(row, events.ContributionAcknowledged):
-            outcomes[key].add(row.version)
-            is_pending = not is_drained and row.version >= version_count
-            require(
-                is_pending or merged.get(key) == row.version,
-                f"P2: acknowledged, but merged in {merged.get(key)}: {row}",
-            )
-        elif isinstance(row, events.ContributionRefused):
-            outcomes[key].add(row.reason)
-            require(key not in merged, f"P5: refused and merged: {row}")
-        if not isinstance(row, events.ContributionSent | events.UploadSent):
-            answered.add(key)
-            require(getattr(row, "reason", None) != "job_ended", f"P5: never answered: {row}")
-        require(len(outcomes[key]) <= 1, f"P5: two outcomes: {row}")
-    require(sent >= set(merged), "P2: a merged payload was never sent")
-    require(not is_drained or sent <= answered, f"P5: no outcome for {sent - answered}")
-
-
-def check_steps(rows, is_drained):
-    sent, ended, gradients = Counter(), Counter(), set()
-    for row in rows:
-        if isinstance(row, events.GradientsSent):
-            gradients.update(
-                (sensor, row.relay, attachment, row.base_version, row.step)
-                for sensor, attachment in zip(row.sensors, row.attachments, strict=True)
-            )
-    for row in rows:
-        if isinstance(row, events.StepRow) and not isinstance(row, events.GradientRefused):
-            key = (row.sensor, row.relay, row.attachment, row.base_version, row.step)
-            counts = sent if isinstance(row, events.StepSent) else ended
-            counts[key] += 1
-            require(
-                counts[key] == 1 and key in sent, f"F3: a step was repeated or never sent: {row}"
-            )
-            require(
-                key in gradients or not isinstance(row, events.StepApplied),
-                f"F3: no such gradient: {row}",
-            )
-    require(not is_drained or sent == ended, f"P5: steps without an outcome: {sent - ended}")
-
-
-def check_history(world, files, versions, is_drained):
-    rows = [row for log in files.logs.values() for row in log]
-    check_adoptions(rows, versions)
-    check_outcomes(rows, check_merges(world, versions, files.payloads), len(versions), is_drained)
-    check_steps(rows, is_drained)
+            if not has_restarted:
+                yield f"adoption: the relay already held the version: {row}"

@@ -1,154 +1,250 @@
-"""The fleet, geometry, links and scenario faults that a seed picks."""
+"""What a seed draws: the fleet, geometry, model, links and faults of one trial."""
 
-from orbitsplit.scenario import load_scenario
+import itertools
+import math
+from dataclasses import dataclass
 
-FAULT_PERIOD_S = 1200  # no fault begins later
-PLAN_DURATION_S = 9000
-TRIGGERS = [
-    "acknowledged",
-    "handoff_started",
-    "handoff_arrived",
-    "commit_started",
-    "version_published",
+from tests.seeded import contact_plans, fault_schedules
+
+from orbitsplit.scenario import Scenario, load_scenario
+
+# Profile: its share of every 200 seeds. docs/guarantees.md describes them.
+PROFILE_SHARES = {
+    "within_budget": 30,
+    "disks_survive": 30,
+    "disks_lost": 30,
+    "scheduled": 70,
+    "fault_free": 28,
+    "long_routes": 5,
+    "orbits": 6,
+    "long_job": 1,
+}
+# The profiles alternate, so that a short range of seeds has each in its share.
+PROFILE_CYCLE = [
+    profile
+    for *_, profile in sorted(
+        (index / share, rank, profile)
+        for rank, (profile, share) in enumerate(PROFILE_SHARES.items())
+        for index in range(share)
+    )
 ]
+KILL_PROFILES = ("within_budget", "disks_survive", "disks_lost")
+FAULT_WINDOW_COUNT = 12  # faults begin within this many pass windows
+RECOVERY_WINDOW_COUNT = 80  # the contact plan continues for this many more
+# model.conv_channels, and the approximate bytes of a version. A record holds four times as many.
+SMALL_MODEL, LARGE_MODEL = ([4, 6], 1_700), ([16, 64], 40_000)
+RECORD_SIZE_IN_VERSIONS = 4
+MAX_CROSSING_S = 60  # of one link by a record
+MAX_ROUTE_WINDOW_FRACTION = 0.3  # the most that a record takes across the constellation
+ORBIT_WINDOW_S = 450  # approximately, in the default constellation
+COMMON_SETTINGS = {
+    "fleet.sensors_per_relay": 3,
+    "data.synthetic": {
+        "class_count": 2,
+        "image_shape": [8, 8],
+        "train_clips_per_class": 8,
+        "test_clips_per_class": 2,
+    },
+    "data.species_per_relay": 2,
+    "data.species_per_sensor": [1, 2],
+    "data.clips_per_sensor": 4,
+    "strategy.optimizer": "fedavgm",
+    "training.learning_rate": 0.001,
+    "training.sensors_per_round": 2,
+    "training.steps_per_round": 2,
+    "training.batch_size": 2,
+    "training.sensor_step_s": 4,
+    "training.relay_step_s": 1,
+    "mobility.mean_dwell_s": 100,
+    "stop.target_macro_recall": 0,
+    "stop.max_versions": 10_000,
+}
 
 
-def write_contact_plan(generator, path, satellite_count, region_relays):
-    """Write a ring with chords, which stays connected without any two satellites, and passes."""
-    rows = ["source,destination,start_s,end_s,kbit_s"]
+@dataclass(frozen=True)
+class TrialSpecification:
+    profile: str
+    scenario: Scenario
+    fault_end_s: float  # no fault begins later
+    crossing_s: float  # the time that a record takes across one crosslink
+    kill_fraction: float  # of a node's slots with effects, in which it is killed
+    drop_fraction: float  # of messages, which vanish without the link layer's notice
+    resume_s: float  # when the whole job is killed and resumed
+    # False if messages are dropped or delayed for longer than any promised time allows for.
+    has_time_bounds: bool
+    killable_relay_count: int
 
-    def add_contact(first, second, start_s, end_s, kbit_s):
-        rows.extend(
-            f"{a},{b},{start_s},{end_s},{kbit_s}" for a, b in ((first, second), (second, first))
+
+def get_profile(seed):
+    return PROFILE_CYCLE[seed % len(PROFILE_CYCLE)]
+
+
+def draw_log_uniform(generator, low, high):
+    return math.exp(generator.uniform(math.log(low), math.log(high)))
+
+
+def draw_crossing_s(generator, window_s, diameter):
+    """Draw half of the times from the top decade, where timeouts and handoffs are at risk."""
+    high_s = min(MAX_CROSSING_S, MAX_ROUTE_WINDOW_FRACTION * window_s / diameter)
+    return draw_log_uniform(generator, generator.choice([0.002, high_s / 10]), high_s)
+
+
+def draw_ring_settings(generator, profile, path, relay_counts, window_s, end_s):
+    """Write a contact plan to `path`. Return its settings, satellite count and crossing time."""
+    satellite_count = generator.randint(
+        *{
+            "disks_survive": (5, 12),
+            "disks_lost": (5, 12),
+            "long_routes": (24, 40),
+            "long_job": (12, 20),
+        }.get(profile, (7, 14))
+    )
+    diameter = contact_plans.count_ring_diameter(satellite_count)
+    channels, version_byte_count = LARGE_MODEL if window_s > 100 else SMALL_MODEL
+    if profile == "long_job":
+        crossing_s = generator.uniform(0.03, 0.1) * window_s / diameter
+    elif profile == "long_routes" or window_s <= 100:
+        crossing_s = draw_log_uniform(generator, 0.002, 0.3)
+    else:
+        crossing_s = draw_crossing_s(generator, window_s, diameter)
+    version_kbit = version_byte_count / 125
+    rows = contact_plans.format_ring(
+        satellite_count, end_s, round(RECORD_SIZE_IN_VERSIONS * version_kbit / crossing_s, 3)
+    )
+    has_long_gaps = profile != "long_job" and generator.random() < 0.2
+    gaps = contact_plans.LONG_GAPS if has_long_gaps else contact_plans.SHORT_GAPS
+    # An upload takes this fraction of a pass, so the slowest often span two.
+    upload_fractions = [0.002] if profile == "long_job" else [0.002, 0.02, 0.1, 0.1, 0.4]
+    for first, end in itertools.pairwise(itertools.accumulate(relay_counts, initial=0)):
+        kbit_s = round(version_kbit / generator.choice(upload_fractions) / window_s, 3)
+        rows += contact_plans.draw_passes(
+            generator, satellite_count, range(first, end), window_s, end_s, gaps, kbit_s
         )
-
-    crosslink_kbit_s = generator.choice([200, 2000])
-    for satellite in range(satellite_count):
-        for offset in (1, 2):
-            add_contact(
-                f"satellite-{satellite}",
-                f"satellite-{(satellite + offset) % satellite_count}",
-                0,
-                PLAN_DURATION_S,
-                crosslink_kbit_s,
-            )
-    # With the long gaps, both regions lose coverage at times, and rounds close early.
-    gaps_s = [-20, 0, 0, 10, 40] if generator.random() < 0.85 else [0, 40, 200, 280]
-    for relays in region_relays:
-        start_s, satellite = 0, generator.randrange(satellite_count)
-        kbit_s = generator.choice([1.5, 8, 64])  # at the slowest, an upload spans passes
-        while start_s < PLAN_DURATION_S:
-            duration_s = generator.randint(70, 130)
-            for relay in relays:
-                add_contact(
-                    f"satellite-{satellite}",
-                    f"relay-{relay}",
-                    start_s,
-                    start_s + duration_s,
-                    kbit_s,
-                )
-            start_s += duration_s + generator.choice(gaps_s)
-            satellite = (satellite + generator.randint(1, 2)) % satellite_count
-    path.write_text("\n".join(rows))
+    contact_plans.write_contact_plan(path, rows)
+    settings = {
+        "constellation.kind": "contact_plan",
+        "constellation.format": "csv",
+        "constellation.path": str(path),
+        "model.conv_channels": channels,
+    }
+    return settings, satellite_count, crossing_s
 
 
-def draw_ground_fault(generator):
-    fault = {"at_s": generator.uniform(0, FAULT_PERIOD_S), "count": generator.randint(1, 3)}
-    kind = generator.choice(["crash", "crash", "crash", "pause", "link_outage", "move"])
-    fault |= {
-        "kind": kind,
-        "targets": [
-            "sensors" if kind == "move" else generator.choice(["relays", "relays", "sensors"])
+def draw_orbit_settings(generator):
+    """Return the default constellation's settings, satellite count and crossing time."""
+    channels, version_byte_count = LARGE_MODEL
+    crossing_s = draw_crossing_s(generator, ORBIT_WINDOW_S, diameter=8)
+    settings = {
+        "constellation.first_node_longitude_deg": generator.randrange(360),
+        "links.crosslink_topology": generator.choice(["range", "range", "grid"]),
+        "links.crosslink_kbit_s": RECORD_SIZE_IN_VERSIONS * version_byte_count / 125 / crossing_s,
+        "model.conv_channels": channels,
+    }
+    return settings, 80, crossing_s
+
+
+def draw_link_settings(generator, profile, window_s, has_time_bounds):
+    if profile == "long_routes":
+        return {
+            "links.loss_fraction": generator.choice([0, 0.02, 0.1]),
+            "links.duplicate_fraction": generator.choice([0.1, 0.3]),
+        }
+    if profile not in KILL_PROFILES and generator.random() < 0.6:
+        return {}
+    tiers = ["sensor", "relay"] + ([] if profile == "within_budget" else ["crosslink"])
+    delays_s = [1] if has_time_bounds else [3, 0.3 * window_s, 2 * window_s]
+    return {
+        "links.loss_fraction": generator.choice([0, 0.01, 0.05]),
+        "links.duplicate_fraction": generator.choice([0, 0.05]),
+        "links.impairments": [
+            {
+                "tier": tier,
+                "late_fraction": generator.choice([0.02, 0.1]),
+                "late_delay_s": generator.choice(delays_s),
+            }
+            for tier in tiers
+            if generator.random() < 0.5
         ],
     }
-    if kind != "move":
-        fault["duration_s"] = generator.choice([0.5, 5, 60, 400])
-    if kind == "crash":
-        fault["disk"] = generator.choice(["intact", "empty", "old"])
-    if generator.random() < 0.4:
-        fault |= {"trigger": generator.choice([*TRIGGERS, "training_started"]), "jitter_s": 20}
-    return fault
 
 
-def draw_satellite_fault(generator, satellite_count):
-    kind = generator.choice(["pause", "partition", "partition", "link_outage"])
-    fault = {
-        "kind": kind,
-        "at_s": generator.uniform(0, FAULT_PERIOD_S),
-        "duration_s": generator.choice([5, 30, 90, 300]),
-    }
-    others = generator.sample(range(satellite_count), generator.randrange(satellite_count // 2 + 1))
-    fault["targets"] = ["aggregator", *(f"satellite-{other}" for other in others)]
-    if generator.random() < 0.5:
-        fault |= {"trigger": generator.choice(TRIGGERS), "jitter_s": generator.choice([0, 3])}
-    return fault
-
-
-def draw_scenario(generator, seed, directory, is_within_budget):
-    satellite_count, relay_counts = (
-        generator.randint(7 if is_within_budget else 5, 12),
-        [generator.randint(1, 3) for _ in range(2)],
-    )
-    first_count = relay_counts[0]
-    write_contact_plan(
-        generator,
-        directory / "plan.csv",
-        satellite_count,
-        [range(first_count), range(first_count, sum(relay_counts))],
-    )
-    faults = [draw_ground_fault(generator) for _ in range(generator.randint(0, 8))]
-    if not is_within_budget:
+def draw_faults(generator, profile, window_s, end_s, satellite_count, killable_relay_count):
+    if profile in ("fault_free", "long_routes"):
+        return []
+    if profile == "long_job":
+        return [fault_schedules.draw_archive_losses(generator, window_s, end_s - 10 * window_s)]
+    relays = [f"relay-{relay}" for relay in range(killable_relay_count)]
+    faults = [
+        fault_schedules.draw_ground_fault(generator, window_s, end_s, relays)
+        for _ in range(generator.randint(0, 8 if profile in KILL_PROFILES else 3))
+    ]
+    if profile in ("scheduled", "orbits"):
+        faults += fault_schedules.draw_incidents(generator, window_s, end_s)
+    elif profile != "within_budget":
         faults += [
-            draw_satellite_fault(generator, satellite_count) for _ in range(generator.randint(0, 6))
+            fault_schedules.draw_isolation(generator, window_s, end_s, satellite_count)
+            for _ in range(generator.randint(0, 6))
         ]
-    tiers = ["sensor", "relay"] if is_within_budget else ["sensor", "relay", "crosslink"]
-    impairments = [
-        {
-            "tier": tier,
-            "late_fraction": generator.choice([0.02, 0.1]),
-            "late_delay_s": generator.choice([3, 30, 200]),
-        }
-        for tier in tiers
-        if generator.random() < 0.5
-    ]
-    regions = [
-        {"name": f"region{index}", "latitude_deg": index, "longitude_deg": 0, "relay_count": count}
-        for index, count in enumerate(relay_counts)
-    ]
-    return load_scenario(
-        None,
-        {
-            "seed": seed,
-            "fleet.regions": regions,
-            "fleet.sensors_per_relay": 3,
-            "constellation.kind": "contact_plan",
-            "constellation.format": "csv",
-            "constellation.path": str(directory / "plan.csv"),
-            "links.loss_fraction": generator.choice([0, 0.01, 0.05]),
-            "links.duplicate_fraction": generator.choice([0, 0.05]),
-            "links.impairments": impairments,
-            "data.synthetic": {
-                "class_count": 2,
-                "image_shape": [8, 8],
-                "train_clips_per_class": 8,
-                "test_clips_per_class": 2,
-            },
-            "data.species_per_relay": 2,
-            "data.species_per_sensor": [1, 2],
-            "data.clips_per_sensor": 4,
-            "model.conv_channels": [4, 6],
-            "strategy.optimizer": "fedavgm",
-            "training.learning_rate": 0.001,
-            "training.sensors_per_round": 2,
-            "training.steps_per_round": 2,
-            "training.batch_size": 2,
-            "mobility.mobile_fraction": generator.choice([0, 0.5]),
-            "mobility.mean_dwell_s": 100,
-            "round.duration_s": generator.choice([60, 120]),
-            "round.max_staleness_versions": generator.choice([0, 1, 4]),
-            "round.handoff": generator.random() < 0.9,
-            "stop.max_commit_gap_s": 2500,
-            "runtime.cell_lookahead": generator.random() < 0.8,
-            "faults": faults,
-        },
+    return faults
+
+
+def draw_specification(generator, seed, directory):
+    """Draw the trial of `seed`. Its contact plan, if it has a file, is written to `directory`."""
+    profile = get_profile(seed)
+    is_beyond_budget = profile in ("disks_survive", "disks_lost")
+    has_time_bounds = profile not in KILL_PROFILES or generator.random() < 0.4
+    relay_counts = [generator.randint(1, 3) for _ in range(generator.choice([1, 2, 2, 3]))]
+    if profile in KILL_PROFILES:
+        window_s = generator.choice([100, 100, 450])
+    elif profile in ("orbits", "long_job"):
+        window_s = ORBIT_WINDOW_S
+    else:
+        window_s = generator.choice([100, 450, 450, 900])
+    round_s = generator.choice([0.6, 1.2, 1.2, 2.5]) * window_s
+    fault_end_s = (6 if profile == "long_routes" else FAULT_WINDOW_COUNT) * window_s
+    if profile == "long_job":
+        relay_counts, round_s = [2], 0.4 * window_s
+        fault_end_s = generator.randint(200, 400) * round_s
+    if profile == "orbits":
+        settings, satellite_count, crossing_s = draw_orbit_settings(generator)
+    else:
+        plan_end_s = fault_end_s + RECOVERY_WINDOW_COUNT * window_s
+        settings, satellite_count, crossing_s = draw_ring_settings(
+            generator, profile, directory / "plan.csv", relay_counts, window_s, plan_end_s
+        )
+    # P4 presumes that half of the relays work: no protocol commits while all are killed in turn.
+    killable_relay_count = (sum(relay_counts) - 1) // 2 if has_time_bounds else sum(relay_counts)
+    settings |= draw_link_settings(generator, profile, window_s, has_time_bounds) | {
+        "seed": seed,
+        "fleet.regions": [
+            {
+                "name": f"region{index}",
+                "latitude_deg": generator.randint(-50, 50),
+                "longitude_deg": generator.randint(-179, 179),
+                "relay_count": count,
+            }
+            for index, count in enumerate(relay_counts)
+        ],
+        "mobility.mobile_fraction": generator.choice([0, 0.5]),
+        "round.duration_s": round_s,
+        "round.max_staleness_versions": generator.choice([0, 1, 4]),
+        "round.handoff": profile == "long_job" or generator.random() < 0.9,
+        "stop.max_commit_gap_s": 25 * window_s,
+        "runtime.cell_lookahead": generator.random() < 0.8,
+        "faults": draw_faults(
+            generator, profile, window_s, fault_end_s, satellite_count, killable_relay_count
+        ),
+    }
+    return TrialSpecification(
+        profile=profile,
+        scenario=load_scenario(None, COMMON_SETTINGS | settings),
+        fault_end_s=fault_end_s,
+        crossing_s=crossing_s,
+        kill_fraction=generator.choice([0.003, 0.02, 0.06]) if profile in KILL_PROFILES else 0,
+        drop_fraction=(
+            generator.choice([0, 0.02, 0.1]) if is_beyond_budget and not has_time_bounds else 0
+        ),
+        resume_s=generator.uniform(0, 8 * fault_end_s) if is_beyond_budget else math.inf,
+        has_time_bounds=has_time_bounds,
+        killable_relay_count=killable_relay_count,
     )

@@ -1,31 +1,58 @@
+import itertools
 from collections import Counter
 
 import pytest
-from tests.seeded.__main__ import REQUIRED_BRANCHES
+from tests.seeded.__main__ import REQUIRED_BRANCHES, run_seed
 from tests.seeded.mutations import MUTATIONS, REPOSITORY
+from tests.seeded.scenarios import get_profile
 from tests.seeded.trial import Trial
 
-MIN_SEED_COUNT = 90
-MAX_SEED_COUNT = 500
+# Profile: the number of tests, and the seeds of each.
+BATCH_SIZES = {
+    "within_budget": (2, 10),
+    "disks_survive": (2, 10),
+    "disks_lost": (2, 10),
+    "scheduled": (4, 10),
+    "fault_free": (2, 10),
+    "long_routes": (1, 3),
+    "orbits": (1, 4),
+    "long_job": (1, 1),
+}
+MAX_SEARCH_SEED_COUNT = 200
+JUDGED_PROMISES = ("P1", "P2", "P5", "F2", "F3", "exception")
 
 
-def test_quick_campaign_keeps_the_promises_and_reaches_every_rare_branch():
-    # Any change of the protocol redraws the schedules, and the rarest branch takes about 100 seeds.
-    branch_counts = Counter()
-    for seed in range(MAX_SEED_COUNT):
-        trial = Trial(seed)
-        trial.run()
-        branch_counts += trial.world.branch_counts
-        unreached = [name for name in REQUIRED_BRANCHES if not branch_counts[name]]
-        if seed + 1 >= MIN_SEED_COUNT and not unreached:
+def list_seeds(profile, start, stop):
+    seeds = (seed for seed in itertools.count() if get_profile(seed) == profile)
+    return list(itertools.islice(seeds, start, stop))
+
+
+@pytest.mark.parametrize(
+    ("profile", "batch_index"),
+    [(profile, index) for profile, (count, _) in BATCH_SIZES.items() for index in range(count)],
+)
+def test_seeds_keep_the_promises(profile, batch_index):
+    size = BATCH_SIZES[profile][1]
+    for seed in list_seeds(profile, batch_index * size, (batch_index + 1) * size):
+        _, violations, _, _ = run_seed(seed)
+        assert not violations.keys() & JUDGED_PROMISES, f"seed {seed}: {violations}"
+
+
+@pytest.mark.parametrize("profile", REQUIRED_BRANCHES)
+def test_seeds_reach_every_rare_branch(profile):
+    # Any change of the protocol redraws the schedules, so the seeds are searched, not listed.
+    unreached = Counter(REQUIRED_BRANCHES[profile])
+    for seed in list_seeds(profile, 0, MAX_SEARCH_SEED_COUNT):
+        unreached -= run_seed(seed)[2]
+        if not unreached:
             break
-    assert unreached == []
+    assert not unreached
 
 
 def test_seed_replays():
-    first, second = Trial(4), Trial(4)
-    first.run()
-    second.run()
+    first, second = Trial(2), Trial(2)
+    first.simulate()
+    second.simulate()
     assert (first.events, first.versions) == (second.events, second.versions)
 
 

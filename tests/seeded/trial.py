@@ -1,9 +1,6 @@
-"""One seed: a period of faults, then a required recovery and drain.
+"""One seed: a period of faults, then a required recovery and drain, then the verdict.
 
-A third of the seeds stay within the promises' budget: at most two satellites are lost in any
-three pass windows, and there must be no cold start. A third crash any number of satellites, with
-partitions and pauses, but keep their disks. The rest destroy disks too; only they may fail, and
-only by saying that a client saw what no disk records.
+Only the profile `disks_lost` may fail, and only by saying that a client saw what no disk records.
 """
 
 import dataclasses
@@ -11,9 +8,12 @@ import random
 import tempfile
 from pathlib import Path
 
+from msgspec.structs import replace
+from tests.seeded import promises
 from tests.seeded.fakes import CrashingFleet, MemoryFiles
-from tests.seeded.promises import check_history, require
-from tests.seeded.scenarios import FAULT_PERIOD_S, draw_scenario
+from tests.seeded.promises import ViolationError, require, select_rows
+from tests.seeded.run_directory import write_run_directory
+from tests.seeded.scenarios import KILL_PROFILES, draw_specification
 
 from orbitsplit.backends.recovery import read_versions
 from orbitsplit.errors import JobError
@@ -24,62 +24,66 @@ from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
 
-MODES = ("within_budget", "disks_survive", "disks_lost")
-FAULT_END_US = FAULT_PERIOD_S * SECOND_US
 RECOVERY_VERSION_COUNT = 2
+# Duplicates may multiply the transmissions by this factor, whatever the length of the routes.
+MAX_DUPLICATION_FACTOR = 2
 
 
 class Trial:
-    def __init__(self, seed):
-        self.mode = MODES[seed % len(MODES)]
+    def __init__(self, seed, draw=draw_specification):
         self._generator = generator = random.Random(seed)
-        with tempfile.TemporaryDirectory() as directory:
-            self.world = build_world(
-                draw_scenario(generator, seed, Path(directory), self.mode == "within_budget")
-            )
+        self._directory = tempfile.TemporaryDirectory(prefix="trial-")
+        self.specification = specification = draw(generator, seed, Path(self._directory.name))
+        self.profile = specification.profile
+        self.world = build_world(specification.scenario)
         self._satellites = range(self.world.names.satellite_count)
         self._files = MemoryFiles(generator)
-        self._crash_fraction = generator.choice([0.003, 0.02, 0.06])
-        self._drop_fraction = (
-            0 if self.mode == "within_budget" else generator.choice([0, 0.02, 0.1])
-        )
-        self._restart_us = (
-            generator.uniform(0, 8 * FAULT_END_US)
-            if self.mode != "within_budget"
-            else 2 * FAULT_END_US
-        )
+        self._crash_fraction = specification.kill_fraction
+        self._fault_end_us = specification.fault_end_s * SECOND_US
+        self._restart_us = specification.resume_s * SECOND_US
         self._victims, self._loss_times_us = [], []
         self._reserved_us = 0
+        self._max_transmission_count = None
         self.events, self.versions = [], []
 
-    def run(self):
-        try:
-            self._start_simulation(0)
-            self._run_faults()
-            self._run_recovery()
-        except JobError as error:
-            require(
-                self.mode == "disks_lost" and str(error).startswith("a client saw"),
-                f"the job failed: {error}",
+    def run(self, run_directory=None):
+        """Raise ViolationError for a violation. The record is kept only in `run_directory`."""
+        with self._directory as temporary:
+            if self.profile == "long_routes":
+                self._limit_transmissions()
+            violations, status = [], "failed"
+            try:
+                self.simulate()
+                status = "finished"
+            except ViolationError as error:
+                violations.append(str(error))
+            except JobError as error:
+                if self.profile == "disks_lost" and str(error).startswith("a client saw"):
+                    self.world.branch_counts["data_loss_reported"] += 1
+                else:
+                    violations.append(f"job: {error}")
+            run_directory = run_directory or Path(temporary, "run")
+            logs = self._files.logs | {
+                "events.log": self.events,
+                "history/reader.log": self._list_reader_rows(),
+            }
+            end_us = self._simulation.now_us
+            write_run_directory(
+                run_directory, self.world, self._files, logs, self.versions, end_us, status
             )
-            self.world.branch_counts["data_loss_reported"] += 1
-            check_history(self.world, self._files, self.versions, is_drained=False)
-            return
-        check_history(self.world, self._files, self.versions, is_drained=True)
-        cold_start_count = sum(isinstance(row, events.ColdStarted) for row in self.events)
-        self.world.branch_counts["cold_start"] += cold_start_count
-        require(
-            self.mode != "within_budget" or not cold_start_count,
-            "a cold start within the fault budget",
-        )
-        if self.mode != "disks_lost":
-            self._check_recovery()
+            violations += self._find_violations(run_directory, status == "finished")
+        if violations:
+            raise ViolationError(*violations)
+
+    def simulate(self):
+        self._start_simulation(0)
+        self._run_faults()
+        self._run_recovery()
 
     def record_event(self, row):
         self.events.append(row)
-        if isinstance(row, events.TermStarted) and self.mode == "within_budget":
-            has_excuse = self._loss_times_us or self.world.scenario.links.loss_fraction
-            require(row.cause != "takeover" or has_excuse, f"F1: a takeover without a fault: {row}")
+        if isinstance(row, events.FaultFired) and row.fault_index >= 0 and row.kind == "crash":
+            self._loss_times_us += [row.time_us for node in row.nodes if node in self._satellites]
 
     def publish_version(self, published):
         info = published.version.info
@@ -112,11 +116,32 @@ class Trial:
         return [self._files.disks[node].get for node in self._satellites]
 
     def read_history(self):
-        seen = [
-            events.ReaderAdopted(0, entry.version.info.number, entry.version.info.digest)
+        logs = [rows for name, rows in self._files.logs.items() if name.startswith("history/")]
+        return self._list_reader_rows() + [row for rows in logs for row in rows]
+
+    def _list_reader_rows(self):
+        return [
+            events.ReaderAdopted(
+                entry.time_us, entry.version.info.number, entry.version.info.digest
+            )
             for entry in self.versions
         ]
-        return seen + [row for log in self._files.logs.values() for row in log]
+
+    def _limit_transmissions(self):
+        """Run the same job without duplicates, and derive the limit from its transmissions."""
+        scenario = self.specification.scenario
+        scenario = replace(scenario, links=replace(scenario.links, duplicate_fraction=0))
+        baseline = Trial(
+            scenario.seed, lambda *_: dataclasses.replace(self.specification, scenario=scenario)
+        )
+        with baseline._directory:
+            baseline._start_simulation(0)
+            baseline._run_faults()
+        self._max_transmission_count = MAX_DUPLICATION_FACTOR * baseline._count_transmissions()
+
+    def _count_transmissions(self):
+        logs = self._files.logs
+        return sum(len(rows) for name, rows in logs.items() if name.startswith("links/"))
 
     def _start_simulation(self, start_us):
         fleet = CrashingFleet(
@@ -126,20 +151,25 @@ class Trial:
         self._simulation.start(start_us, list(self.events))
 
     def _run_faults(self):
-        while self._simulation.now_us < FAULT_END_US:
+        while self._simulation.now_us < self._fault_end_us:
             self._simulation.run_slot()
+            if limit := self._max_transmission_count:
+                require(
+                    self._count_transmissions() <= limit,
+                    f"duplicates: over {limit} transmissions, {MAX_DUPLICATION_FACTOR} times as many as without them",
+                )
             victims, self._victims = self._victims, []
             for node in victims:
                 if node in self._satellites and self._corrupt_replica(node):
                     self._loss_times_us.append(self._simulation.now_us)
                 disks = (
                     ["intact"]
-                    if self.mode == "disks_survive" and node in self._satellites
+                    if self.profile == "disks_survive" and node in self._satellites
                     else ["intact", "empty", "old"]
                 )
                 self._simulation.crash_unplanned([node], self._generator.choice(disks))
             if self._simulation.now_us > self._restart_us:
-                self._restart_us = 2 * FAULT_END_US
+                self._restart_us = float("inf")
                 self.world.branch_counts["resume"] += 1
                 for node in list(self._files.disks):
                     self._files.close_disk(node, 0, "intact")
@@ -171,7 +201,9 @@ class Trial:
         self._simulation.run()
 
     def _get_drop_fraction(self):
-        return self._drop_fraction if self._simulation.now_us < FAULT_END_US else 0
+        return (
+            self.specification.drop_fraction if self._simulation.now_us < self._fault_end_us else 0
+        )
 
     def _count_recent_losses(self):
         since_us = self._simulation.now_us - 3 * self.world.timing.pass_window_us
@@ -181,9 +213,15 @@ class Trial:
         """Prefer the slots in which a node stores or changes role."""
         now_us, is_satellite = self._simulation.now_us, node in self._satellites
         weight = 1 if effects.stores or effects.observations or effects.history else 0.05
-        if now_us >= FAULT_END_US or self._generator.random() >= self._crash_fraction * weight:
+        if (
+            now_us >= self._fault_end_us
+            or self._generator.random() >= self._crash_fraction * weight
+        ):
             return False
-        if is_satellite and self.mode == "within_budget" and self._count_recent_losses() >= 2:
+        relay = node - len(self._satellites)
+        if relay >= self.specification.killable_relay_count:
+            return False
+        if is_satellite and self.profile == "within_budget" and self._count_recent_losses() >= 2:
             return False
         if is_satellite:
             self._loss_times_us.append(now_us)
@@ -194,23 +232,38 @@ class Trial:
         self._victims.append(node)
         return True
 
-    def _check_recovery(self):
-        disks = self.list_disks()
-        expected = [entry.version for entry in self.versions]
-        for version in expected:
-            copy_count = sum(
-                disk(format_blob_key(version.info.digest)) is not None for disk in disks
-            )
-            require(
-                copy_count >= 3,
-                f"P3: version {version.info.number} has {copy_count} copies at the end",
-            )
-        holders = [holder.satellite for holder in self._simulation.progress.confirmed.holders]
-        lost = self._generator.sample(holders, 2)
-        recovered = list(
-            read_versions([disk for node, disk in enumerate(disks) if node not in lost])
-        )
-        require(recovered == expected, f"P3: the versions differ without satellites {lost}")
+    def _find_violations(self, run_directory, is_finished):
+        specification, history, rows = self.specification, self.read_history(), self.events
+        yield from promises.find_promise_violations(run_directory, specification.has_time_bounds)
+        yield from promises.find_changed_outcomes(history)
+        yield from promises.find_repeated_adoptions(history, rows, len(self._satellites))
+        links = specification.scenario.links
+        if not links.loss_fraction and self.profile not in KILL_PROFILES:
+            yield from promises.find_slow_takeovers(rows, self.world.timing.pass_window_us)
+            if not select_rows(rows, events.FaultFired):
+                yield from promises.find_repeated_handoffs(rows)
+        cold_starts = select_rows(rows, events.ColdStarted)
+        self.world.branch_counts["cold_start"] += len(cold_starts)
+        if self.profile == "within_budget" and cold_starts:
+            yield f"cold start: within the fault budget: {cold_starts[0]}"
+        if is_finished and self.profile != "disks_lost":
+            yield from self._find_recovery_errors()
+
+    def _find_recovery_errors(self):
+        """Rebuild the versions without the disks of two satellites that hold a random one."""
+        disks, expected = self.list_disks(), [entry.version for entry in self.versions]
+        holders = [
+            [node for node, disk in enumerate(disks) if disk(format_blob_key(version.info.digest))]
+            for version in expected
+        ]
+        for number, nodes in enumerate(holders):
+            if len(nodes) < 3:
+                yield f"P3: version {number} is only on the satellites {nodes} at the end"
+                return
+        lost = self._generator.sample(self._generator.choice(holders), 2)
+        remaining = [disk for node, disk in enumerate(disks) if node not in lost]
+        if list(read_versions(remaining)) != expected:
+            yield f"P3: the versions differ without the satellites {lost}"
 
 
 def build_again(world):

@@ -1,0 +1,40 @@
+"""Writes a trial, which ran in memory, as a run directory for `verify` and for people."""
+
+import json
+
+import numpy as np
+import safetensors.numpy
+
+from orbitsplit.backends.recovery import write_version
+from orbitsplit.backends.storage import Database
+from orbitsplit.experiment.job.summary import describe_run
+from orbitsplit.records.files import format_version_stem
+from orbitsplit.records.log import encode_frame
+from orbitsplit.scenario import format_scenario
+
+
+def write_run_directory(directory, world, files, logs, versions, end_us, status):
+    """`logs` maps each log's path within `directory` to its rows."""
+    for name in ("versions", "audit"):
+        (directory / name).mkdir(parents=True)
+    (directory / "scenario.toml").write_text(format_scenario(world.scenario))
+    (directory / "run.json").write_text(json.dumps(describe_run(world)))
+    (directory / "summary.json").write_text(json.dumps({"status": status}))
+    world.plan.write_contacts_csv(directory / "contacts.csv", end_us + world.timing.slot_us)
+    for name, rows in logs.items():
+        if rows:
+            (directory / name).parent.mkdir(exist_ok=True)
+            (directory / name).write_bytes(encode_frame(rows))
+    for published in versions:
+        write_version(directory / "versions", published.version)
+        if published.merged_sum:
+            stem = format_version_stem(published.version.info.number)
+            merged_sum = np.frombuffer(published.merged_sum, np.int64)
+            safetensors.numpy.save_file(
+                {"sum": merged_sum}, directory / f"audit/{stem}.safetensors"
+            )
+    for satellite in range(world.names.satellite_count):
+        if disk := files.disks[satellite]:
+            database = Database(directory / "nodes" / world.names.format(satellite))
+            database.commit(disk, needs_sync=False)
+            database.release_descriptors()
