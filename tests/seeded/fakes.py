@@ -18,6 +18,9 @@ class MemoryFiles:
     def read(self, node, key):
         return self.disks[node].get(key)
 
+    def list_keys(self, node):
+        return list(self.disks[node])
+
     def commit(self, node, time_us, stores, needs_sync):
         merged = self.disks[node] | stores
         self.disks[node] = {key: value for key, value in merged.items() if value is not None}

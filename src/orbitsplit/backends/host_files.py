@@ -20,6 +20,8 @@ class HostFiles(Protocol):
 
     def read(self, node: int, key: str) -> bytes | None: ...
 
+    def list_keys(self, node: int) -> list[str]: ...
+
     def commit(
         self, node: int, time_us: int, stores: Mapping[str, bytes | None], needs_sync: bool
     ) -> None: ...
@@ -82,6 +84,9 @@ class RunFiles:
 
     def read(self, node: int, key: str) -> bytes | None:
         return self._get_database(node).read(key)
+
+    def list_keys(self, node: int) -> list[str]:
+        return self._get_database(node).list_keys()
 
     def commit(
         self, node: int, time_us: int, stores: Mapping[str, bytes | None], needs_sync: bool

@@ -53,6 +53,15 @@ class Database:
         self._fingerprint = self._read_fingerprint()
         return row[0] if row and isinstance(row[0], bytes) else None
 
+    def list_keys(self) -> list[str]:
+        self._check_fingerprint()
+        if self._fingerprint[0] is None:
+            return []
+        with self._translate_errors():
+            rows = self._connect().execute("SELECT key FROM entries").fetchall()
+        self._fingerprint = self._read_fingerprint()
+        return [key for (key,) in rows if isinstance(key, str)]
+
     def commit(self, stores: Mapping[str, bytes | None], needs_sync: bool) -> None:
         """Apply `stores` atomically. With `needs_sync`, they survive a power loss on return."""
         self._check_fingerprint()

@@ -249,6 +249,7 @@ class Packet(Message, frozen=True):
     branch: Branch
     avoided: tuple[int, ...]  # a satellite for each detour so far
     is_retry: bool
+    hop_id: int = 0  # unique among all packets that the sender of this hop transmits
 
 
 RelayMessage = (

@@ -3,6 +3,8 @@
 The sender computes a tree of earliest-arrival routes, so a message with several destinations
 crosses each link once. A hop follows the tree unless its link is closed or silent; then it
 routes the rest of that branch afresh. Delivery is best effort: the protocol above retries.
+Each hop drops the duplicates of its incoming link, or their count would be exponential in the
+route's length.
 """
 
 from collections import deque
@@ -11,6 +13,7 @@ from collections.abc import Iterable, Iterator
 from msgspec.structs import replace
 
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
     Branch,
     Packet,
@@ -18,12 +21,13 @@ from orbitsplit.protocol.messages import (
     TrafficKind,
     measure_message,
 )
-from orbitsplit.units import NEVER_US
+from orbitsplit.units import NEVER_US, to_microseconds
 
 MAX_DETOUR_COUNT = 8
 MAX_ATTEMPTS_PER_DESTINATION = 2
 SIZE_CLASS_BITS = 15  # routes are cached for sizes that round up to the same multiple of 32 KiB
 ADDRESS_BYTES = 2
+HOP_ID_BITS = 16  # below the incarnation, so that no id repeats after a restart
 
 Departures = list[tuple[Branch, int]]  # each first hop, with the time at which its link opens
 RouteKey = tuple[tuple[int, ...], int, tuple[int, ...]]
@@ -38,6 +42,12 @@ class Network:
         self._silent_until_us: dict[int, int] = {}
         self._routes: dict[RouteKey, tuple[Departures, int]] = {}
         self._held: list[tuple[int, Packet]] = []
+        self._hop_id = context.incarnation << HOP_ID_BITS
+        # The senders and hop ids of the current and the previous period, which is at least as
+        # long as a link can delay a duplicate.
+        self._received: set[tuple[int, int]] = set()
+        self._previously_received: set[tuple[int, int]] = set()
+        self._period_end_us = 0
 
     def send(self, destination: int, body: SatelliteMessage, kind: TrafficKind = "control") -> None:
         self.multicast((destination,), body, kind)
@@ -54,8 +64,31 @@ class Network:
             packet = Packet(self._context.node, body, kind, byte_count, self._here, (), False)
             self._route_packet(packet, remote)
 
-    def forward_packet(self, packet: Packet) -> None:
-        """Pass `packet`, which has just arrived, to the next hops of its tree."""
+    def receive_packet(self, neighbor: int, packet: Packet) -> bool:
+        """Forward `packet` unless it is a duplicate. Return whether to deliver its body here."""
+        check_invariant(
+            packet.branch.satellite == self._context.node,
+            "a packet arrived at another satellite than the root of its branch",
+        )
+        self._silent_until_us.pop(neighbor, None)
+        if self._context.now_us >= self._period_end_us:
+            self._start_period()
+        key = (neighbor, packet.hop_id)
+        if key in self._received or key in self._previously_received:
+            self._context.count_branch("duplicate_packet_dropped")
+            return False
+        self._received.add(key)
+        self._forward_packet(packet)
+        return packet.branch.is_destination
+
+    def _start_period(self) -> None:
+        context = self._context
+        impairments = context.environment.scenario.links.impairments
+        delay_us = to_microseconds(max((entry.late_delay_s for entry in impairments), default=0))
+        self._period_end_us = context.now_us + delay_us + context.timing.tick_us
+        self._previously_received, self._received = self._received, set()
+
+    def _forward_packet(self, packet: Packet) -> None:
         context = self._context
         for child in packet.branch.children:
             if self._silent_until_us.get(child.satellite, 0) > context.now_us:
@@ -76,9 +109,6 @@ class Network:
             self._silent_until_us[neighbor] = context.now_us + context.timing.tick_us
             self._start_detour(packet, packet.branch)
 
-    def record_sender(self, neighbor: int) -> None:
-        self._silent_until_us.pop(neighbor, None)
-
     def list_by_distance(self) -> list[int]:
         """Return the other satellites that the plan can reach, nearest first."""
         context = self._context
@@ -87,7 +117,8 @@ class Network:
         return sorted(routes, key=lambda satellite: (routes[satellite].arrival_us, satellite))
 
     def _transmit_packet(self, packet: Packet, branch: Branch) -> None:
-        hop = replace(packet, branch=branch, is_retry=False)
+        self._hop_id += 1
+        hop = replace(packet, branch=branch, is_retry=False, hop_id=self._hop_id)
         self._context.send(branch.satellite, hop, packet.kind)
 
     def _start_detour(self, packet: Packet, branch: Branch) -> None:

@@ -3,6 +3,9 @@
 It has one contribution outstanding, keeps it on disk, and asks for its outcome through any
 gateway until it has it. After a restart it cannot tell whether its disk is old, so it first
 sends a nonce and learns the latest version from a write that began afterwards.
+
+After a round that no sensor finished, it trains again on the version that it holds, unless it
+learns of a later one first.
 """
 
 from collections.abc import Callable
@@ -18,6 +21,7 @@ from orbitsplit.protocol.access.gateway_selection import GatewaySelector
 from orbitsplit.protocol.aggregation.ledger import SUPERSEDED, UNKNOWN
 from orbitsplit.protocol.consensus.record import VersionInfo, compute_digest
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
 from orbitsplit.protocol.training.trainer import TrainingJob, TrainingResult
 from orbitsplit.records import events
@@ -46,6 +50,8 @@ class Relay:
         self._selector = GatewaySelector(context, self._relay)
         self._partial_version, self._partial_file = -1, b""
         self._job: TrainingJob | None = None
+        self._job_started_us = 0
+        self._unfinished_job: TrainingJob | None = None  # whose round no sensor finished
         self.contribution, self._payload = load_contribution(context)
         self._is_sent_recorded = False
         self._assembler: int | None = None
@@ -69,7 +75,11 @@ class Relay:
                 self._minimum_version = max(
                     message.latest_version, message.recorded_base_version + 1
                 )
-                self._schedule_request(0)
+                job, self._unfinished_job = self._unfinished_job, None
+                if job and job.info.number >= self._minimum_version and not self.is_stopped:
+                    self._start_job(job._replace(confirmed_us=self._confirmed_us))
+                else:
+                    self._schedule_request(0)
 
     def handle_undelivered(self, destination: int, message: m.LinkMessage) -> None:
         if isinstance(message, m.CancelRequest):
@@ -95,8 +105,10 @@ class Relay:
         if result is None:
             # Sensors that restarted accept only a version that was confirmed since.
             self._is_confirmed, self._confirmed_us = False, context.now_us
-            self._schedule_request(context.now_us + context.timing.request_timeout_us)
+            self._unfinished_job = job
+            self._schedule_request(self._job_started_us + context.timing.request_timeout_us)
         else:
+            check_invariant(self.contribution is None, "a relay has two outstanding contributions")
             update, base_version = result.update, job.info.number
             self._payload = update.payload
             header = m.ContributionHeader(
@@ -138,7 +150,10 @@ class Relay:
             return
         contact, retry_us = self._selector.choose_gateway()
         if contact is None:
-            self._schedule_request(retry_us)
+            if self._unfinished_job and retry_us > context.now_us + context.timing.training_us:
+                self._start_job(self._unfinished_job)
+            else:
+                self._schedule_request(retry_us)
             return
         satellite = contact.destination
         previous, self._gateway = self._gateway, satellite
@@ -214,15 +229,24 @@ class Relay:
     def _adopt_version(self, info: VersionInfo) -> None:
         context, file = self._context, self._partial_file
         self._partial_version, self._partial_file = -1, b""
+        digest = compute_digest(file)
+        check_invariant(digest == info.digest, "a downloaded version differs from its digest")
         context.append_history(
-            events.RelayAdopted(context.now_us, self._relay, info.number, compute_digest(file))
+            events.RelayAdopted(context.now_us, self._relay, info.number, digest)
         )
-        self._minimum_version = info.number + 1
-        self._gateway = None
-        context.cancel_timers(self._send_request)
-        self._job = TrainingJob(info, file, max(self._confirmed_us, info.closed_us))
+        self._start_job(TrainingJob(info, file, max(self._confirmed_us, info.closed_us)))
+
+    def _start_job(self, job: TrainingJob) -> None:
+        check_invariant(
+            self._job is None and self.contribution is None,
+            "a relay starts a round before its previous work has an outcome",
+        )
+        self._minimum_version = job.info.number + 1
+        self._gateway = self._unfinished_job = None
+        self._context.cancel_timers(self._send_request)
+        self._job, self._job_started_us = job, self._context.now_us
         self._report_activity()
-        self._start_training(self._job)
+        self._start_training(job)
 
     def _upload_part(self, satellite: int, grant: m.UploadGrant) -> None:
         context, request = self._context, self._create_request()

@@ -36,9 +36,7 @@ class Satellite:
 
     def handle_message(self, sender: int, message: m.LinkMessage) -> None:
         if isinstance(message, m.Packet):
-            self._network.record_sender(sender)
-            self._network.forward_packet(message)
-            if message.branch.is_destination:
+            if self._network.receive_packet(sender, message):
                 self._dispatch_message(message.source, message.body)
         elif isinstance(message, m.RelayMessage):
             self._gateway.handle_message(sender, message)

@@ -1,6 +1,7 @@
 """The keys of a satellite's disk. Every reader checks digests: a corrupt value is a missing one."""
 
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Iterable
 
 from orbitsplit.protocol.consensus.record import (
     RECORD_KEY,
@@ -14,6 +15,7 @@ from orbitsplit.protocol.consensus.record import (
 )
 
 Reader = Callable[[str], bytes | None]
+_BLOB_KEY = re.compile("blob/([0-9a-f]{64})")
 
 
 class StoredVersion(Value, frozen=True):
@@ -24,6 +26,11 @@ class StoredVersion(Value, frozen=True):
 
 def format_blob_key(digest: bytes) -> str:
     return f"blob/{digest.hex()}"
+
+
+def parse_blob_keys(keys: Iterable[str]) -> list[bytes]:
+    """Return the digests of those `keys` that name a blob, in ascending order."""
+    return sorted(bytes.fromhex(match[1]) for match in map(_BLOB_KEY.fullmatch, keys) if match)
 
 
 def format_version_key(number: int) -> str:

@@ -154,6 +154,21 @@ class Transmission(Row, tag=40):
     kind: str
 
 
+class DiskChanged(Row, tag=41):
+    """A satellite's disk committed a transaction that stored or deleted these blobs."""
+
+    satellite: int
+    stored_digests: list[bytes]
+    deleted_digests: list[bytes]
+
+
+class DiskListed(Row, tag=42):
+    """Every intact blob on the disk of a satellite that boots after time 0."""
+
+    satellite: int
+    digests: list[bytes]
+
+
 class HandoffStarted(Row, tag=50):
     satellite: int
     successor: int

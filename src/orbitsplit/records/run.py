@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
-from orbitsplit.records.events import Row, Transmission
+from orbitsplit.records.events import DiskChanged, DiskListed, Row, Transmission
 from orbitsplit.records.files import FORMAT_VERSION, format_version_stem
 from orbitsplit.records.log import read_rows
 from orbitsplit.records.names import NodeNames
@@ -97,6 +97,11 @@ class Run:
     def read_transmissions(self) -> Iterator[Transmission]:
         """Yield the link model's rows, file by file."""
         return (row for row in self._read_logs("links/*.log") if isinstance(row, Transmission))
+
+    def read_disk_changes(self) -> Iterator[DiskChanged | DiskListed]:
+        """Yield what the satellites' disks gained and lost, file by file. Format 1 has none."""
+        rows = self._read_logs("links/*.log")
+        return (row for row in rows if isinstance(row, DiskChanged | DiskListed))
 
     def read_events(self) -> Iterator[Row]:
         """Yield the handoffs, terms, faults, cold starts and the end of training."""

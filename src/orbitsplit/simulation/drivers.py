@@ -8,6 +8,8 @@ from orbitsplit.protocol.context import Effects, NodeContext
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.satellite import Satellite
+from orbitsplit.protocol.stored import parse_blob_keys, read_blob
+from orbitsplit.records.events import DiskChanged, DiskListed
 from orbitsplit.simulation.cell import Cell
 from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.control import Delivery, Undelivered, UplinkOffer
@@ -99,7 +101,14 @@ class Driver:
             self._files.append_log(self._history_name, effects.history)
         if effects.stores:
             self._files.commit(self.node, self.context.now_us, effects.stores, effects.needs_sync)
+            self._log_disk_change(effects.stores)
         self.write_logs()
+
+    def _log_disk_change(self, stores: Mapping[str, bytes | None]) -> None:
+        stored = parse_blob_keys(key for key, value in stores.items() if value is not None)
+        deleted = parse_blob_keys(key for key, value in stores.items() if value is None)
+        if stored or deleted:
+            self.links.log.append(DiskChanged(self.context.now_us, self.node, stored, deleted))
 
     def write_logs(self) -> None:
         if self.links.log:
@@ -120,6 +129,10 @@ class SatelliteDriver(Driver):
         super().__init__(
             world, files, SatelliteLinks(world, conditions, node, boot_us), node, boot_us
         )
+        if boot_us:
+            digests = parse_blob_keys(files.list_keys(node))
+            intact = [digest for digest in digests if read_blob(self.read, digest) is not None]
+            self.links.log.append(DiskListed(boot_us, node, intact))
         self.machine = Satellite(self.context, installed)
 
 
