@@ -17,12 +17,12 @@ def format_user_error(error: BaseException) -> str:
     """Return the type and message of `error`, and its innermost line in the user's own files."""
     text = f"{type(error).__name__}: {error}"
     for frame in reversed(traceback.extract_tb(error.__traceback__)):
-        if _is_user_file(Path(frame.filename)):
+        if is_user_file(Path(frame.filename)):
             return f"{text} ({frame.filename}, line {frame.lineno}, in {frame.name})"
     return text
 
 
-def _is_user_file(path: Path) -> bool:
+def is_user_file(path: Path) -> bool:
     return (
         path.suffix == ".py"
         and {"site-packages", "dist-packages"}.isdisjoint(path.parts)

@@ -7,8 +7,8 @@ import pytest
 
 from orbitsplit import InputError, load_scenario
 from orbitsplit.experiment.executor import TaskResult
-from orbitsplit.experiment.output_directory import describe_inputs, require_same_inputs
-from orbitsplit.experiment.scheduler import MAX_ATTEMPT_COUNT, Job, Scheduler
+from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
+from orbitsplit.experiment.scheduler import MAX_ATTEMPT_COUNT, ScheduledJob, Scheduler
 from orbitsplit.experiment.sweep import format_row, select_checked_jobs
 
 
@@ -32,7 +32,7 @@ class ScriptedExecutor:
 
 
 def run_scripted_job(directory, is_sweep, execute_task):
-    job = Job("job", load_scenario(), directory)
+    job = ScheduledJob("job", load_scenario(), directory)
     executor = ScriptedExecutor(execute_task)
     Scheduler(executor, [job], directory, is_sweep, process_limit=None, verify=True).run_jobs()
     return job, executor.tasks
@@ -96,8 +96,29 @@ def test_changed_input_file_is_refused(tmp_path):
 
 def test_checked_jobs_cover_each_table_but_not_each_seed(tmp_path):
     jobs = [
-        Job(f"{cut}-{seed}", load_scenario(None, {"model.cut": cut, "seed": seed}), tmp_path)
+        ScheduledJob(
+            f"{cut}-{seed}", load_scenario(None, {"model.cut": cut, "seed": seed}), tmp_path
+        )
         for cut in (1, 2)
         for seed in (1, 2, 3)
     ]
     assert [job.name for job in select_checked_jobs(jobs)] == ["1-1", "2-1"]
+
+
+def test_job_runs_again_if_an_input_was_changed_and_restored_meanwhile(tmp_path):
+    path = tmp_path / "moves.csv"
+    path.write_text("time_s,sensor,relay\n10,0,1\n")
+
+    def execute_task(task, directory, task_count):
+        if task_count == 1:
+            (tmp_path / "copy.csv").write_text(path.read_text())
+            (tmp_path / "copy.csv").replace(path)
+        (directory / "summary.json").write_text(
+            f'{{"status": "finished", "attempt": {task_count}}}'
+        )
+        return "completed"
+
+    scenario = load_scenario(None, {"mobility.trace_path": str(path)})
+    job = ScheduledJob("job", scenario, tmp_path / "job")
+    Scheduler(ScriptedExecutor(execute_task), [job], tmp_path, True, None, verify=False).run_jobs()
+    assert job.summary["attempt"] == 2

@@ -13,7 +13,7 @@ from rich.table import Table
 from rich.text import Text
 
 from orbitsplit.cli.formatting import describe_outcome, describe_status, list_status_cells
-from orbitsplit.experiment.scheduler import Job, ProgressCallback
+from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob
 from orbitsplit.records.run import Run
 
 REFRESH_INTERVAL_S = 0.25
@@ -70,7 +70,7 @@ class _Progress:
         self._restart_counts: Counter[str] = Counter()
         self._last_lines: dict[str, tuple[object, float]] = {}  # Evaluated version and time.
 
-    def update(self, jobs: Sequence[Job]) -> None:
+    def update(self, jobs: Sequence[ScheduledJob]) -> None:
         self._print_events(jobs)
         now_s = time.monotonic()
         if now_s - self._refresh_time_s < REFRESH_INTERVAL_S:
@@ -89,7 +89,7 @@ class _Progress:
                 self._last_lines[name] = (status.get("evaluated_version"), now_s)
                 self._print_line(f"{name}: {describe_status(status)}")
 
-    def _print_events(self, jobs: Sequence[Job]) -> None:
+    def _print_events(self, jobs: Sequence[ScheduledJob]) -> None:
         for job in jobs:
             for reason in job.restart_reasons[self._restart_counts[job.name] :]:
                 self._restart_counts[job.name] += 1
@@ -100,7 +100,7 @@ class _Progress:
                 self._print_line(f"{count} {job.name}: {describe_outcome(job.summary)}")
 
     def _render_table(
-        self, jobs: Sequence[Job], statuses: dict[str, dict[str, Any]], now_s: float
+        self, jobs: Sequence[ScheduledJob], statuses: dict[str, dict[str, Any]], now_s: float
     ) -> Group:
         table = Table(*COLUMN_TITLES, box=None, pad_edge=False)
         for name, status in statuses.items():

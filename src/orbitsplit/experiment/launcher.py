@@ -11,20 +11,20 @@ from typing import TYPE_CHECKING, Any
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import MAX_PROCESS_COUNT
 from orbitsplit.experiment.executor import Executor, Task
+from orbitsplit.experiment.inputs import add_new_defaults, require_same_inputs
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import (
     CLUSTER_ID_FILE_NAME,
     INPUTS_FILE_NAME,
     PLAN_FILE_NAME,
-    describe_inputs,
+    SCENARIO_FILE_NAME,
     open_output_directory,
     read_json,
-    require_same_inputs,
     write_scenario,
 )
 from orbitsplit.experiment.scheduler import (
-    Job,
     ProgressCallback,
+    ScheduledJob,
     Scheduler,
     require_completion,
     run_tasks,
@@ -39,7 +39,7 @@ PathLike = str | os.PathLike[str]
 
 
 @dataclass(repr=False)
-class JobResult(Run):
+class RunResult(Run):
     """An ended job's run directory, with the verdict and the report if they were produced."""
 
     path: Path
@@ -58,7 +58,7 @@ def run_job(
     report: bool = True,
     cluster: str | None = None,
     progress_callback: ProgressCallback | None = None,
-) -> JobResult:
+) -> RunResult:
     """Run one job to its end. A job that fails is returned too: see `summary["status"]`.
 
     Raises InputError, leaving no new directory behind, if the scenario is invalid, if
@@ -74,14 +74,15 @@ def run_job(
         contextlib.closing(create_executor(cluster, is_sweep=False, verify=verify)) as executor,
         open_output_directory(directory, marker_name, hint) as cache_directory,
     ):
+        job = ScheduledJob(directory.name, scenario, directory)
         if (directory / INPUTS_FILE_NAME).exists():
             recorded_inputs = read_json(directory / INPUTS_FILE_NAME, dict[str, str])
-            require_same_inputs(recorded_inputs, describe_inputs(scenario), str(directory))
+            recorded_inputs = add_new_defaults(recorded_inputs, directory / SCENARIO_FILE_NAME)
+            require_same_inputs(recorded_inputs, job.inputs, str(directory))
         if cluster is None and (directory / CLUSTER_ID_FILE_NAME).exists():
             raise InputError(
                 f"the disks of {directory} are on a cluster's machines: give --cluster"
             )
-        job = Job(directory.name, scenario, directory)
         scheduler = Scheduler(
             executor,
             [job],
@@ -94,7 +95,7 @@ def run_job(
         scheduler.run_jobs()
         has_report = report and (directory / "run.json").exists()
         report_path = scheduler.write_report(directory) if has_report else None
-    return JobResult(directory, job.verdict, report_path)
+    return RunResult(directory, job.verdict, report_path)
 
 
 def plan_job(scenario: Scenario | PathLike, *, overrides: Overrides = ()) -> dict[str, Any]:

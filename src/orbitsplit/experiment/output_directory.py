@@ -3,22 +3,19 @@
 import contextlib
 import errno
 import fcntl
-import functools
-import hashlib
 import json
 import os
 import shutil
 import struct
-import tomllib
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.files import sync_directory, write_atomically
-from orbitsplit.scenario import Scenario, format_scenario, list_imported_files, list_input_files
+from orbitsplit.scenario import Scenario, format_scenario
 
 SCENARIO_FILE_NAME = "scenario.toml"
 INPUTS_FILE_NAME = "inputs.json"
@@ -28,7 +25,6 @@ CLUSTER_ID_FILE_NAME = "cluster-id"  # Names a spanning job's directory on the w
 PLAN_FILE_NAME = "plan.json"
 LOCK_FILE_NAME = ".orbitsplit-lock"
 CACHE_DIRECTORY_NAME = ".orbitsplit-cache"
-MAX_LISTED_DIFFERENCE_COUNT = 5
 
 Content = TypeVar("Content")
 
@@ -120,61 +116,19 @@ def clear_directory(directory: Path, kept_names: tuple[str, ...]) -> None:
             path.unlink()
 
 
-def initialize_run_directory(directory: Path, scenario: Scenario) -> None:
+def initialize_run_directory(
+    directory: Path, scenario: Scenario, inputs: Mapping[str, str]
+) -> None:
     """Discard any earlier attempt, and write the files that a job starts from."""
     (directory / "summary.json").unlink(missing_ok=True)  # First, so that no remainder is valid.
     (directory / "run.json").unlink(missing_ok=True)
     clear_directory(directory, (LOCK_FILE_NAME, CACHE_DIRECTORY_NAME, INPUTS_FILE_NAME))
-    write_json(directory / INPUTS_FILE_NAME, describe_inputs(scenario))
+    write_json(directory / INPUTS_FILE_NAME, inputs)
     write_scenario(directory, scenario)
 
 
 def write_scenario(directory: Path, scenario: Scenario) -> None:
     write_atomically(directory / SCENARIO_FILE_NAME, format_scenario(scenario).encode(), sync=True)
-
-
-def describe_inputs(scenario: Scenario) -> dict[str, str]:
-    """Return every setting by its dotted key, and the SHA-256 of every input file and module."""
-    description = dict(_flatten_table(tomllib.loads(format_scenario(scenario))))
-    for key, path in list_input_files(scenario).items():
-        try:
-            files = {key: path}
-            if key.endswith("factory"):
-                source = path.resolve()
-                for module in sorted(list_imported_files(source) - {source}):
-                    files[f"{key}:{module.relative_to(source.parent)}"] = module
-            for name, file in files.items():
-                stat = file.stat()
-                description[f"sha256({name})"] = _hash_file(file, stat.st_size, stat.st_ctime_ns)
-        except OSError as error:
-            raise InputError(f"{key} = {str(path)!r}: {error.strerror}") from error
-    return description
-
-
-def require_same_inputs(
-    recorded: Mapping[str, str],
-    current: Mapping[str, str],
-    subject: str,
-    remedy: str = "Restore them, or choose another output directory.",
-) -> None:
-    """Raise InputError, naming the keys and values, if two input descriptions differ."""
-    differences = []
-    for key in sorted({*recorded, *current}):
-        if recorded.get(key) == current.get(key):
-            continue
-        file_key, _, module = key.removeprefix("sha256(").removesuffix(")").partition(":")
-        if file_key == key:
-            differences.append(
-                f"{key} was {recorded.get(key, 'absent')} and is now {current.get(key, 'absent')}"
-            )
-        elif recorded.get(file_key) == current.get(file_key):
-            file = f"the module {module}" if module else "the file"
-            differences.append(f"{file} of {file_key} = {current.get(file_key)} has changed")
-    if differences:
-        raise InputError(
-            f"{subject} was started with other settings or input files: "
-            f"{'; '.join(differences[:MAX_LISTED_DIFFERENCE_COUNT])}. {remedy}"
-        )
 
 
 def read_json(path: Path, content_type: type[Content]) -> Content:
@@ -197,21 +151,3 @@ def _list_entries(directory: Path) -> list[Path]:
         for path in directory.iterdir()
         if path.name not in (LOCK_FILE_NAME, CACHE_DIRECTORY_NAME) and not path.match(".*.tmp")
     ]
-
-
-def _flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
-    for key, value in table.items():
-        if isinstance(value, dict):
-            yield from _flatten_table(value, f"{prefix}{key}.")
-        elif isinstance(value, list) and value and isinstance(value[0], dict):
-            for index, element in enumerate(value):
-                yield from _flatten_table(element, f"{prefix}{key}[{index}].")
-        else:
-            yield f"{prefix}{key}", json.dumps(value, default=str)
-
-
-@functools.lru_cache(maxsize=256)
-def _hash_file(path: Path, byte_count: int, change_time_ns: int) -> str:
-    """Hash `path` once for all jobs of a sweep. The other parameters only key the cache."""
-    with path.open("rb") as stream:
-        return hashlib.file_digest(stream, "sha256").hexdigest()

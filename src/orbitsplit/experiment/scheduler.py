@@ -9,12 +9,20 @@ from typing import TYPE_CHECKING, Any, Literal
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.executor import Executor, JobSize, Task, TaskKind, TaskResult
+from orbitsplit.experiment.inputs import (
+    FileStamp,
+    describe_inputs,
+    format_differences,
+    read_input_stamps,
+)
 from orbitsplit.experiment.output_directory import (
+    INPUTS_FILE_NAME,
     VERDICT_FILE_NAME,
     initialize_run_directory,
     lock_directory,
     read_json,
     write_json,
+    write_scenario,
 )
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records.run import Run
@@ -29,7 +37,7 @@ COMPLETE_STATUSES = ("finished", "target_not_reached")
 
 
 @dataclass
-class Job:
+class ScheduledJob:
     """A job, and how far the scheduler has taken it."""
 
     name: str
@@ -43,13 +51,18 @@ class Job:
     restart_reasons: list[str] = field(default_factory=list)
     attempt_count: int = 0  # Since the last attempt that committed a version.
     start_version_count: int = 0
+    inputs: dict[str, str] = field(init=False)  # The one version that every attempt must read.
+    input_stamps: dict[str, FileStamp] = field(default_factory=dict)  # At the attempt's start.
+
+    def __post_init__(self) -> None:
+        self.inputs = describe_inputs(self.scenario)
 
     def get_status(self) -> str:
         """Return the summary's status, or `pending` or `running` before there is one."""
         return str(self.summary["status"]) if self.summary else self.state
 
 
-ProgressCallback = Callable[[Sequence[Job]], None]
+ProgressCallback = Callable[[Sequence[ScheduledJob]], None]
 
 
 def run_tasks(executor: Executor, tasks: Iterable[Task]) -> dict[Task, TaskResult]:
@@ -93,13 +106,13 @@ class Scheduler:
     """
 
     executor: Executor
-    jobs: Sequence[Job]
+    jobs: Sequence[ScheduledJob]
     cache_directory: Path
     is_sweep: bool
     process_limit: int | None
     verify: bool
     progress_callback: ProgressCallback | None = None
-    _active: dict[Task, Job] = field(default_factory=dict)
+    _active: dict[Task, ScheduledJob] = field(default_factory=dict)
     _locks: dict[str, contextlib.ExitStack] = field(default_factory=dict)
     _verification_counts: dict[str, int] = field(default_factory=dict)
 
@@ -139,7 +152,7 @@ class Scheduler:
         except InputError as error:  # It must not be mistaken for invalid settings.
             raise JobError(f"the report task failed: {error}") from error
 
-    def create_task(self, kind: TaskKind, directory: Path, job: Job) -> Task:
+    def create_task(self, kind: TaskKind, directory: Path, job: ScheduledJob) -> Task:
         is_job = kind == "job"
         return Task(
             kind=kind,
@@ -154,7 +167,7 @@ class Scheduler:
             size=job.size if is_job else None,
         )
 
-    def _read_complete_summary(self, job: Job) -> dict[str, Any] | None:
+    def _read_complete_summary(self, job: ScheduledJob) -> dict[str, Any] | None:
         try:
             summary = Run(job.directory).summary
         except InputError:  # Truncated by a power loss.
@@ -163,7 +176,7 @@ class Scheduler:
             return None
         return None if self.is_sweep and summary.get("unplanned_faults") else summary
 
-    def _start_tasks(self, jobs: Sequence[Job]) -> None:
+    def _start_tasks(self, jobs: Sequence[ScheduledJob]) -> None:
         for kind, state in (("verify", "verifying"), ("job", "pending")):
             active_names = {job.name for job in self._active.values()}
             for job in jobs:
@@ -174,10 +187,13 @@ class Scheduler:
                     break
                 if kind == "job":
                     self._prepare_attempt(job, task)
+                    if reason := _check_inputs(job):
+                        self._end_job(job, _create_failure_summary(reason))
+                        continue
                 self._active[task] = job
                 self.executor.start_task(task)
 
-    def _prepare_attempt(self, job: Job, task: Task) -> None:
+    def _prepare_attempt(self, job: ScheduledJob, task: Task) -> None:
         if self.is_sweep and job.name not in self._locks:
             job.directory.mkdir(parents=True, exist_ok=True)
             self._locks[job.name] = contextlib.ExitStack()
@@ -188,24 +204,34 @@ class Scheduler:
         if task.resume:
             for name in (VERDICT_FILE_NAME, "summary.json"):
                 (job.directory / name).unlink(missing_ok=True)
+            if read_json(job.directory / INPUTS_FILE_NAME, dict[str, str]) != job.inputs:
+                write_scenario(job.directory, job.scenario)  # The input files have moved.
+                write_json(job.directory / INPUTS_FILE_NAME, job.inputs)
         else:
-            initialize_run_directory(job.directory, job.scenario)
+            initialize_run_directory(job.directory, job.scenario, job.inputs)
         job.state = "running"
         job.attempt_count += 1
         job.start_version_count = len(Run(job.directory).list_manifest_paths())
 
-    def _end_attempt(self, job: Job, result: TaskResult) -> None:
+    def _end_attempt(self, job: ScheduledJob, result: TaskResult) -> None:
         run = Run(job.directory)
         if result.outcome == "invalid_input" and not self.is_sweep and not run.status:
             raise InputError(result.reason)
         summary = run.summary
         if summary is None:
             restart_reason = result.reason if result.outcome == "lost" else None
-            summary = {"status": "failed", "reason": result.reason, "reached_target": False}
+            summary = _create_failure_summary(result.reason)
         elif self.is_sweep and summary.get("unplanned_faults"):
             restart_reason = f"unplanned faults: {summary['unplanned_faults']}"
         else:
             restart_reason = None
+        if self.is_sweep:
+            start_stamps = job.input_stamps
+            if reason := _check_inputs(job):
+                summary, restart_reason = _create_failure_summary(reason), None
+            elif any(job.input_stamps.get(name) != stamp for name, stamp in start_stamps.items()):
+                restart_reason = "an input file was rewritten while the job ran"
+                (job.directory / "summary.json").unlink(missing_ok=True)
         if restart_reason is not None:
             if not self.is_sweep and len(run.list_manifest_paths()) > job.start_version_count:
                 job.attempt_count = 0
@@ -214,14 +240,17 @@ class Scheduler:
                 job.state = "pending"
                 return
             reason = f"{MAX_ATTEMPT_COUNT} attempts were interrupted; the last: {restart_reason}"
-            summary = {"status": "failed", "reason": reason, "reached_target": False}
-        if summary != run.summary:
+            summary = _create_failure_summary(reason)
+        self._end_job(job, summary)
+
+    def _end_job(self, job: ScheduledJob, summary: dict[str, Any]) -> None:
+        if summary != Run(job.directory).summary:
             write_json(job.directory / "summary.json", summary)
         if job.name in self._locks:
             self._locks.pop(job.name).close()
         self._accept_summary(job, summary)
 
-    def _accept_summary(self, job: Job, summary: dict[str, Any]) -> None:
+    def _accept_summary(self, job: ScheduledJob, summary: dict[str, Any]) -> None:
         job.summary = summary
         if load_saved_verdict(job.directory) is not None:
             job.verdict = _read_verdict(job.directory)
@@ -230,7 +259,7 @@ class Scheduler:
             "verifying" if needs_verdict and (job.directory / "run.json").exists() else "ended"
         )
 
-    def _end_verification(self, job: Job, result: TaskResult) -> None:
+    def _end_verification(self, job: ScheduledJob, result: TaskResult) -> None:
         attempt_count = self._verification_counts.get(job.name, 0) + 1
         self._verification_counts[job.name] = attempt_count
         if result.outcome == "lost" and attempt_count < MAX_ATTEMPT_COUNT:
@@ -240,6 +269,22 @@ class Scheduler:
         else:
             job.verdict = _create_error_verdict(job.directory, result.reason)
         job.state = "ended"
+
+
+def _check_inputs(job: ScheduledJob) -> str | None:
+    """Update `job.input_stamps`. Return a reason if the inputs are no longer `job.inputs`."""
+    try:
+        job.input_stamps = read_input_stamps(job.scenario)
+        differences = format_differences(job.inputs, describe_inputs(job.scenario))
+    except InputError as error:
+        differences = str(error)
+    if not differences:
+        return None
+    return f"the inputs changed after the launch: {differences}. Restore them to continue."
+
+
+def _create_failure_summary(reason: str) -> dict[str, Any]:
+    return {"status": "failed", "reason": reason, "reached_target": False}
 
 
 # The checker imports NumPy, which must not delay the start of the fork server.

@@ -11,17 +11,18 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import count_step_clips
 from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.inputs import add_new_defaults, require_same_inputs
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
 from orbitsplit.experiment.output_directory import (
+    INPUTS_FILE_NAME,
+    SCENARIO_FILE_NAME,
     SWEEP_FILE_NAME,
-    describe_inputs,
     open_output_directory,
     read_json,
-    require_same_inputs,
     write_json,
     write_scenario,
 )
-from orbitsplit.experiment.scheduler import Job, ProgressCallback, Scheduler, run_tasks
+from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
 from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
 from orbitsplit.tables.writer import write_table
 
@@ -42,7 +43,7 @@ MAX_OPTIONAL_CHECK_COUNT = 16
 
 
 class JobRecord(msgspec.Struct):
-    """One job in sweep.json: its swept keys, and the `describe_inputs` that a rerun must match."""
+    """One job in sweep.json: its swept keys, and its `describe_inputs`."""
 
     settings: dict[str, Any]
     inputs: dict[str, str]
@@ -59,7 +60,7 @@ class SweepResult:
     """An ended sweep. `rows` is the content of results.csv."""
 
     path: Path
-    jobs: list[Job]
+    jobs: list[ScheduledJob]
     rows: list[dict[str, Any]]
     verdict: "SweepVerdict | None"
     report_path: Path | None
@@ -90,7 +91,7 @@ def run_sweep(
     check_process_limit(process_limit)
     directory = Path(output_directory).absolute()
     jobs = [
-        Job(
+        ScheduledJob(
             job.name,
             apply_overrides(job.scenario, overrides) if overrides else job.scenario,
             directory / "jobs" / job.name,
@@ -103,9 +104,7 @@ def run_sweep(
         contextlib.closing(create_executor(cluster, is_sweep=True, verify=verify)) as executor,
         open_output_directory(directory, SWEEP_FILE_NAME, "; it is not a sweep") as cache_directory,
     ):
-        record = SweepRecord(
-            {job.name: JobRecord(job.settings, describe_inputs(job.scenario)) for job in jobs}
-        )
+        record = SweepRecord({job.name: JobRecord(job.settings, job.inputs) for job in jobs})
         scheduler = Scheduler(
             executor,
             jobs,
@@ -125,7 +124,7 @@ def run_sweep(
     return SweepResult(directory, jobs, [format_row(job) for job in jobs], verdict, report_path)
 
 
-def format_row(job: Job) -> dict[str, Any]:
+def format_row(job: ScheduledJob) -> dict[str, Any]:
     """Return a job's row of results.csv: its name, swept keys and the summary's scalar fields."""
     row: dict[str, Any] = {"job": job.name, **job.settings, "status": job.get_status()}
     for key, value in (job.summary or {}).items():
@@ -136,9 +135,9 @@ def format_row(job: Job) -> dict[str, Any]:
     return row
 
 
-def select_checked_jobs(jobs: Sequence[Job]) -> list[Job]:
+def select_checked_jobs(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:
     """Return a few jobs that together hold the distinct values of the checked tables."""
-    selected_jobs: dict[str, Job] = {}
+    selected_jobs: dict[str, ScheduledJob] = {}
     for tables in (NODE_TABLES, MODEL_TABLES, *OPTIONAL_TABLE_GROUPS):
         covered = {_encode_tables(job, tables) for job in selected_jobs.values()}
         for job in jobs:
@@ -159,7 +158,7 @@ class _ResultTable:
         self._progress_callback = progress_callback
         self._states: list[str] = []
 
-    def update(self, jobs: Sequence[Job]) -> None:
+    def update(self, jobs: Sequence[ScheduledJob]) -> None:
         states: list[str] = [job.state for job in jobs]
         if states != self._states:
             self._states = states
@@ -168,7 +167,7 @@ class _ResultTable:
             self._progress_callback(jobs)
 
 
-def _combine_verdicts(directory: Path, jobs: Sequence[Job]) -> "SweepVerdict":
+def _combine_verdicts(directory: Path, jobs: Sequence[ScheduledJob]) -> "SweepVerdict":
     from orbitsplit.verify import SweepVerdict
 
     return SweepVerdict(
@@ -179,7 +178,9 @@ def _combine_verdicts(directory: Path, jobs: Sequence[Job]) -> "SweepVerdict":
     )
 
 
-def _require_compatible_sweep(directory: Path, current: SweepRecord, jobs: Sequence[Job]) -> None:
+def _require_compatible_sweep(
+    directory: Path, current: SweepRecord, jobs: Sequence[ScheduledJob]
+) -> None:
     """Raise InputError if results in `directory` would be orphaned or mixed with other inputs.
 
     A pending job starts from scratch, so its recorded inputs do not matter.
@@ -193,8 +194,9 @@ def _require_compatible_sweep(directory: Path, current: SweepRecord, jobs: Seque
             )
     for job in jobs:
         if job.state != "pending":
+            inputs = read_json(job.directory / INPUTS_FILE_NAME, dict[str, str])
             require_same_inputs(
-                recorded.jobs[job.name].inputs if job.name in recorded.jobs else {},
+                add_new_defaults(inputs, job.directory / SCENARIO_FILE_NAME),
                 current.jobs[job.name].inputs,
                 f"job {job.name} of {directory}",
                 f"Restore them, delete jobs/{job.name} to run that job again, "
@@ -202,12 +204,12 @@ def _require_compatible_sweep(directory: Path, current: SweepRecord, jobs: Seque
             )
 
 
-def _check_jobs(scheduler: Scheduler, jobs: Sequence[Job]) -> None:
+def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob]) -> None:
     """Build a few jobs' worlds in parallel, and set every job's `size` from them.
 
     Raises InputError for the first invalid world. The contact plans stay in the cache.
     """
-    checked_jobs: dict[Task, Job] = {}
+    checked_jobs: dict[Task, ScheduledJob] = {}
     for index, job in enumerate(select_checked_jobs(jobs)):
         directory = scheduler.cache_directory / f"check-{index}"
         directory.mkdir()
@@ -234,5 +236,5 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[Job]) -> None:
             )
 
 
-def _encode_tables(job: Job, table_names: tuple[str, ...]) -> bytes:
+def _encode_tables(job: ScheduledJob, table_names: tuple[str, ...]) -> bytes:
     return msgspec.msgpack.encode({name: getattr(job.scenario, name) for name in table_names})

@@ -1,7 +1,7 @@
 """Scenarios and sweeps: schema, loading, overrides and validation."""
 
-from orbitsplit.scenario.files import has_factory, list_input_files, load_factory
-from orbitsplit.scenario.imports import list_imported_files
+from orbitsplit.scenario.files import has_factory, list_factories, list_input_files, load_factory
+from orbitsplit.scenario.imports import list_source_files
 from orbitsplit.scenario.loading import apply_overrides, format_scenario, load_scenario
 from orbitsplit.scenario.overrides import Overrides
 from orbitsplit.scenario.schema import Scenario
@@ -17,8 +17,9 @@ __all__ = [
     "format_scenario",
     "has_factory",
     "is_sweep_file",
-    "list_imported_files",
+    "list_factories",
     "list_input_files",
+    "list_source_files",
     "load_factory",
     "load_scenario",
     "load_sweep",

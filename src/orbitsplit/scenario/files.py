@@ -60,9 +60,18 @@ def list_input_files(scenario: Scenario) -> dict[str, Path]:
     }
 
 
+def list_factories(scenario: Scenario) -> dict[str, str]:
+    """Return the file or module of every factory, by dotted key."""
+    return {
+        format_key(key): value.rpartition(":")[0]
+        for key, value in walk_values(convert_to_toml(scenario))
+        if _has_suffix(key, "factory")
+    }
+
+
 def has_factory(scenario: Scenario) -> bool:
     """Return whether `scenario` runs any code of the user's."""
-    return any(_has_suffix(key, "factory") for key, _ in walk_values(convert_to_toml(scenario)))
+    return bool(list_factories(scenario))
 
 
 def load_factory(spec: str) -> Callable[..., Any]:

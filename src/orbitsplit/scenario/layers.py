@@ -25,7 +25,7 @@ _SYNTAX_HINTS = {
 
 
 @dataclass(frozen=True)
-class Assignment:
+class KeyAssignment:
     """One value, and the file or option that set it. None restores the key's default."""
 
     source: str
@@ -63,17 +63,17 @@ def _describe_syntax_error(text: str, message: str) -> str:
     return f", line {line_number}: invalid TOML: {cause}: {line!r}{hint}"
 
 
-def create_assignments(source: str, table: object, directory: Path) -> list[Assignment]:
+def create_assignments(source: str, table: object, directory: Path) -> list[KeyAssignment]:
     """Return the assignments of a table whose paths are relative to `directory`."""
     return [
-        Assignment(source, key, resolve_files(key, convert_to_toml(value), directory))
+        KeyAssignment(source, key, resolve_files(key, convert_to_toml(value), directory))
         for key, value in flatten_tables(table)
     ]
 
 
-def expand_bases(path: Path, table: dict[str, Any]) -> list[Assignment]:
+def expand_bases(path: Path, table: dict[str, Any]) -> list[KeyAssignment]:
     """Return the assignments of the `base` chain of `path`, followed by those of its `table`."""
-    assignments: list[Assignment] = []
+    assignments: list[KeyAssignment] = []
     chain = [path.resolve()]
     while True:
         settings = {name: value for name, value in table.items() if name != "base"}
@@ -93,7 +93,7 @@ def expand_bases(path: Path, table: dict[str, Any]) -> list[Assignment]:
         table = read_toml(path)
 
 
-def apply_assignment(table: dict[str, Any], assignment: Assignment) -> None:
+def apply_assignment(table: dict[str, Any], assignment: KeyAssignment) -> None:
     """Set one value in `table`, creating the tables above it. An index must already exist."""
     container: Any = table
     key = assignment.key

@@ -11,7 +11,7 @@ from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.files import check_files
 from orbitsplit.scenario.keys import SettingError, has_prefix
 from orbitsplit.scenario.layers import (
-    Assignment,
+    KeyAssignment,
     apply_assignment,
     create_assignments,
     expand_bases,
@@ -41,7 +41,7 @@ def format_scenario(scenario: Scenario) -> str:
     return tomli_w.dumps(convert_to_toml(scenario))
 
 
-def create_override_assignments(overrides: Overrides) -> list[Assignment]:
+def create_override_assignments(overrides: Overrides) -> list[KeyAssignment]:
     return [
         assignment
         for table in parse_overrides(overrides)
@@ -49,7 +49,7 @@ def create_override_assignments(overrides: Overrides) -> list[Assignment]:
     ]
 
 
-def build_scenario(initial: Scenario, assignments: Sequence[Assignment]) -> Scenario:
+def build_scenario(initial: Scenario, assignments: Sequence[KeyAssignment]) -> Scenario:
     table = convert_to_toml(initial)
     for assignment in assignments:
         apply_assignment(table, assignment)
@@ -63,7 +63,7 @@ def build_scenario(initial: Scenario, assignments: Sequence[Assignment]) -> Scen
     return scenario
 
 
-def _find_sources(error: SettingError, assignments: Sequence[Assignment]) -> str:
+def _find_sources(error: SettingError, assignments: Sequence[KeyAssignment]) -> str:
     """Return the source of the invalid value, and of the keys of its table that `error` names."""
     keys = [error.key]
     keys += [(*error.key[:-1], name) for name in re.findall(r" (\w+) = ", str(error))]

@@ -12,7 +12,7 @@ from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.scenario.keys import Key, flatten_tables, format_key, format_value
-from orbitsplit.scenario.layers import Assignment, create_assignments, expand_bases, read_toml
+from orbitsplit.scenario.layers import KeyAssignment, create_assignments, expand_bases, read_toml
 from orbitsplit.scenario.loading import build_scenario, create_override_assignments
 from orbitsplit.scenario.overrides import OVERRIDE_SOURCE, Overrides, parse_overrides
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
@@ -53,7 +53,7 @@ class _Choice:
 
     key: Key
     value: object
-    assignments: list[Assignment]
+    assignments: list[KeyAssignment]
 
 
 def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
@@ -111,7 +111,7 @@ def _pop_table(path: Path, table: dict[str, Any], name: str) -> dict[str, Any]:
     return value
 
 
-def _apply_grid_overrides(axes: dict[Key, _Axis], overrides: Overrides) -> list[Assignment]:
+def _apply_grid_overrides(axes: dict[Key, _Axis], overrides: Overrides) -> list[KeyAssignment]:
     """Update `axes` from the overrides that concern the grid, and return the other overrides."""
     assignments = []
     for table in parse_overrides(overrides):
@@ -150,7 +150,7 @@ def _list_axis_choices(key: Key, axis: _Axis) -> list[_Choice]:
     ]
 
 
-def _check_collisions(dimensions: list[list[_Choice]], fixed: list[Assignment]) -> None:
+def _check_collisions(dimensions: list[list[_Choice]], fixed: list[KeyAssignment]) -> None:
     """Refuse a key that is set twice for one job, because the job's label would be wrong."""
     owners = {assignment.key: assignment for assignment in fixed}
     for choices in dimensions:

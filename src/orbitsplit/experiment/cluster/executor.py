@@ -24,6 +24,7 @@ from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.inputs import relocate_inputs
 from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.experiment.executor import Task, TaskResult
+from orbitsplit.experiment.inputs import FileStamp
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import CLUSTER_ID_FILE_NAME, SCENARIO_FILE_NAME
 from orbitsplit.records.files import sync_directory, sync_tree, write_atomically
@@ -65,7 +66,7 @@ class ClusterExecutor:
         self._attempts: dict[str, _Attempt] = {}
         self._futures: dict[str, Future[TaskResult]] = {}
         self._workers = WorkerTable(self._client)
-        self._scattered: dict[tuple[str, Path], Any] = {}
+        self._scattered: dict[tuple[str, FileStamp], Any] = {}
         self._scatter_locks: dict[str, threading.Lock] = {}
         self._unpack_lock = threading.Lock()  # threads that compete for the GIL are slower
         self._is_closed = threading.Event()
@@ -138,14 +139,14 @@ class ClusterExecutor:
 
     def _pack_inputs(self, task: Task, worker: str) -> tuple[str, dict[str, Any]]:
         """Return the scenario with relative paths, and its files as data on `worker`."""
-        text, paths = relocate_inputs(load_scenario(Path(task.directory) / SCENARIO_FILE_NAME))
+        text, stamps = relocate_inputs(load_scenario(Path(task.directory) / SCENARIO_FILE_NAME))
         with self._scatter_locks.setdefault(worker, threading.Lock()):
-            for path in paths.values():
-                if getattr(self._scattered.get((worker, path)), "status", None) != "finished":
-                    [self._scattered[worker, path]] = self._client.scatter(
-                        [path.read_bytes()], workers=[worker], hash=False
+            for stamp in stamps.values():
+                if getattr(self._scattered.get((worker, stamp)), "status", None) != "finished":
+                    [self._scattered[worker, stamp]] = self._client.scatter(
+                        [stamp.path.read_bytes()], workers=[worker], hash=False
                     )
-        return text, {name: self._scattered[worker, path] for name, path in paths.items()}
+        return text, {name: self._scattered[worker, stamp] for name, stamp in stamps.items()}
 
     def _call_worker(self, attempt: _Attempt, function: Any, *arguments: object) -> Any:
         """Return the result of `function` on the attempt's worker. Raise OSError if it is lost."""
@@ -181,6 +182,8 @@ class ClusterExecutor:
             )
         except OSError as error:
             return TaskResult(task=task, outcome="lost", reason=str(error))
+        except InputError as error:  # An input file was deleted.
+            return TaskResult(task=task, outcome="invalid_input", reason=str(error))
         with tempfile.TemporaryDirectory(dir=task.directory) as staging:
             result: TaskResult
             with self._unpack_lock:

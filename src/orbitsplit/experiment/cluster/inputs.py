@@ -7,19 +7,22 @@ from typing import Any
 
 import tomli_w
 
-from orbitsplit.scenario import Scenario, format_scenario, list_imported_files, list_input_files
+from orbitsplit.experiment.inputs import FileStamp, read_file_stamp
+from orbitsplit.scenario import Scenario, format_scenario, list_input_files, list_source_files
 
 
-def relocate_inputs(scenario: Scenario) -> tuple[str, dict[str, Path]]:
+def relocate_inputs(scenario: Scenario) -> tuple[str, dict[str, FileStamp]]:
     """Return `scenario` as TOML with relative paths, and the file for each of those paths."""
     named_paths = {str(path) for path in list_input_files(scenario).values()}
-    files: dict[str, Path] = {}
+    files: dict[str, FileStamp] = {}
 
     def add_file(path: Path) -> str:
         source = path.resolve() if path.suffix == ".py" else path  # as `load_factory` does
-        prefix = f"../inputs/{hashlib.sha256(bytes(source.parent)).hexdigest()[:16]}"
-        for entry in list_imported_files(source) if path.suffix == ".py" else [source]:
-            files[f"{prefix}/{entry.relative_to(source.parent)}"] = entry
+        paths = list_source_files(str(source)) if path.suffix == ".py" else {source.name: source}
+        stamps = {name: read_file_stamp(entry) for name, entry in sorted(paths.items())}
+        # A worker keeps a file under its name, so a rewritten file gets another one.
+        prefix = f"../inputs/{hashlib.sha256(repr(stamps).encode()).hexdigest()[:16]}"
+        files.update({f"{prefix}/{name}": stamp for name, stamp in stamps.items()})
         return f"{prefix}/{source.name}"
 
     def relocate_value(key: str, value: Any) -> Any:

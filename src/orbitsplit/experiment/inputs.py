@@ -1,0 +1,132 @@
+"""Identifies a job's settings, input files and user code by their content."""
+
+import contextlib
+import functools
+import hashlib
+import json
+import tomllib
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from orbitsplit.errors import InputError
+from orbitsplit.scenario import (
+    Scenario,
+    format_scenario,
+    list_factories,
+    list_input_files,
+    list_source_files,
+)
+from orbitsplit.scenario.conversion import convert_scenario
+from orbitsplit.scenario.keys import SettingError
+
+MAX_LISTED_DIFFERENCE_COUNT = 5
+
+
+class FileStamp(NamedTuple):
+    """It differs after any write to the file, even one that restores the content."""
+
+    path: Path
+    inode: int
+    byte_count: int
+    modification_time_ns: int
+    change_time_ns: int
+
+
+def read_file_stamp(path: Path) -> FileStamp:
+    stat = path.stat()
+    return FileStamp(path, stat.st_ino, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns)
+
+
+def read_input_stamps(scenario: Scenario) -> dict[str, FileStamp]:
+    """Return the stamp of each input file by its key, and of each module by `key:import path`."""
+    try:
+        files = list_input_files(scenario)
+        for key, source in list_factories(scenario).items():
+            main_path = files[key].resolve() if key in files else None
+            for name, path in list_source_files(source).items():
+                if path != main_path:
+                    files[f"{key}:{name}"] = path
+        return {name: read_file_stamp(path) for name, path in files.items()}
+    except OSError as error:
+        raise InputError(f"cannot read the input {error.filename}: {error.strerror}") from error
+
+
+def describe_inputs(scenario: Scenario) -> dict[str, str]:
+    """Return every setting by its dotted key, and the SHA-256 of every input file and module."""
+    return _describe_settings(scenario) | {
+        f"sha256({name})": _hash_file(stamp) for name, stamp in read_input_stamps(scenario).items()
+    }
+
+
+def add_new_defaults(recorded: Mapping[str, str], scenario_path: Path) -> dict[str, str]:
+    """Return `recorded`, with the defaults of keys that the release that wrote it did not have."""
+    with contextlib.suppress(OSError, tomllib.TOMLDecodeError, SettingError):
+        scenario = convert_scenario(tomllib.loads(scenario_path.read_text("utf-8")))
+        return _describe_settings(scenario) | dict(recorded)
+    return dict(recorded)
+
+
+def format_differences(recorded: Mapping[str, str], current: Mapping[str, str]) -> str:
+    """Return what differs between two results of `describe_inputs`, or an empty string.
+
+    A file's path does not count. Nor does a new module, which no unchanged module imports.
+    """
+    differences = []
+    for key in sorted({*recorded, *current}):
+        file_key, _, module = key.removeprefix("sha256(").removesuffix(")").partition(":")
+        if _remove_path(recorded, file_key) != _remove_path(current, file_key):
+            if file_key == key:
+                differences.append(
+                    f"{key} was {recorded.get(key, 'absent')} "
+                    f"and is now {current.get(key, 'absent')}"
+                )
+        elif file_key != key and key in recorded and recorded[key] != current.get(key):
+            file = f"the module {module}" if module else "the file"
+            differences.append(f"{file} of {file_key} = {current.get(file_key)} has changed")
+    return "; ".join(differences[:MAX_LISTED_DIFFERENCE_COUNT])
+
+
+def require_same_inputs(
+    recorded: Mapping[str, str],
+    current: Mapping[str, str],
+    subject: str,
+    remedy: str = "Restore them, or choose another output directory.",
+) -> None:
+    """Raise InputError, naming the keys and values, if two input descriptions differ."""
+    if differences := format_differences(recorded, current):
+        raise InputError(
+            f"{subject} was started with other settings or input files: {differences}. {remedy}"
+        )
+
+
+def _remove_path(description: Mapping[str, str], key: str) -> str | None:
+    """Return the value of `key` without its file's path: of a factory, the function remains."""
+    if f"sha256({key})" not in description:
+        return description.get(key)
+    return description[key].rpartition(":")[2] if key.endswith("factory") else ""
+
+
+def _describe_settings(scenario: Scenario) -> dict[str, str]:
+    return dict(_flatten_table(tomllib.loads(format_scenario(scenario))))
+
+
+def _flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
+    for key, value in table.items():
+        if isinstance(value, dict):
+            yield from _flatten_table(value, f"{prefix}{key}.")
+        elif isinstance(value, list) and value and isinstance(value[0], dict):
+            for index, element in enumerate(value):
+                yield from _flatten_table(element, f"{prefix}{key}[{index}].")
+        else:
+            yield f"{prefix}{key}", json.dumps(value, default=str)
+
+
+@functools.lru_cache(maxsize=4096)
+def _hash_file(stamp: FileStamp) -> str:
+    """Hash a file once for all jobs of a sweep."""
+    try:
+        with stamp.path.open("rb") as stream:
+            return hashlib.file_digest(stream, "sha256").hexdigest()
+    except OSError as error:
+        raise InputError(f"cannot read the input {stamp.path}: {error.strerror}") from error
