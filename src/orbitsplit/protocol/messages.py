@@ -145,7 +145,7 @@ class ReplicaStatus(Message, frozen=True):
     """The reply to a Write, a Heartbeat or a Probe."""
 
     incarnation: int
-    promised_term: Term
+    current_term: Term
     position: Position
     is_missing_blobs: bool
 
@@ -166,12 +166,12 @@ class Prepare(Message, frozen=True):
     is_handoff: bool
 
 
-class Promise(Message, frozen=True):
+class Vote(Message, frozen=True):
     term: Term
     is_pre_vote: bool
     is_granted: bool
     incarnation: int
-    promised_term: Term
+    current_term: Term
     record: Record | None
 
 
@@ -188,7 +188,7 @@ class Handoff(Message, frozen=True):
 
     write: Write
     anchor_region: int
-    sets_at_us: int
+    pass_end_us: int
 
 
 # Archive.
@@ -225,7 +225,7 @@ class DetachedBody(Message, frozen=True):
 SatelliteMessage = (
     UploadPart | Submission | BootQuery | Replies | VersionQuery | VersionReply
     | Announcement | AggregatorQuery
-    | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Promise
+    | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
     | BlobQuery | BlobReply | Handoff
     | ArchivePoll | ArchiveStatus | ArchiveQuery | ArchiveReply | DetachedBody
 )  # fmt: skip

@@ -98,7 +98,7 @@ class Satellite:
         match message:
             case m.Write():
                 network.send(source, replica.handle_write(message))
-                self._follow_term(message.record.term == replica.promised_term)
+                self._follow_term(message.record.term == replica.current_term)
             case m.Heartbeat():
                 is_accepted = replica.accept_term(message.term)
                 network.send(source, replica.get_status())
@@ -106,18 +106,18 @@ class Satellite:
             case m.Probe():
                 network.send(source, replica.get_status())
             case m.Prepare():
-                promise = replica.handle_prepare(message, self._aggregator is not None)
-                network.send(source, promise, "handoff" if message.is_handoff else "control")
-                self._follow_term(promise.is_granted and not message.is_pre_vote)
-            case m.Promise():
-                self._election.handle_promise(source, message)
+                vote = replica.handle_prepare(message, self._aggregator is not None)
+                network.send(source, vote, "handoff" if message.is_handoff else "control")
+                self._follow_term(vote.is_granted and not message.is_pre_vote)
+            case m.Vote():
+                self._election.handle_vote(source, message)
             case m.Retire():
                 self._election.retire_replica(message.position)
             case m.BlobQuery():
                 network.send(source, m.BlobReply(replica.read_blobs(message.digests)), "record")
             case m.BlobReply():
                 self._election.handle_blobs(message)
-            case m.Handoff() if message.write.record.term >= replica.promised_term:
+            case m.Handoff() if message.write.record.term >= replica.current_term:
                 replica.handle_write(message.write)
                 self._follow_term(is_accepted=True)
                 self._context.emit_observation(
@@ -137,7 +137,7 @@ class Satellite:
             return
         if self._aggregator is None:
             self._election.restart_timeout()
-        elif self._aggregator.term < self._replica.promised_term:
+        elif self._aggregator.term < self._replica.current_term:
             self._step_down()
 
     def _become_aggregator(self, campaign: Campaign) -> None:

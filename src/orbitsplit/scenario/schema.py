@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from orbitsplit.scenario.sections.base import Section
-from orbitsplit.scenario.sections.control import Fault, Record, Runtime, Stop
+from orbitsplit.scenario.sections.control import Fault, Recording, Runtime, Stop
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.scenario.sections.energy import Energy
 from orbitsplit.scenario.sections.learning import Model, Strategy, Training
@@ -38,7 +38,7 @@ class Scenario(Section):
     admission: Admission = Admission()
     mobility: Mobility = Mobility()
     stop: Stop = Stop()
-    record: Record = Record()
+    record: Recording = Recording()
     runtime: Runtime = Runtime()
     energy: Energy = Energy()
     faults: tuple[Fault, ...] = ()

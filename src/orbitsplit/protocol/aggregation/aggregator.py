@@ -97,7 +97,7 @@ class Aggregator:
         self.responder.add_request(gateway, query)
 
     def handle_replica_status(self, source: int, status: ReplicaStatus) -> None:
-        if status.promised_term > self.term:
+        if status.current_term > self.term:
             self._context.count_branch("stale_aggregator_rejected")
             self._step_down()
             return
@@ -179,7 +179,7 @@ class Aggregator:
             count = len(self._ledger.manifest)
             context.emit_observation(
                 HandoffStarted(
-                    context.now_us, context.node, successor.satellite, succession.sets_at_us, count
+                    context.now_us, context.node, successor.satellite, succession.pass_end_us, count
                 )
             )
             open_sum = record.round.open_sum_digest
@@ -230,7 +230,7 @@ class Aggregator:
                     context.node,
                     self._cause,
                     succession.anchor_region,
-                    succession.sets_at_us,
+                    succession.pass_end_us,
                 )
             )
             self._network.multicast(

@@ -16,8 +16,8 @@ from orbitsplit.protocol.messages import (
     BlobReply,
     Handoff,
     Prepare,
-    Promise,
     TrafficKind,
+    Vote,
 )
 from orbitsplit.protocol.network import Network
 
@@ -51,7 +51,7 @@ class Election:
         self._replica = replica
         self._become_aggregator = become_aggregator
         self._campaign: Campaign | None = None
-        self._highest_term = replica.promised_term
+        self._highest_term = replica.current_term
         self._retired_at: Position | None = None
 
     def restart_timeout(self) -> None:
@@ -59,7 +59,7 @@ class Election:
         campaign, replica = self._campaign, self._replica
         if campaign and not campaign.prepare.is_pre_vote:
             # The term is higher until this replica has handled its own Prepare, later in the slot.
-            if campaign.prepare.term >= replica.promised_term:
+            if campaign.prepare.term >= replica.current_term:
                 return
             self._context.count_branch("takeover_during_takeover")
         self._campaign = None
@@ -81,27 +81,27 @@ class Election:
         replica, context = self._replica, self._context
         if replica.record is None:
             return
-        highest = max(self._highest_term, replica.promised_term)
+        highest = max(self._highest_term, replica.current_term)
         term = Term(highest.epoch, highest.counter + 1, *replica.member)
         self._highest_term = highest if is_pre_vote else term
         prepare = Prepare(term, is_pre_vote, is_handoff=handoff is not None)
         self._campaign = Campaign(prepare, cause, handoff, replica.record, context.node)
         self._continue_campaign(self._campaign)
 
-    def handle_promise(self, source: int, promise: Promise) -> None:
-        self._highest_term = max(self._highest_term, promise.promised_term)
+    def handle_vote(self, source: int, vote: Vote) -> None:
+        self._highest_term = max(self._highest_term, vote.current_term)
         campaign = self._campaign
         if campaign is None or campaign.is_elected:
             return
         prepare = campaign.prepare
-        if (promise.term, promise.is_pre_vote) != (prepare.term, prepare.is_pre_vote):
+        if (vote.term, vote.is_pre_vote) != (prepare.term, prepare.is_pre_vote):
             return
-        if not promise.is_granted and not prepare.is_pre_vote:
+        if not vote.is_granted and not prepare.is_pre_vote:
             self._abandon_campaign()
             return
-        if promise.is_granted:
-            campaign.voters.add(Member(source, promise.incarnation))
-        record = promise.record
+        if vote.is_granted:
+            campaign.voters.add(Member(source, vote.incarnation))
+        record = vote.record
         if record and record.get_position() > campaign.record.get_position():
             if record.members != campaign.record.members:
                 self._context.count_branch("takeover_follows_new_replica_set")
@@ -163,7 +163,7 @@ class Election:
             self._context.cancel_timers(self._handle_timeout)
             return
         # The silent aggregator and the last candidate go last, because either may be dead.
-        silent = (record.term.satellite, self._replica.promised_term.satellite)
+        silent = (record.term.satellite, self._replica.current_term.satellite)
         others = [member for member in record.list_voters() if member.satellite not in silent]
         member = self._replica.member
         rank = others.index(member) if member in others else len(others)

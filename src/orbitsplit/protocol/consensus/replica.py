@@ -19,7 +19,7 @@ from orbitsplit.protocol.consensus.record import (
     prefix_digest,
 )
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.messages import Prepare, Promise, ReplicaStatus, Write
+from orbitsplit.protocol.messages import Prepare, ReplicaStatus, Vote, Write
 from orbitsplit.protocol.observations import CorruptionDetected
 from orbitsplit.protocol.stored import format_blob_key, format_version_key, read_blob, read_record
 
@@ -31,7 +31,7 @@ class Replica:
         self.record: Record | None = None  # what this incarnation stored
         self._disk_record = read_record(context.read)
         # An earlier incarnation's record is never served, but nothing lower may replace it.
-        self.promised_term = self._disk_record.term if self._disk_record else NO_TERM
+        self.current_term = self._disk_record.term if self._disk_record else NO_TERM
         self.last_contact_us = context.now_us  # with an aggregator or a candidate
         self.silence_timeout_us = context.timing.failure_timeout_us  # counted from that contact
 
@@ -40,7 +40,7 @@ class Replica:
 
     def get_status(self, is_missing_blobs: bool = False) -> ReplicaStatus:
         return ReplicaStatus(
-            self.member.incarnation, self.promised_term, self.get_position(), is_missing_blobs
+            self.member.incarnation, self.current_term, self.get_position(), is_missing_blobs
         )
 
     def read_blobs(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
@@ -60,32 +60,32 @@ class Replica:
         return blobs
 
     def accept_term(self, term: Term) -> bool:
-        """Promise to ignore terms below `term`, unless a higher one was promised."""
-        if term < self.promised_term:
+        """Vote to ignore terms below `term`, unless a higher one was promised."""
+        if term < self.current_term:
             return False
-        self.promised_term = term
+        self.current_term = term
         self.last_contact_us = self._context.now_us
         self.silence_timeout_us = self._context.timing.failure_timeout_us
         return True
 
-    def handle_prepare(self, prepare: Prepare, is_aggregator: bool) -> Promise:
+    def handle_prepare(self, prepare: Prepare, is_aggregator: bool) -> Vote:
         if prepare.is_pre_vote:
             silence_us = self._context.now_us - self.last_contact_us
             timeout_us = self.silence_timeout_us * 3 // 4
             is_granted = not is_aggregator and (self.record is None or silence_us >= timeout_us)
         else:
-            is_new_term = prepare.term > self.promised_term
+            is_new_term = prepare.term > self.current_term
             is_granted = self.accept_term(prepare.term)
             if is_new_term:  # a candidate writes as soon as it is elected, not at a tick
                 self.silence_timeout_us = min(
                     self.silence_timeout_us, self._context.timing.campaign_timeout_us
                 )
-        return Promise(
+        return Vote(
             prepare.term,
             prepare.is_pre_vote,
             is_granted,
             self.member.incarnation,
-            self.promised_term,
+            self.current_term,
             self.record,
         )
 

@@ -42,14 +42,14 @@ class Succession:
         self.successor: RegionPass | None = None
         self._offered_us: int | None = None
         if handoff:
-            self.anchor_region, self.sets_at_us = handoff.anchor_region, handoff.sets_at_us
+            self.anchor_region, self.pass_end_us = handoff.anchor_region, handoff.pass_end_us
         else:
             now_us = context.now_us
             passes = context.environment.plan.list_region_passes(now_us, now_us + 1)
             own = [
                 (entry.end_us, entry.region) for entry in passes if entry.satellite == context.node
             ]
-            self.sets_at_us, self.anchor_region = max(own, default=(now_us, NO_REGION))
+            self.pass_end_us, self.anchor_region = max(own, default=(now_us, NO_REGION))
 
     def update_successor(self) -> None:
         """Choose a successor if there is none, or if it is silent or did not take over."""
@@ -63,9 +63,9 @@ class Succession:
         ):
             return
         self.successor = self._offered_us = None
-        if self.sets_at_us - now_us > 3 * timing.pass_window_us:
+        if self.pass_end_us - now_us > 3 * timing.pass_window_us:
             return
-        candidates = self._list_candidates(max(self.sets_at_us, now_us))
+        candidates = self._list_candidates(max(self.pass_end_us, now_us))
         # Both are replicas during the handoff, and a replica set takes one from each domain.
         candidates.sort(key=lambda entry: get_domain(entry.satellite) == get_domain(context.node))
         if candidates:
@@ -78,7 +78,7 @@ class Succession:
         """Return when the successor must be sent the Handoff; NEVER_US if none is waiting."""
         if self.successor is None or self._offered_us is not None:
             return NEVER_US
-        return self.sets_at_us - self._context.timing.handoff_lead_us
+        return self.pass_end_us - self._context.timing.handoff_lead_us
 
     def record_offer(self) -> None:
         self._offered_us = self._context.now_us

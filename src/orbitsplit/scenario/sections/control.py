@@ -54,7 +54,7 @@ class Stop(Section):
     ] = 21600.0
 
 
-class Record(Section):
+class Recording(Section):
     """Optional outputs."""
 
     payloads: Annotated[
