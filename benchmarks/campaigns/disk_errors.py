@@ -54,12 +54,10 @@ def corrupt_disks(job: Job, generator: random.Random) -> str:
 def run_corruption(campaign: Campaign, case: str, seed: int) -> None:
     settings, generator = [f"seed={seed}"], random.Random(seed)
     with campaign.start_job(f"{case}-{seed}", settings) as job:
-        while job.wait_for_version(3) and not (job.run.status or {}).get("replicas"):
-            pass
-        if not campaign.expect(job.is_running(), "it ended before the corruption", job):
+        job.wait_until(lambda: job.has_version(3) and (job.run.status or {}).get("replicas"))
+        is_running = job.kill() if case == "corrupt_stopped" else job.is_running()
+        if not campaign.expect(is_running, "it ended before the corruption", job):
             return
-        if case == "corrupt_stopped":
-            job.kill()
         damage = corrupt_disks(job, generator)
         final_job = campaign.resume_job(job, settings) if case == "corrupt_stopped" else job
         job.has_failure = not campaign.expect_success(final_job)

@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -22,6 +23,7 @@ REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 SHARED_SCENARIO_DIRECTORY = REPOSITORY_DIRECTORY.parent / "shared" / "scenarios"
 TINY_SCENARIO_PATH = REPOSITORY_DIRECTORY / "tests" / "scenarios" / "tiny.toml"
 PROGRAM = (sys.executable, "-m", "orbitsplit")
+POLL_INTERVAL_S = 0.005
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -40,6 +42,12 @@ def create_parser(description: str | None, scenario_path: Path) -> argparse.Argu
     return parser
 
 
+def is_alive(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
 class Job:
     """One `orbitsplit run` process and its run directory."""
 
@@ -49,6 +57,7 @@ class Job:
         self.run = Run(directory)
         self.has_failure = False
         self.log_path = directory.with_name(f"{directory.name}.log")
+        self._round_start = (-1.0, 0)  # a version, and the link logs' size when it was first seen
         self._deadline_s = time.monotonic() + timeout_s
         with self.log_path.open("a") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=subprocess.STDOUT)
@@ -64,22 +73,65 @@ class Job:
             self.kill()
             return None
 
-    def wait_for_version(self, version: int) -> bool:
-        """Return whether the job is still running once it has committed `version`."""
-        while self.is_running() and not self.run.get_version_path(version).exists():
-            time.sleep(0.005)
-        return self.is_running()
+    def wait_until(self, condition: Callable[[], object]) -> bool:
+        """Return whether `condition` held before the job exited or timed out."""
+        while not condition():
+            if not self.is_running():
+                return bool(condition())
+            time.sleep(POLL_INTERVAL_S)
+        return True
 
-    def kill(self) -> None:
-        """SIGKILL the launcher, and wait until the processes that die with it have exited."""
-        if self.process.poll() is None:
-            descendants = psutil.Process(self.process.pid).children(recursive=True)
-            self.process.kill()
-            self.process.wait()
-            for process in descendants:
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    while process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
-                        time.sleep(0.005)
+    def wait_for_progress(self, version: float) -> bool:
+        """Wait until the job is that far: 2.5 is halfway from version 2 to 3, by the link logs."""
+        number, fraction = divmod(version, 1)
+        if not self.wait_until(lambda: self.has_version(int(number))):
+            return False
+        if self._round_start[0] != number:
+            self._round_start = (number, self._measure_link_logs())
+        byte_count = self._round_start[1] * (1 + fraction / max(number, 1))
+        return self.wait_until(
+            lambda: self.has_version(int(number) + 1) or self._measure_link_logs() >= byte_count
+        )
+
+    def wait_for_own_status(self) -> bool:
+        """Wait until `status.json` shows this launcher's job running, not an earlier one's."""
+
+        def is_own_status() -> bool:
+            status = self.run.status or {}
+            return (
+                status.get("state") == "running"
+                and self.find_process(status["coordinator_pid"]) is not None
+            )
+
+        return self.wait_until(is_own_status)
+
+    def find_process(self, pid: int | None) -> psutil.Process | None:
+        """Return the process `pid` if it is a live descendant of the launcher."""
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process = psutil.Process(pid) if pid else None
+            if process and self.process.pid in (parent.pid for parent in process.parents()):
+                return process if is_alive(process) else None
+        return None
+
+    def has_version(self, number: int) -> bool:
+        return self.run.get_version_path(number).exists()
+
+    def kill(self) -> bool:
+        """SIGKILL the launcher, and wait until the processes that die with it have exited.
+
+        Return whether the signal ended a job that had not finished.
+        """
+        if self.process.poll() is not None:
+            return False
+        descendants = psutil.Process(self.process.pid).children(recursive=True)
+        self.process.kill()
+        self.process.wait()
+        while any(map(is_alive, descendants)):
+            time.sleep(POLL_INTERVAL_S)
+        return self.process.returncode == -signal.SIGKILL and not self.read_summary()
+
+    def _measure_link_logs(self) -> int:
+        return sum(path.stat().st_size for path in self.directory.glob("links/*.log"))
 
     def read_summary(self) -> dict[str, Any]:
         return self.run.summary or {}
@@ -140,6 +192,12 @@ class Campaign:
     def resume_job(self, job: Job, settings: Sequence[str]) -> Job:
         command = self.format_command(job.directory, settings, ["--resume"])
         return Job(job.directory, command, self.timeout_s)
+
+    def expect_kill(self, job: Job, version: float) -> bool:
+        """Kill `job` at the progress `version`. It must still be running then."""
+        has_landed = job.wait_for_progress(version) and job.kill()
+        message = f"the job had ended before its kill at version {version:.2f}"
+        return self.expect(has_landed, f"{message}\n{job.read_log_tail()}", job)
 
     def expect_no_violation(self, job: Job) -> None:
         """Verify the record of a job that was interrupted or has failed."""

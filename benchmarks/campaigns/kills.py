@@ -3,6 +3,7 @@
 Jobs with odd seeds stay within the promises: at most two satellites are lost in any 3W. Jobs with
 even seeds also kill satellites and the coordinator at any rate, which forces cold starts. Disks
 are lost on at most two satellites in any 3W. Only descendants of the job's launcher are signalled.
+The job's progress triggers each signal, and a killed node must appear in the job's own record.
 """
 
 import collections
@@ -11,6 +12,7 @@ import random
 import shutil
 import signal
 import time
+from functools import partial
 from typing import Any
 
 import psutil
@@ -19,51 +21,61 @@ from harness import (
     Campaign,
     Job,
     create_parser,
+    is_alive,
     open_campaign,
     print_result,
 )
 
+from orbitsplit.records.events import FaultFired
+from orbitsplit.units import to_seconds
+
 Status = dict[str, Any]
 
 DISK_STATES = ("intact", "empty", "old")
-REPAIR_WINDOW_COUNT = 3.5  # the 3W of the promises, plus a margin for the age of status.json
+REPAIR_WINDOW_COUNT = 3.5  # the 3W of the promises, plus a margin
 MAX_STOP_DURATION_S = 0.3
+QUIET_VERSION_COUNT = 3  # at the end of a job, so that the last signal finds it running
 
 
 class Injector:
     def __init__(self, job: Job, seed: int, hang_fraction: float) -> None:
         self.counts: collections.Counter[str] = collections.Counter()
+        self.missed_signals: list[str] = []
         self._job = job
         self._generator = random.Random(seed)
         self._exceeds_promises = seed % 2 == 0
         self._hang_fraction = hang_fraction
         self._snapshot_directory = job.directory.with_name(f"{job.name}-snapshots")
-        self._repaired_s: float | None = 0.0  # None: the next status gives the time of the loss
+        self._repaired_s = 0.0
         self._coordinator_fault_version = 0
 
-    def inject_until_exit(self, interval_s: float) -> None:
-        previous_time_s = 0.0
-        while self._job.is_running():
-            time.sleep(self._generator.uniform(0, 2 * interval_s))
-            status = self._job.run.status
-            if status and status["state"] == "running" and status["time_s"] > previous_time_s:
-                self._inject_satellite_loss(status)
+    def inject_faults(self, interval_versions: float, last_version: int) -> None:
+        """Inject a fault every `interval_versions` on average, until the job has `last_version`."""
+        job, progress = self._job, 0.0
+        while job.wait_for_progress(progress) and job.wait_for_own_status():
+            status = job.run.status
+            if job.has_version(last_version) or not status:
+                break
+            self._inject_satellite_loss(status)
+            if not job.has_version(last_version):
                 self._inject_process_fault(status)
-                previous_time_s = status["time_s"]
+            progress += self._generator.uniform(0, 2 * interval_versions)
         shutil.rmtree(self._snapshot_directory, ignore_errors=True)
 
     def _inject_satellite_loss(self, status: Status) -> None:
         """Kill the aggregator and another replica together, once the last loss is repaired."""
         others = [name for name in status["replicas"] if name != status["aggregator"]]
-        if self._repaired_s is None:
-            window_s = self._job.run.info["pass_window_s"]
-            self._repaired_s = status["time_s"] + REPAIR_WINDOW_COUNT * window_s
-        elif status["aggregator"] and others and status["time_s"] >= self._repaired_s:
+        if status["aggregator"] and others and status["time_s"] >= self._repaired_s:
             self._crash_nodes(status, [status["aggregator"], self._generator.choice(others)])
             self.counts["aggregator_and_replica"] += 1
-            self._repaired_s = None
+            self._postpone_satellite_loss()
         for name in status["replicas"]:
             self._save_snapshot(name)
+
+    def _postpone_satellite_loss(self) -> None:
+        run = self._job.run
+        time_s = to_seconds(max((row.time_us for row in run.read_events()), default=0))
+        self._repaired_s = time_s + REPAIR_WINDOW_COUNT * run.info["pass_window_s"]
 
     def _inject_process_fault(self, status: Status) -> None:
         generator = self._generator
@@ -72,7 +84,7 @@ class Injector:
         # A job fails, by design, after five coordinator deaths without a new version.
         is_due = status["version"] >= self._coordinator_fault_version + 3
         if self._exceeds_promises and is_due and generator.random() < 0.1:
-            self._coordinator_fault_version, self._repaired_s = status["version"], None
+            self._coordinator_fault_version = status["version"]
             tier, can_kill = "coordinator", True
         if tier in ("coordinator", "evaluator"):
             name, pid = tier, status[f"{tier}_pid"]
@@ -88,14 +100,19 @@ class Injector:
         if can_kill and generator.random() < 0.7:
             if tier == "relay":
                 self._crash_nodes(status, [name])
-            else:
+            elif tier in ("coordinator", "evaluator"):
                 self._send_signal(pid, signal.SIGKILL, tier)
+            else:
+                self._kill_hosts(status, [name])
         elif self._send_signal(pid, signal.SIGSTOP, tier):
             if can_kill and generator.random() < self._hang_fraction:
                 self.counts["never_continued"] += 1
             else:
                 time.sleep(generator.uniform(0, MAX_STOP_DURATION_S))
                 self._send_signal(pid, signal.SIGCONT)
+        if tier == "coordinator":
+            self._job.wait_for_own_status()
+            self._postpone_satellite_loss()
         if tier == "relay" or not self._snapshot_directory.exists():
             self._save_snapshot(f"relay-{generator.randrange(self._job.run.info['relay_count'])}")
 
@@ -115,9 +132,25 @@ class Injector:
                     with contextlib.suppress(OSError):
                         shutil.copytree(snapshot, directory, dirs_exist_ok=True)
                 self.counts["old_disks" if is_restored else "deleted_disks"] += 1
-        for entry in status["processes"]:
-            if entry["nodes"][0] in names:
-                self._send_signal(entry["pid"], signal.SIGKILL, entry["nodes"][0].split("-")[0])
+        self._kill_hosts(status, names)
+
+    def _kill_hosts(self, status: Status, names: list[str]) -> None:
+        """SIGKILL the processes of `names`, and wait until the job has recorded each crash."""
+        counts = {name: self._count_crashes(name) for name in names}
+        pids = {entry["nodes"][0]: entry["pid"] for entry in status["processes"]}
+        killed = [
+            name
+            for name in names
+            if self._send_signal(pids.get(name), signal.SIGKILL, name.split("-")[0])
+        ]
+        for name in killed:
+            if not self._job.wait_until(lambda name=name: self._count_crashes(name) > counts[name]):
+                self.missed_signals.append(f"SIGKILL of {name}")
+
+    def _count_crashes(self, name: str) -> int:
+        run = self._job.run
+        node = run.names.parse(name.partition("..")[0])
+        return sum(isinstance(row, FaultFired) and node in row.nodes for row in run.read_events())
 
     def _save_snapshot(self, name: str) -> None:
         """Copy a disk once, while its node runs, as a careless backup would."""
@@ -125,15 +158,25 @@ class Injector:
             shutil.copytree(self._job.directory / "nodes" / name, self._snapshot_directory / name)
 
     def _send_signal(self, pid: int | None, number: signal.Signals, tier: str = "") -> bool:
+        """Return whether `pid` was a live process of the job. With `tier`, await the effect."""
+        process = self._job.find_process(pid)
+        if process is None:
+            return False
         with contextlib.suppress(psutil.NoSuchProcess):
-            process = psutil.Process(pid) if pid else None
-            ancestors = [parent.pid for parent in process.parents()] if process else []
-            if process and self._job.process.pid in ancestors:
-                process.send_signal(number)
-                if tier:
-                    self.counts.update((number.name, tier))
-                return True
+            process.send_signal(number)
+            if tier:
+                self.counts.update((number.name, tier))
+                if not self._job.wait_until(partial(has_taken_effect, process, number)):
+                    self.missed_signals.append(f"{number.name} of a {tier}")
+            return True
         return False
+
+
+def has_taken_effect(process: psutil.Process, number: signal.Signals) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        is_stopped = number == signal.SIGSTOP and process.status() == psutil.STATUS_STOPPED
+        return is_stopped or not is_alive(process)
+    return True
 
 
 def run_job(campaign: Campaign, seed: int, arguments: Any) -> collections.Counter[str]:
@@ -145,13 +188,18 @@ def run_job(campaign: Campaign, seed: int, arguments: Any) -> collections.Counte
     ]
     with campaign.start_job(f"kills-{seed}", settings) as job:
         injector = Injector(job, seed, arguments.hang_fraction)
-        injector.inject_until_exit(arguments.interval_s)
+        injector.inject_faults(
+            arguments.interval_versions, arguments.versions - QUIET_VERSION_COUNT
+        )
+        missed = injector.missed_signals
+        campaign.expect(not missed, f"these signals had no effect: {missed}", job)
         if campaign.expect_success(job):
             summary, progress = job.read_summary(), job.read_measures("P4")
             campaign.expect(bool(summary["unplanned_faults"]), "unplanned_faults is empty", job)
             print_result(
                 seed=seed,
                 **injector.counts,
+                missed_signal_count=len(missed),
                 listed_fault_count=len(summary["unplanned_faults"]),
                 **{key: summary[key] for key in ("takeover_count", "cold_start_count")},
                 **{key: progress[key] for key in ("max_eligible_gap_s", "excused_gap_count")},
@@ -165,7 +213,7 @@ def main() -> None:
     parser.add_argument("--signals", type=int, default=200, help="minimum SIGKILLs plus SIGSTOPs")
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--versions", type=int, default=30, help="of each job")
-    parser.add_argument("--interval-s", type=float, default=0.1, help="mean time between faults")
+    parser.add_argument("--interval-versions", type=float, default=0.1, help="mean, between faults")
     parser.add_argument("--hang-timeout-s", type=float, default=3)
     parser.add_argument("--hang-fraction", type=float, default=0.15, help="of SIGSTOPs: no SIGCONT")
     arguments = parser.parse_args()

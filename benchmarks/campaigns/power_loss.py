@@ -1,11 +1,10 @@
-"""Kills a job at random times, damages what it had not synced, and resumes it.
+"""Kills a job at random progress, damages what it had not synced, and resumes it.
 
 This imitates a power loss: each log keeps its synced bytes, and the rest is kept, cut, zeroed to its
 end or zeroed in the middle. The record is verified before and after each resume.
 """
 
 import random
-import time
 from functools import partial
 from pathlib import Path
 
@@ -57,11 +56,11 @@ def run_job(campaign: Campaign, loss_count: int, version_count: int, seed: int) 
     settings, generator = [f"seed={seed}"], random.Random(seed)
     with campaign.start_job(f"power-loss-{seed}", settings) as first_job:
         job, seen_digests = first_job, []
-        for version in sorted(generator.sample(range(1, version_count), loss_count)):
-            if not job.wait_for_version(version):
-                break
-            time.sleep(generator.uniform(0, 0.1))
-            job.kill()
+        for version in sorted(generator.sample(range(1, version_count * 2 // 3), loss_count)):
+            job.wait_for_own_status()
+            if not campaign.expect_kill(job, version + generator.random()):
+                first_job.has_failure = True
+                return
             seen_digests.append(job.read_digests())
             damage_unsynced_files(job, generator)
             verdict = orbitsplit.verify_run(job.directory)

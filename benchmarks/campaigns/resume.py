@@ -1,31 +1,39 @@
-"""Kills a job's launcher, and so all of its processes, at random times, and resumes the job.
+"""Kills a job's launcher, and so all of its processes, at random progress, and resumes the job.
 
-The times cover start-up too. The record is verified after each kill, and no version that was
-written before a kill may change.
+The first kills fall in start-up. Each kill must end a running job. The record is verified after
+each, and no version that was written before a kill may change.
 """
 
-import contextlib
 import random
-import subprocess
 from functools import partial
 
 from harness import TINY_SCENARIO_PATH, Campaign, create_parser, open_campaign, print_result
 
+START_UP_FILES = ("scenario.toml", "run.json")  # a kill follows the creation of each
+MAX_KILL_PROGRESS = 0.6  # of the job's versions, which leaves the last kill time to arrive
 
-def run_job(campaign: Campaign, max_kill_count: int, max_delay_s: float, seed: int) -> None:
+
+def run_job(campaign: Campaign, kill_count: int, version_count: int, seed: int) -> None:
     settings, generator = [f"seed={seed}"], random.Random(seed)
+    versions = sorted(
+        generator.uniform(0, MAX_KILL_PROGRESS * version_count) for _ in range(kill_count)
+    )
     with campaign.start_job(f"resume-{seed}", settings) as first_job:
-        job, kill_count, seen_digests = first_job, 0, []
-        while kill_count < max_kill_count:
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                job.process.wait(generator.uniform(0, max_delay_s))
-                break
-            job.kill()
-            kill_count += 1
+        job, seen_digests, landed_count = first_job, [], 0
+        for trigger in (*START_UP_FILES, *versions):
+            if isinstance(trigger, str):
+                has_landed = job.wait_until((job.directory / trigger).exists) and job.kill()
+                campaign.expect(has_landed, f"the job had ended before {trigger} existed", job)
+            else:
+                has_landed = job.wait_for_own_status() and campaign.expect_kill(job, trigger)
+            landed_count += has_landed
             if (job.directory / "run.json").exists():
                 campaign.expect_no_violation(first_job)
                 seen_digests.append(job.read_digests())
+            first_job.has_failure |= job.has_failure
             job = campaign.resume_job(job, settings)
+        expected_count = len(START_UP_FILES) + kill_count
+        campaign.expect(landed_count == expected_count, f"{landed_count} kills landed", first_job)
         if not campaign.expect_success(job):
             first_job.has_failure = True
             return
@@ -35,19 +43,18 @@ def run_job(campaign: Campaign, max_kill_count: int, max_delay_s: float, seed: i
             "a version changed after a resume",
             first_job,
         )
-        print_result(seed=seed, kill_count=kill_count, version_count=digest_count - 1)
+        print_result(seed=seed, kill_count=landed_count, version_count=digest_count - 1)
 
 
 def main() -> None:
     parser = create_parser(__doc__, TINY_SCENARIO_PATH)
     parser.add_argument("--seeds", type=int, default=10)
     parser.add_argument("--versions", type=int, default=30, help="of each job")
-    parser.add_argument("--kills", type=int, default=20, help="maximum for each job")
-    parser.add_argument("--max-delay-s", type=float, default=3, help="from a start to its kill")
+    parser.add_argument("--kills", type=int, default=20, help="of each job, after start-up")
     arguments = parser.parse_args()
     arguments.set += ["stop.target_macro_recall=0", f"stop.max_versions={arguments.versions}"]
     with open_campaign(arguments) as campaign:
-        run_seed = partial(run_job, campaign, arguments.kills, arguments.max_delay_s)
+        run_seed = partial(run_job, campaign, arguments.kills, arguments.versions)
         campaign.map_jobs(run_seed, range(1, arguments.seeds + 1))
 
 

@@ -89,8 +89,7 @@ def main() -> None:
                 check_pairs(campaign, job, arguments.skip_empty_disks)
 
         with campaign.start_job("interrupted", ["stop.max_versions=100000"]) as job:
-            if campaign.expect(job.wait_for_version(5), "it ended before version 5", job):
-                job.kill()
+            if campaign.expect_kill(job, 5.5):
                 check_pairs(campaign, job, arguments.skip_empty_disks)
 
 

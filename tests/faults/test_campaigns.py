@@ -15,11 +15,11 @@ def can_mount_tmpfs():
 
 def test_promises_hold_under_signals_and_lost_disks(run_campaign):
     *jobs, total = run_campaign(
-        "kills", "--signals=30", "--versions=16", "--interval-s=0.02", "--hang-timeout-s=2"
+        "kills", "--signals=30", "--versions=16", "--interval-versions=0.5", "--hang-timeout-s=2"
     )
     assert total["SIGKILL"] + total["SIGSTOP"] >= 30
     assert total["aggregator_and_replica"] >= 1
-    assert all(job["listed_fault_count"] for job in jobs)
+    assert all(job["listed_fault_count"] and not job["missed_signal_count"] for job in jobs)
 
 
 def test_every_version_survives_any_two_satellites_and_repeated_losses(run_campaign):
@@ -31,6 +31,7 @@ def test_every_version_survives_any_two_satellites_and_repeated_losses(run_campa
 def test_job_resumes_after_its_launcher_is_killed_at_any_moment(run_campaign):
     (job,) = run_campaign("resume", "--seeds=1", "--versions=12", "--kills=3")
     assert job["version_count"] >= 12
+    assert job["kill_count"] == 2 + 3  # in start-up, and afterwards
 
 
 def test_faults_beyond_the_promises_end_in_a_cold_start_or_a_clear_failure(run_campaign):
@@ -96,5 +97,6 @@ def test_job_resumes_without_a_violation_after_its_unsynced_bytes_are_cut_or_zer
     jobs = run_campaign(
         "power_loss", "--seeds=2", "--versions=20", "--losses=2", "--set=record.payloads=true"
     )
+    assert [job["loss_count"] for job in jobs] == [2, 2]
     assert [job["version_count"] >= 20 for job in jobs] == [True, True]
     assert sum(job["unconfirmed_count"] for job in jobs) > 0
