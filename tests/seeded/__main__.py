@@ -30,7 +30,7 @@ REQUIRED_BRANCHES = {
         "takeover_fetches_blobs", "takeover_follows_new_replica_set",
         "takeover_inside_joint_change",
     ),
-    "disks_lost": ("contribution_superseded", "corrupt_blob_found"),
+    "disks_lost": ("outcome_from_archive", "corrupt_blob_found"),
 }  # fmt: skip
 
 

@@ -122,7 +122,7 @@ def test_any_order_and_any_number_of_handoffs_give_the_same_bytes(world):
     assert len(versions) == 1
 
 
-def test_one_digest_of_an_id_is_merged_and_a_lower_base_is_superseded(world):
+def test_one_digest_of_an_id_is_merged_and_a_lower_base_keeps_its_outcome(world):
     first = create_first_write(world)
     ledger = Ledger(first.record.round, first.blobs, world.learner.merger, 4)
     merged, duplicate = (create_submission(world, 0, 0, value) for value in (1, 2))
@@ -133,7 +133,8 @@ def test_one_digest_of_an_id_is_merged_and_a_lower_base_is_superseded(world):
     ledger.close_round(0)
     assert ledger.apply_submission(create_submission(world, 0, 1, 3))
     assert not ledger.apply_submission(merged)
-    assert ledger.get_outcome(merged.header).reason == "superseded"
+    assert ledger.get_outcome(merged.header) is None
+    assert ledger.find_recorded_merge(merged.header).version == 1
 
 
 def test_replica_ignores_a_write_below_its_promise(world):

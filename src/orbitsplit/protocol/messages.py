@@ -4,7 +4,15 @@ from typing import Literal
 
 import msgspec
 
-from orbitsplit.protocol.consensus.record import Outcome, Position, Record, Term, Value, VersionInfo
+from orbitsplit.protocol.consensus.record import (
+    Archive,
+    Outcome,
+    Position,
+    Record,
+    Term,
+    Value,
+    VersionInfo,
+)
 from orbitsplit.protocol.stored import StoredVersion
 
 TrafficKind = Literal["control", "handoff", "record", "version", "upload", "archive"]
@@ -195,23 +203,48 @@ class Handoff(Message, frozen=True):
 
 
 class ArchivePoll(Message, frozen=True):
-    version_count: int  # committed so far
+    archive: Archive
+    version_count: int  # a holder fetches the versions below it
     first_recorded_version: int  # the aggregator can supply this one and later ones
-    sources: tuple[int, ...]
     latest: StoredVersion | None
 
 
 class ArchiveStatus(Message, frozen=True):
     incarnation: int
-    version_count: int
+    version_counts: tuple[tuple[int, int], ...]  # each shard's index and `Holder.version_count`
+    recorded_versions: tuple[int, ...]  # those held from `first_recorded_version` on
 
 
 class ArchiveQuery(Message, frozen=True):
     numbers: tuple[int, ...]
 
 
-class ArchiveReply(Message, frozen=True):
-    versions: tuple[StoredVersion, ...]
+class ArchiveCopy(Message, frozen=True):
+    version: StoredVersion
+
+
+class ArchiveMiss(Message, frozen=True):
+    """The sender lacks these of the queried versions."""
+
+    numbers: tuple[int, ...]
+
+
+class ManifestQuery(Message, frozen=True):
+    """Asks which of the versions `numbers` holds the contribution with this id."""
+
+    relay: int
+    base_version: int
+    numbers: tuple[int, ...]
+
+
+class ManifestReply(Message, frozen=True):
+    relay: int
+    base_version: int
+    searched_numbers: tuple[int, ...]
+    merged: Outcome | None
+
+
+HolderMessage = ArchivePoll | ArchiveQuery | ArchiveCopy | ArchiveMiss | ManifestQuery
 
 
 class DetachedBody(Message, frozen=True):
@@ -227,7 +260,7 @@ SatelliteMessage = (
     | Announcement | AggregatorQuery
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
     | BlobQuery | BlobReply | Handoff
-    | ArchivePoll | ArchiveStatus | ArchiveQuery | ArchiveReply | DetachedBody
+    | HolderMessage | ArchiveStatus | ManifestReply | DetachedBody
 )  # fmt: skip
 
 

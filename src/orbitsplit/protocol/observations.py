@@ -1,6 +1,6 @@
 """What nodes show to the experimenter: progress, fault triggers and the committed versions."""
 
-from orbitsplit.protocol.consensus.record import Holder, Member, Position
+from orbitsplit.protocol.consensus.record import Member, Position, Shard
 from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.records.events import (
     HandoffArrived,
@@ -18,7 +18,7 @@ class WriteObserved(Row, tag=100):
     is_confirmed: bool
     members: tuple[Member, ...]
     old_members: tuple[Member, ...]
-    holders: tuple[Holder, ...]
+    shards: tuple[Shard, ...]
     version: int
     contribution_count: int  # in the open round
     close_us: int

@@ -4,7 +4,7 @@ from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.gateway import Gateway
 from orbitsplit.protocol.access.submitter import Submitter
 from orbitsplit.protocol.aggregation.aggregator import Aggregator
-from orbitsplit.protocol.aggregation.archive import ArchiveHolder
+from orbitsplit.protocol.archive.holder import ArchiveHolder
 from orbitsplit.protocol.consensus.election import Campaign, Election
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.context import NodeContext
@@ -20,7 +20,7 @@ class Satellite:
         self._network = Network(context)
         self._replica = Replica(context)
         self._election = Election(context, self._network, self._replica, self._become_aggregator)
-        self._holder = ArchiveHolder(context, self._network)
+        self._holder = ArchiveHolder(context, self._network, self._get_recorded_version)
         self._submitter = Submitter(context, self._network)
         self._gateway = Gateway(context, self._network, self._submitter)
         self._aggregator: Aggregator | None = None
@@ -75,6 +75,8 @@ class Satellite:
                 aggregator.handle_replica_status(source, message)
             case m.ArchiveStatus() if aggregator:
                 aggregator.handle_archive_status(source, message)
+            case m.ManifestReply() if aggregator:
+                aggregator.handle_manifest_reply(source, message)
             case m.Submission() | m.VersionQuery() | m.BootQuery() | m.AggregatorQuery():
                 self._submitter.redirect_sender(source)
             case m.Replies():
@@ -83,13 +85,8 @@ class Satellite:
                 self._gateway.handle_version(message)
             case m.UploadPart():
                 self._submitter.assemble_part(message)
-            case m.ArchivePoll():
-                self._holder.handle_poll(source, message)
-            case m.ArchiveReply():
-                self._holder.handle_reply(message)
-            case m.ArchiveQuery():
-                found = [self._find_version(number) for number in message.numbers]
-                self._network.send(source, m.ArchiveReply(tuple(filter(None, found))), "archive")
+            case _ if isinstance(message, m.HolderMessage):
+                self._holder.handle_message(source, message)
             case _:
                 self._dispatch_replication(source, message)
 
@@ -125,11 +122,8 @@ class Satellite:
                 )
                 self._election.start_campaign("handoff", message)
 
-    def _find_version(self, number: int) -> StoredVersion | None:
-        version = self._holder.read_version(number)
-        if version is None and self._aggregator:
-            return self._aggregator.responder.get_version(number)
-        return version
+    def _get_recorded_version(self, number: int) -> StoredVersion | None:
+        return self._aggregator.responder.get_version(number) if self._aggregator else None
 
     def _follow_term(self, is_accepted: bool) -> None:
         """React to a message from the term that the replica has promised, if it `is_accepted`."""

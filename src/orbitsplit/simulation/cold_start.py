@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.aggregation.ledger import DUPLICATE, create_first_round
 from orbitsplit.protocol.consensus.record import (
+    NO_ARCHIVE,
     NO_TERM,
     REPLICA_COUNT,
     Member,
@@ -38,7 +39,7 @@ def create_first_write(world: World) -> Write:
     state, blobs = create_first_round(
         world.learner.initial_version, world.learner.merger.initial_state
     )
-    return Write(Record(NO_TERM, 0, (), (), NO_REGION, state, (), ()), blobs)
+    return Write(Record(NO_TERM, 0, (), (), NO_REGION, state, NO_ARCHIVE), blobs)
 
 
 def assign_epoch(world: World, write: Write, now_us: int, satellites: list[int]) -> Write:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from orbitsplit.protocol.consensus.record import ARCHIVE_COPY_COUNT, Member
+from orbitsplit.protocol.consensus.record import Member
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.supervisor import Supervisor
 from orbitsplit.simulation.world import World
@@ -67,8 +67,9 @@ class Drain:
 
     def _is_repaired(self) -> bool:
         write = self._progress.confirmed
-        if write is None or write.old_members or len(write.holders) < ARCHIVE_COPY_COUNT:
+        if write is None or write.old_members or not write.shards:
             return False
-        holders = [Member(holder.satellite, holder.incarnation) for holder in write.holders]
-        is_archived = all(holder.version_count > write.version for holder in write.holders)
-        return is_archived and all(map(self._supervisor.is_alive, [*write.members, *holders]))
+        holders = [holder for shard in write.shards for holder in shard.holders]
+        members = [Member(holder.satellite, holder.incarnation) for holder in holders]
+        is_archived = all(holder.version_count > write.version for holder in holders)
+        return is_archived and all(map(self._supervisor.is_alive, [*write.members, *members]))

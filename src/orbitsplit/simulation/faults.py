@@ -146,11 +146,10 @@ class FaultSchedule:
         ):
             if role in fault.targets and satellite is not None:
                 nodes.add(satellite)
-        holders = (
-            [holder.satellite for holder in progress.confirmed.holders]
-            if progress.confirmed
-            else []
-        )
+        holders = []
+        if "archive" in fault.targets and progress.confirmed and progress.confirmed.shards:
+            shard = generator.choice(progress.confirmed.shards)
+            holders = [holder.satellite for holder in shard.holders]
         groups = {
             "replica": [other for other in progress.list_replicas() if other != aggregator],
             "archive": holders,

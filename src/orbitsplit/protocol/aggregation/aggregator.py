@@ -8,10 +8,10 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from orbitsplit.protocol.aggregation.archive import ArchiveIndex
 from orbitsplit.protocol.aggregation.closing import RoundSchedule
 from orbitsplit.protocol.aggregation.ledger import Ledger
 from orbitsplit.protocol.aggregation.responder import Responder
+from orbitsplit.protocol.archive.index import ArchiveIndex
 from orbitsplit.protocol.consensus.election import Campaign
 from orbitsplit.protocol.consensus.membership import propose_members
 from orbitsplit.protocol.consensus.peers import PeerMonitor
@@ -24,6 +24,7 @@ from orbitsplit.protocol.messages import (
     ArchiveStatus,
     BootQuery,
     Handoff,
+    ManifestReply,
     ReplicaStatus,
     Retire,
     Submission,
@@ -62,7 +63,7 @@ class Aggregator:
         self._archive = ArchiveIndex(context, network, self._monitor, adopted)
         self._succession = Succession(context, self._monitor, campaign.handoff)
         self._schedule = RoundSchedule(environment)
-        self.responder = Responder(context, network, self._ledger, self._schedule)
+        self.responder = Responder(context, network, self._ledger, self._schedule, self._archive)
         self._is_writing = False
         self._is_dirty = False  # the ledger, or a nonce, needs a write
         self._has_flushed_for_handoff = False
@@ -108,7 +109,11 @@ class Aggregator:
         self._advance_round()
 
     def handle_archive_status(self, source: int, status: ArchiveStatus) -> None:
-        self._archive.handle_status(source, status, self._ledger.get_latest().number + 1)
+        self._archive.handle_status(source, status)
+
+    def handle_manifest_reply(self, source: int, reply: ManifestReply) -> None:
+        if search := self.responder.lookup.handle_reply(source, reply):
+            self.handle_submission(search.gateway, Submission(search.header, None))
 
     def _handle_tick(self) -> None:
         context, record = self._context, self._replicator.record
@@ -124,7 +129,7 @@ class Aggregator:
             return
         if confirmed := self.responder.confirmed:
             self._archive.poll_holders(confirmed)
-        has_new_holders = record.holders != tuple(self._archive.holders.values())
+        has_new_holders = record.archive != self._archive.archive
         if not self._is_writing and (self._is_dirty or has_new_holders):
             self._write_changes(record.members)
         else:
@@ -193,7 +198,8 @@ class Aggregator:
         self, members: tuple[Member, ...], old_members: tuple[Member, ...] = ()
     ) -> None:
         previous, archive = self._replicator.record, self._archive
-        self._ledger.drop_versions(archive.count_archived())
+        archive.add_shards(self._ledger.get_latest().number)
+        self._ledger.drop_versions(archive.count_archived(self._ledger.versions))
         self._is_dirty = False
         self.responder.prepare_replies()
         self._write_record(
@@ -203,8 +209,7 @@ class Aggregator:
                 members=members,
                 old_members=old_members,
                 round=self._ledger.export_state(),
-                holders=tuple(archive.holders.values()),
-                former_holders=archive.former_holders,
+                archive=archive.archive,
             )
         )
 
@@ -256,7 +261,7 @@ class Aggregator:
                 not self._is_writing,
                 record.members,
                 record.old_members,
-                record.holders,
+                record.archive.shards,
                 latest.number,
                 len(self._ledger.manifest),
                 self._schedule.get_close_us(latest),

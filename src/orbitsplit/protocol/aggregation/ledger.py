@@ -1,7 +1,8 @@
 """The aggregator's working copy of the round: exactly-once merging and the commit.
 
 A relay has one contribution outstanding, and its base versions only rise. So one outcome per
-relay decides every request: an equal base repeats it, and a lower base is superseded.
+relay decides every request: an equal base repeats it, and a lower base is never merged. The
+outcome of a lower base follows from the manifests (`archive/outcome_lookup.py`).
 """
 
 import numpy as np
@@ -16,7 +17,9 @@ from orbitsplit.protocol.consensus.record import (
     decode_manifest,
     decode_outcomes,
     encode,
+    find_merged_outcome,
 )
+from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import BootQuery, BootReply, ContributionHeader, Submission
 
 SUPERSEDED = "superseded"
@@ -47,6 +50,10 @@ class Ledger:
         if state.open_sum_digest:
             self._sum += np.frombuffer(blobs[state.open_sum_digest], dtype=np.int64)
         self.manifest = decode_manifest(state.open_manifest)
+        check_invariant(
+            bool(self.manifest) == bool(state.open_sum_digest),
+            "the open round has a manifest without a sum, or a sum without a manifest",
+        )
         self._outcomes = {outcome.relay: outcome for outcome in decode_outcomes(state.outcomes)}
 
     def get_latest(self) -> VersionInfo:
@@ -63,7 +70,8 @@ class Ledger:
             return False
         latest = self.get_latest().number
         staleness = latest - header.base_version
-        reason = header.defect or ("stale" if staleness > self._max_staleness else None)
+        check_invariant(staleness >= 0, "a contribution's base is after the latest version")
+        reason = self._find_header_refusal(header)
         if reason is None:
             if payload is None or compute_digest(payload) != header.payload_digest:
                 return False
@@ -90,16 +98,48 @@ class Ledger:
         )
         return True
 
-    def get_outcome(self, header: ContributionHeader) -> Outcome:
+    def get_outcome(self, header: ContributionHeader) -> Outcome | None:
+        """Return None if the outcome of a later base has replaced that of `header`."""
         recorded = self._outcomes.get(header.relay)
         if recorded is None or header.base_version > recorded.base_version:
             reason = UNKNOWN
         elif header.base_version < recorded.base_version:
-            reason = SUPERSEDED
+            return None
         elif header.payload_digest != recorded.payload_digest:
             reason = DUPLICATE
         else:
             return recorded
+        return Outcome(header.relay, header.base_version, header.payload_digest, None, reason)
+
+    def find_recorded_merge(self, header: ContributionHeader) -> Outcome | None:
+        """Search the open round and the record's versions for the id of `header`."""
+        manifests = {info.number: self._blobs[info.manifest_digest] for info in self.versions}
+        manifests[self.get_latest().number + 1] = encode(self.manifest)
+        for number, manifest in manifests.items():
+            if outcome := find_merged_outcome(manifest, number, header.relay, header.base_version):
+                return outcome
+        return None
+
+    def list_archived_merges(self, header: ContributionHeader) -> range:
+        """Return the versions that could have merged `header`, and that have left the record."""
+        first = header.base_version + 1
+        return range(first, min(first + self._max_staleness + 1, self.versions[0].number))
+
+    def derive_outcome(
+        self, header: ContributionHeader, merged: Outcome | None, has_lost_version: bool
+    ) -> Outcome:
+        """Return the outcome of a replaced base, given what the manifests hold under its id.
+
+        The reason for a refusal stays true, so it is found again. What remains is superseded:
+        work that no aggregator decided, or that a version without any copy may have merged.
+        """
+        if merged and merged.payload_digest == header.payload_digest:
+            return merged
+        if merged:
+            reason = DUPLICATE
+        else:
+            refusal = header.defect if has_lost_version else self._find_header_refusal(header)
+            reason = refusal or SUPERSEDED
         return Outcome(header.relay, header.base_version, header.payload_digest, None, reason)
 
     def answer_boot_query(self, query: BootQuery) -> BootReply:
@@ -111,6 +151,10 @@ class Ledger:
         """Turn the open round, which must hold a contribution, into the next version."""
         parent = self.get_latest()
         manifest = sorted(self.manifest, key=lambda entry: (entry.relay, entry.base_version))
+        check_invariant(
+            0 < len(manifest) == len({(entry.relay, entry.base_version) for entry in manifest}),
+            "a round closes without a contribution, or with two under one id",
+        )
         self._merged_sum_digest = self._save_sum()
         file, state = self._merger.commit(
             self._blobs[parent.digest],
@@ -151,6 +195,10 @@ class Ledger:
         """Return the blobs with `digests`, and forget all others."""
         self._blobs = {digest: self._blobs[digest] for digest in digests}
         return dict(self._blobs)
+
+    def _find_header_refusal(self, header: ContributionHeader) -> str | None:
+        is_stale = self.get_latest().number - header.base_version > self._max_staleness
+        return header.defect or ("stale" if is_stale else None)
 
     def _save_sum(self) -> bytes:
         if self._sum_digest is None:

@@ -7,6 +7,8 @@ contradicts.
 
 from orbitsplit.protocol.aggregation.closing import RoundSchedule
 from orbitsplit.protocol.aggregation.ledger import Ledger
+from orbitsplit.protocol.archive.index import ArchiveIndex
+from orbitsplit.protocol.archive.outcome_lookup import OutcomeLookup
 from orbitsplit.protocol.consensus.record import Record, VersionInfo
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import (
@@ -28,12 +30,18 @@ RepliesByGateway = dict[int, list[OutcomeReply | BootReply]]
 
 class Responder:
     def __init__(
-        self, context: NodeContext, network: Network, ledger: Ledger, schedule: RoundSchedule
+        self,
+        context: NodeContext,
+        network: Network,
+        ledger: Ledger,
+        schedule: RoundSchedule,
+        index: ArchiveIndex,
     ) -> None:
         self._context = context
         self._network = network
         self._ledger = ledger
         self._schedule = schedule
+        self.lookup = OutcomeLookup(context, network, ledger, index)
         self.confirmed: Record | None = None  # the last record of this term that a quorum stored
         self.confirmed_blobs: dict[bytes, bytes] = {}
         self._requests: list[tuple[int, ContributionHeader | BootQuery]] = []
@@ -103,19 +111,26 @@ class Responder:
     def _answer_requests(self) -> RepliesByGateway:
         replies: RepliesByGateway = {}
         for gateway, request in dict.fromkeys(self._requests):
-            replies.setdefault(gateway, []).append(
+            if reply := (
                 self._ledger.answer_boot_query(request)
                 if isinstance(request, BootQuery)
-                else self._create_outcome_reply(request)
-            )
+                else self._create_outcome_reply(gateway, request)
+            ):
+                replies.setdefault(gateway, []).append(reply)
         self._requests = []
         return replies
 
-    def _create_outcome_reply(self, header: ContributionHeader) -> OutcomeReply:
+    def _create_outcome_reply(
+        self, gateway: int, header: ContributionHeader
+    ) -> OutcomeReply | None:
+        """Return None while the archive is searched for the outcome."""
+        outcome = self._ledger.get_outcome(header) or self.lookup.find_outcome(gateway, header)
+        if outcome is None:
+            return None
         latest = self._ledger.get_latest()
         is_current = header.base_version == latest.number
         next_version_us = self._schedule.get_earliest_close_us(latest) if is_current else 0
-        outcome, minimum_version = self._ledger.get_outcome(header), latest.number
+        minimum_version = latest.number
         is_in_open_round = outcome.version == latest.number + 1
         if is_in_open_round and self._schedule.is_close_imminent(latest, self._context.now_us):
             minimum_version += 1  # a relay that trains cannot receive the version that is due

@@ -14,6 +14,7 @@ QUORUM_SIZE = 3
 ARCHIVE_COPY_COUNT = 3
 DOMAIN_COUNT = 5
 RECORD_KEY = "record"
+FORMAT_1_FIELD_COUNT = 8
 
 
 class Term(NamedTuple):
@@ -68,11 +69,27 @@ class Outcome(Value, frozen=True):
 
 
 class Holder(Value, frozen=True):
-    """A satellite whose disk holds versions 0 to `version_count` - 1."""
+    """A satellite whose disk holds each version of its shard below `version_count`."""
 
     satellite: int
     incarnation: int
     version_count: int
+
+
+class Shard(Value, frozen=True):
+    holders: tuple[Holder, ...]
+    former_holders: tuple[int, ...]  # further sources while a new holder catches up
+
+
+class Archive(Value, frozen=True):
+    """Stripes of `stripe_length` consecutive versions go to `max_shard_count` shards in turn."""
+
+    stripe_length: int  # 0 until the first aggregator has chosen it
+    max_shard_count: int
+    shards: tuple[Shard, ...]  # those that have a version
+
+
+NO_ARCHIVE = Archive(0, 0, ())
 
 
 class RoundState(Value, frozen=True):
@@ -92,8 +109,7 @@ class Record(Value, frozen=True):
     old_members: tuple[Member, ...]  # not empty in a joint record
     anchor_region: int
     round: RoundState
-    holders: tuple[Holder, ...]
-    former_holders: tuple[int, ...]  # further sources while a new holder catches up
+    archive: Archive
 
     def get_position(self) -> Position:
         return (self.term, self.sequence)
@@ -118,10 +134,28 @@ class Record(Value, frozen=True):
 
 
 encode = msgspec.msgpack.Encoder().encode
-decode_record = msgspec.msgpack.Decoder(Record).decode
 decode_version_info = msgspec.msgpack.Decoder(VersionInfo).decode
 decode_manifest = msgspec.msgpack.Decoder(list[ManifestEntry]).decode
 decode_outcomes = msgspec.msgpack.Decoder(list[Outcome]).decode
+
+
+def decode_record(data: bytes) -> Record:
+    """Decode a record. One of format 1 ends in the two fields of a shard that has every version."""
+    fields = msgspec.msgpack.decode(data)
+    if len(fields) == FORMAT_1_FIELD_COUNT:
+        shard = fields[-2:]
+        fields[-2:] = [[0, 0, [shard] if shard[0] else []]]
+    return msgspec.convert(fields, Record)
+
+
+def find_merged_outcome(
+    manifest: bytes, number: int, relay: int, base_version: int
+) -> Outcome | None:
+    """Return the outcome of the contribution with that id in the `manifest` of version `number`."""
+    for entry in decode_manifest(manifest):
+        if (entry.relay, entry.base_version) == (relay, base_version):
+            return Outcome(relay, base_version, entry.payload_digest, number, None)
+    return None
 
 
 def compute_digest(data: bytes) -> bytes:

@@ -1,0 +1,148 @@
+"""The holder role, which a satellite takes when a poll assigns it a shard."""
+
+import itertools
+from collections.abc import Callable
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.archive.layout import get_shard_index, iterate_shard_versions
+from orbitsplit.protocol.archive.repair import Repair
+from orbitsplit.protocol.consensus.record import (
+    compute_digest,
+    encode,
+    find_merged_outcome,
+    prefix_digest,
+)
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.invariants import check_invariant
+from orbitsplit.protocol.network import Network
+from orbitsplit.protocol.stored import (
+    StoredVersion,
+    format_blob_key,
+    format_version_key,
+    read_archived_info,
+    read_blob,
+    read_version,
+)
+
+
+class ArchiveHolder:
+    def __init__(
+        self,
+        context: NodeContext,
+        network: Network,
+        get_recorded_version: Callable[[int], StoredVersion | None],
+    ) -> None:
+        """`get_recorded_version` returns a version that this satellite has as the aggregator."""
+        self._context = context
+        self._network = network
+        self._get_recorded_version = get_recorded_version
+        self._repair = Repair(context, network)
+        self._intact: set[int] = set()  # the versions that this incarnation stored or checked
+        self._shard_indices: list[int] = []
+        self._poll_count = 0
+
+    def handle_message(self, source: int, message: m.HolderMessage) -> None:
+        match message:
+            case m.ArchivePoll():
+                self._handle_poll(source, message)
+            case m.ArchiveQuery():
+                self._send_versions(source, message.numbers)
+            case m.ArchiveCopy():
+                self._context.count_branch("archive_repair")
+                self._store_version(message.version)
+                is_complete = self._repair.handle_copy(source, message.version.info.number)
+                if is_complete and self._repair.poll:
+                    self._report_status(self._repair.aggregator, self._repair.poll)
+            case m.ArchiveMiss():
+                self._repair.handle_miss(source, message.numbers)
+            case m.ManifestQuery():
+                self._network.send(source, self._search_manifests(message))
+
+    def _handle_poll(self, aggregator: int, poll: m.ArchivePoll) -> None:
+        archive, node = poll.archive, self._context.node
+        self._shard_indices = [
+            index
+            for index, shard in enumerate(archive.shards)
+            if any(holder.satellite == node for holder in shard.holders)
+        ]
+        self._poll_count += 1
+        if self._intact:  # scrub one version per poll, so that corruption is repaired
+            self._read_version(sorted(self._intact)[self._poll_count % len(self._intact)])
+        if poll.latest:
+            check_invariant(
+                get_shard_index(archive, poll.latest.info.number) in self._shard_indices,
+                "a version was pushed to a satellite that does not hold its shard",
+            )
+            self._store_version(poll.latest)
+        missing = [
+            number
+            for index in self._shard_indices
+            for number in itertools.takewhile(
+                lambda number: number < poll.version_count, iterate_shard_versions(archive, index)
+            )
+            if number not in self._intact and self._read_version(number) is None
+        ]
+        self._report_status(aggregator, poll)
+        self._repair.set_missing(aggregator, poll, missing)
+
+    def _report_status(self, aggregator: int, poll: m.ArchivePoll) -> None:
+        intact = self._intact
+        version_counts = tuple(
+            (index, next(itertools.filterfalse(intact.__contains__, numbers)))
+            for index in self._shard_indices
+            for numbers in [iterate_shard_versions(poll.archive, index)]
+        )
+        recorded = tuple(
+            sorted(number for number in intact if number >= poll.first_recorded_version)
+        )
+        self._network.send(
+            aggregator, m.ArchiveStatus(self._context.incarnation, version_counts, recorded)
+        )
+
+    def _read_version(self, number: int) -> StoredVersion | None:
+        read = self._context.read
+        version = read_version(read, read_archived_info(read, number))
+        if version is None:
+            self._intact.discard(number)
+        else:
+            self._intact.add(number)
+        return version
+
+    def _store_version(self, version: StoredVersion) -> None:
+        context, info = self._context, version.info
+        check_invariant(
+            read_archived_info(context.read, info.number) in (None, info),
+            "two different versions were committed under one number",
+        )
+        if info.number not in self._intact:
+            check_invariant(
+                (compute_digest(version.file), compute_digest(version.manifest))
+                == (info.digest, info.manifest_digest),
+                "a copy of a version differs from its digests",
+            )
+            context.store_value(format_blob_key(info.digest), version.file)
+            context.store_value(format_blob_key(info.manifest_digest), version.manifest)
+            context.store_value(format_version_key(info.number), prefix_digest(encode(info)))
+            self._intact.add(info.number)
+
+    def _send_versions(self, destination: int, numbers: tuple[int, ...]) -> None:
+        """Send each version as its own message, so that the hops of the route work in parallel."""
+        missing = []
+        for number in numbers:
+            if version := self._read_version(number) or self._get_recorded_version(number):
+                self._network.send(destination, m.ArchiveCopy(version), "archive")
+            else:
+                missing.append(number)
+        if missing:
+            self._network.send(destination, m.ArchiveMiss(tuple(missing)))
+
+    def _search_manifests(self, query: m.ManifestQuery) -> m.ManifestReply:
+        read, searched, outcome = self._context.read, [], None
+        for number in query.numbers:
+            info = read_archived_info(read, number)
+            if info and (manifest := read_blob(read, info.manifest_digest)) is not None:
+                searched.append(number)
+                outcome = outcome or find_merged_outcome(
+                    manifest, number, query.relay, query.base_version
+                )
+        return m.ManifestReply(query.relay, query.base_version, tuple(searched), outcome)

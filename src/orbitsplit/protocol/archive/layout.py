@@ -1,0 +1,48 @@
+"""Which versions belong to which shard, and where the record says that they are."""
+
+from collections.abc import Iterator
+
+from orbitsplit.protocol.consensus.record import ARCHIVE_COPY_COUNT, Archive
+from orbitsplit.protocol.context import Environment
+from orbitsplit.units import compute_transmission_us
+
+MAX_SHARD_COUNT = 32  # bounds the record's size
+MAX_STRIPE_LENGTH = 32  # a job with fewer versions involves only three holders
+
+
+def compute_hop_us(environment: Environment) -> int:
+    """Return the time that one version takes to cross one crosslink."""
+    byte_count = len(environment.learner.initial_version)
+    return max(compute_transmission_us(byte_count, environment.scenario.links.crosslink_kbit_s), 1)
+
+
+def create_archive(environment: Environment) -> Archive:
+    """Return an archive without shards, whose stripes cross a crosslink within half a window."""
+    length = environment.timing.pass_window_us // (2 * compute_hop_us(environment))
+    shard_count = min(environment.plan.satellite_count // ARCHIVE_COPY_COUNT, MAX_SHARD_COUNT)
+    return Archive(min(max(length, 1), MAX_STRIPE_LENGTH), max(shard_count, 1), ())
+
+
+def get_shard_index(archive: Archive, number: int) -> int:
+    return number // archive.stripe_length % archive.max_shard_count
+
+
+def iterate_shard_versions(archive: Archive, shard_index: int) -> Iterator[int]:
+    """Yield the version numbers of a shard in ascending order, without end."""
+    first = shard_index * archive.stripe_length
+    while True:
+        yield from range(first, first + archive.stripe_length)
+        first += archive.max_shard_count * archive.stripe_length
+
+
+def list_sources(archive: Archive, number: int) -> list[int]:
+    """Return the satellites that may have version `number`, the likeliest first.
+
+    The holders of shard 0 come last: in a job that began in format 1, they had every version.
+    """
+    index = get_shard_index(archive, number)
+    sources: list[int] = []
+    for shard in (*archive.shards[index : index + 1], *archive.shards[:1]):
+        sources += [holder.satellite for holder in shard.holders]
+        sources += reversed(shard.former_holders)
+    return list(dict.fromkeys(sources))
