@@ -127,7 +127,9 @@ def test_overlapping_contacts_of_equal_rate_are_merged(tmp_path):
         ("ion", "a contact +0 +0090 1 2 100", "line 1: .*octal"),
         ("ion", "\na contact +0 +60 1 2", "line 2: expected 'a contact START"),
         ("ion", "a contact +0 +60 1 2 100", "no 'a range' command"),
-        ("ion", "d contact +0 1 2", "line 1: .*not supported"),
+        ("ion", "d contact +0 1 2", r"line 1: no earlier contact from 1 to 2 has START = \+0"),
+        ("ion", "a plan 1 ltp/1", "line 1: .*not an ionadmin command"),
+        ("csv", CSV_HEADER.replace("\n", ",OWLT\n"), "line 1: .*did you mean delay_s"),
         ("pycgr", "a contact +0 +60 1 2 100", "line 1: expected"),
         ("hdtn", '{"contacts": [{"source": 1, "endTime": 4}]}', r"contacts\[0\]: dest is missing"),
         ("hdtn", '{"contacts": [', "invalid JSON.*line 1"),
@@ -199,3 +201,45 @@ def test_published_ion_plan_with_reference_times(shared_directory, caplog):
     # The ranges end at 36,000 s, and the accumulating reference time takes most contacts beyond.
     assert len(read_contacts(path, "ion")) == 146
     assert "532 of 678 contacts" in caplog.text
+
+
+def test_ion_briefing_listing_and_combined_file(tmp_path):
+    text = """## begin ionadmin
+^ 1
+a contact  2038/01/19-03:14:07  2038/01/19-03:14:07 1 1 0 1.000000
+a contact  1970/01/01-00:00:00  2038/01/19-03:14:07 1 2 0 0.000000
+a contact  2027/01/01-00:00:00  2027/01/01-00:00:30 1 2 0x7D 1.000000
+a range +0 0 1 2 3
+b contact
+## end ionadmin
+## begin bpadmin
+a scheme ipn 'ipnfw' 'ipnadminep'
+## end bpadmin
+From  2027/01/01-00:01:00 to  2027/01/01-00:02:00 the xmit rate from node 3 to node 1 is        250 bytes/sec, confidence 1.000000.
+From  2027/01/01-00:01:00 to  2027/01/01-00:02:00 the OWLT from node 3 to node 1 is          2 seconds.
+"""
+    assert parse_text(tmp_path, "ion", text) == [(1, 2, 0, 30, 1, 3), (3, 1, 60, 120, 2, 2)]
+
+
+def test_ion_changes_and_deletions_apply(tmp_path):
+    text = """a range +0 +99 1 2 5
+        d range * 1 2
+        a range +0 +99 1 2 1
+        a contact +0 +10 1 2 125
+        a contact +20 +30 1 2 125
+        a contact +40 +50 1 2 125
+        a contact +0 +10 2 1 125
+        c contact +20 1 2 500
+        d contact +40 1 2
+        d contact * 2 1
+        """
+    assert parse_text(tmp_path, "ion", text) == [(1, 2, 0, 10, 1, 1), (1, 2, 20, 30, 4, 1)]
+
+
+def test_hdtn_key_matches_in_any_case_and_a_misspelt_one_is_an_error(tmp_path):
+    contact = {"Source": 1, "dest": 2, "start_time": 4, "EndTime": 9}
+    assert parse_text(tmp_path, "hdtn", json.dumps({"contacts": [contact | {"RATE": 1}]})) == [
+        (1, 2, 4, 9, 1000, 0)
+    ]
+    with pytest.raises(InputError, match="'rate_bps'; did you mean rateBitsPerSec"):
+        parse_text(tmp_path, "hdtn", json.dumps({"contacts": [contact | {"rate_bps": 1}]}))

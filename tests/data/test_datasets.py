@@ -8,6 +8,7 @@ from orbitsplit.scenario import load_scenario
 from orbitsplit.scenario.sections.data import SyntheticCalls
 
 IMAGES = np.arange(4 * 6 * 5, dtype=np.uint8).reshape(4, 6, 5)
+EXTREMES = np.where(IMAGES == 0, -3e38, 3e38)
 LABELS = np.array([0, 1, 1, 0])
 ARRAYS = {
     "train_images": IMAGES,
@@ -69,7 +70,15 @@ def test_cache_follows_the_file(tmp_path):
         ({"train_images": IMAGES[:0]}, "non-empty"),
         ({"train_images": IMAGES * 1j}, "dtype complex"),
         ({"train_images": IMAGES * 0}, "every value of train_images is 0"),
-        ({"train_images": IMAGES * 1e-30, "test_images": IMAGES * 1e30}, "test_images overflows"),
+        ({"train_images": IMAGES * 1e-30, "test_images": IMAGES * 1e30}, "same scale"),
+        ({"train_images": EXTREMES, "test_images": EXTREMES}, "train_images overflows"),
+        ({"test_images": IMAGES / 255}, "train_images has mean 59.5 .* test_images has 0.2333"),
+        ({"train_images": IMAGES / 119, "test_images": IMAGES / 59.5 - 1}, "same scale"),
+        ({"train_images": np.ones((4, 28, 28, 4))}, r"\(4, 28, 28, 4\), which is N x H x W x C"),
+        ({"train_images": np.ones((4, 32, 64, 8))}, "N x H x W x C"),
+        ({"classes": ["a", "b"]}, "unknown array 'classes'; did you mean class_names"),
+        ({"Test_Labels": LABELS}, "both name test_labels"),
+        ({"class_names": ["Owl", "owl"]}, r"class_names\[1\] = 'owl' repeats"),
         ({"test_images": IMAGES[:, :5]}, "same shape"),
         ({"test_images": np.where(IMAGES == 31, -np.inf, 1)}, r"test_images\[1, 0, 1\] = -inf"),
         ({"train_labels": LABELS[:3]}, r"train_labels has shape \(3,\); expected \(4,\)"),
@@ -125,3 +134,8 @@ def test_synthetic_calls_are_informative_but_not_separable_by_class_means():
     means = arrays["train_images"].reshape(50, 30, -1).mean(axis=0)
     scores = arrays["test_images"].reshape(600, -1) @ means.T - (means**2).sum(axis=1) / 2
     assert 0.1 < np.mean(scores.argmax(axis=1) == arrays["test_labels"]) < 0.54
+
+
+def test_array_names_match_whatever_their_case_or_spacing(tmp_path):
+    changes = {"test_labels": None, "TestLabels": LABELS, "Class names": ["owl", "wren"]}
+    assert load_arrays(tmp_path, **changes).class_names == ("owl", "wren")

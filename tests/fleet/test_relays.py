@@ -7,6 +7,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import MEAN_RADIUS_KM, compute_zenith
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.scenario import load_scenario
+from orbitsplit.simulation.conditions import get_link_quality
 
 RELAY_HEADER = "relay,region,latitude_deg,longitude_deg"
 TRAJECTORY_HEADER = "time_s,relay,latitude_deg,longitude_deg"
@@ -129,3 +130,82 @@ def test_trajectory_is_interpolated_across_the_antimeridian(tmp_path):
 def test_invalid_trajectory_names_the_line(tmp_path, rows, expected):
     with pytest.raises(InputError, match=expected):
         build_from_file(tmp_path, "fleet.trajectory_path", f"{TRAJECTORY_HEADER}\n{rows}\n")
+
+
+@pytest.mark.parametrize("name", ["North Ridge", "NORTH_RIDGE", "northridge", "north - ridge"])
+def test_region_matches_whatever_its_case_or_spacing(tmp_path, name):
+    text = f"{RELAY_HEADER}\nRelay 1,{name},5,0\nRELAY_0,North ridge,6,0\n"
+    regions = [{"name": "north ridge", "sensors_per_relay": 2}]
+    relays = build_from_file(tmp_path, "fleet.relays_path", text, regions)
+    assert relays.region_names == ("north ridge",)
+    assert (relays.sensor_count.tolist(), relays.latitude_deg.tolist()) == ([2, 2], [6, 5])
+
+
+@pytest.mark.parametrize(
+    ("names", "expected"),
+    [
+        (["nort", "south"], "sets motion for region 'north', but no relay.*did you mean nort"),
+        (["north", "nroth"], "region 'nroth' is not in fleet.regions; did you mean 'north'"),
+    ],
+)
+def test_misspelt_region_is_an_error(tmp_path, names, expected):
+    text = f"{RELAY_HEADER}\n0,{names[0]},5,0\n1,{names[1]},6,0\n"
+    with pytest.raises(InputError, match=expected):
+        build_from_file(tmp_path, "fleet.relays_path", text, [{"name": "north", "motion": "drone"}])
+
+
+def test_regions_of_a_series_are_distinct(tmp_path):
+    names = ("plot 1-12", "plot 1-13", "plot 11-2", "station A", "station B")
+    text = RELAY_HEADER + "".join(f"\n{index},{name},5,0" for index, name in enumerate(names))
+    regions = [{"name": name, "sensors_per_relay": 2} for name in ("plot 1-12", "station a")]
+    regions.append({"name": "plot 11-2"})
+    relays = build_from_file(tmp_path, "fleet.relays_path", text, regions)
+    assert relays.sensor_count.tolist() == [2, 100, 100, 2, 100]
+
+
+def test_impairment_matches_its_region_or_is_an_error(tmp_path):
+    (tmp_path / "relays.csv").write_text(f"{RELAY_HEADER}\n0,North Ridge,5,0\n")
+
+    def load_impaired(region):
+        impairments = [{"tier": "relay", "region": region, "latency_s": 2}]
+        path = str(tmp_path / "relays.csv")
+        return load_scenario(None, {"fleet.relays_path": path, "links.impairments": impairments})
+
+    scenario = load_impaired("north_ridge")
+    (name,) = build_relays(scenario).region_names
+    assert get_link_quality(scenario.links, "relay", name).latency_us == 2_000_000
+    with pytest.raises(InputError, match=r"impairments\[0\] is for region 'south', but no relay"):
+        build_relays(load_impaired("south"))
+
+
+@pytest.mark.parametrize(
+    ("column", "expected"),
+    [
+        ("Sensors", "did you mean sensor_count"),
+        ("n_sensors", "did you mean sensor_count"),
+        ("Number of sensors", "did you mean sensor_count"),
+        ("Elevation (m)", "did you mean altitude_m"),
+        ("alt", "did you mean altitude_m"),
+        ("uplink", "did you mean relay_uplink_kbit_s"),
+        ("download_mbps", "did you mean relay_downlink_kbit_s"),
+        ("bandwidth", "did you mean sensor_kbit_s"),
+        ("Motion", "motion is not a column; set it in the fleet.regions entry"),
+    ],
+)
+def test_column_that_resembles_a_setting_is_an_error(tmp_path, column, expected):
+    with pytest.raises(InputError, match=expected):
+        build_from_file(tmp_path, "fleet.relays_path", f"{RELAY_HEADER},{column}\n0,a,1,1,3\n")
+
+
+def test_unrelated_columns_are_ignored(tmp_path):
+    text = f"{RELAY_HEADER},SensorCount,name,location,sample_rate,note uplink\n0,a,1,1,3,4,5,6,7\n"
+    relays = build_from_file(tmp_path, "fleet.relays_path", text)
+    assert (relays.sensor_count.tolist(), relays.uplink_kbit_s.tolist()) == ([3], [256])
+
+
+def test_trajectory_matches_a_relay_name_in_another_case(tmp_path):
+    paths = {key: tmp_path / key for key in ("fleet.relays_path", "fleet.trajectory_path")}
+    paths["fleet.relays_path"].write_text(f"{RELAY_HEADER}\nhut,a,1,1\nBig Lake,a,2,2\n")
+    paths["fleet.trajectory_path"].write_text(f"{TRAJECTORY_HEADER}\n0,big_lake,9,9\n")
+    relays = build_fleet([], **{key: str(path) for key, path in paths.items()})
+    assert relays.latitude_deg.tolist() == [1, 9]

@@ -11,7 +11,7 @@ from sgp4.exporter import export_omm, export_tle
 from sgp4.io import fix_checksum
 
 from orbitsplit.errors import InputError
-from orbitsplit.orbits.constellation import build_orbits, list_grid_pairs
+from orbitsplit.orbits.constellation import Orbits, build_orbits, list_grid_pairs
 from orbitsplit.orbits.elements import read_elements
 from orbitsplit.scenario.sections.world import Constellation
 
@@ -52,6 +52,15 @@ def format_xml(records):
     body = "".join(f"<omm><body><segment><data>{s}</data></segment></body></omm>" for s in segments)
     return (
         f'<?xml version="1.0" encoding="UTF-8"?>\n<ndm xmlns="urn:ccsds:schema:ndmxml">{body}</ndm>'
+    )
+
+
+def format_kvn(records):
+    units = {"MEAN_MOTION": " [rev/day]", "INCLINATION": " [deg]"}
+    return "\n".join(
+        "CCSDS_OMM_VERS = 2.0\nCOMMENT a = b\n\n"
+        + "".join(f"{key:20} = {value}{units.get(key, '')}\n" for key, value in record.items())
+        for record in records
     )
 
 
@@ -97,8 +106,21 @@ def test_grid_of_a_star_has_no_links_across_the_seam():
         lambda _: json.dumps(create_omm_records()),
         lambda _: format_csv(create_omm_records()),
         lambda _: format_xml(create_omm_records()),
+        lambda _: format_kvn(create_omm_records()),
+        lambda _: json.dumps([{k.lower(): v for k, v in r.items()} for r in create_omm_records()]),
     ],
-    ids=["tle", "windows", "68_columns", "no_names", "space_padded", "json", "csv", "xml"],
+    ids=[
+        "tle",
+        "windows",
+        "68_columns",
+        "no_names",
+        "space_padded",
+        "json",
+        "csv",
+        "xml",
+        "kvn",
+        "lower_case",
+    ],
 )
 def test_every_format_gives_the_same_positions(tmp_path, format_text):
     orbits = load_orbits(tmp_path, format_text(create_tle_lines()))
@@ -141,6 +163,8 @@ def test_bad_element_set_is_named(tmp_path, index, edit_line, expected):
         ({"INCLINATION": math.nan}, "INCLINATION = nan"),
         ({"EPOCH": "01/02/2027"}, "EPOCH = '01/02/2027'"),
         ({"MEAN_ELEMENT_THEORY": "SGP4-XP"}, "MEAN_ELEMENT_THEORY = 'SGP4-XP'"),
+        ({"EPOCH": "2026-366T00:00:00"}, "EPOCH = '2026-366"),
+        ({"CENTER_NAME": "MOON"}, "CENTER_NAME = 'MOON'"),
         ({"REF_FRAME": "EME2000"}, "REF_FRAME = 'EME2000'"),
         ({"TIME_SYSTEM": "TAI"}, "TIME_SYSTEM = 'TAI'"),
         ({"NORAD_CAT_ID": 1}, "repeats catalog number 1"),
@@ -183,3 +207,37 @@ def test_published_tle_and_omm_agree_with_the_sgp4_parser(shared_directory):
     start_utc = datetime.datetime(2026, 4, 27)
     settings = Constellation(kind="tle", path=str(directory / "spire.tle"), start_utc=start_utc)
     assert build_orbits(settings).satellite_count == 76
+
+
+@pytest.mark.parametrize(
+    ("epoch", "expected"),
+    [
+        ("2026-117T06:30:15.25", "2026-04-27T06:30:15.25Z"),
+        ("2024-366T06:30:15.123456789Z", "2024-12-31T06:30:15.123456Z"),
+        ("2016-12-31T23:59:60.5", "2017-01-01T00:00:00.5Z"),
+    ],
+)
+def test_ccsds_epoch_forms(tmp_path, epoch, expected):
+    (tmp_path / "omm").write_text(json.dumps(create_omm_records()[0] | {"EPOCH": epoch}))
+    assert read_elements(tmp_path / "omm")[0].epoch == datetime.datetime.fromisoformat(expected)
+
+
+def test_decay_before_the_start_is_final_although_sgp4_recovers(tmp_path):
+    records = create_omm_records()
+    records[2].update(EPOCH="2026-07-10T19:00:00", MEAN_MOTION=15.6, BSTAR=0.005, ECCENTRICITY=0.0)
+    (tmp_path / "omm").write_text(json.dumps(records))
+    orbits = Orbits(read_elements(tmp_path / "omm"), np.zeros(6), SMALL.start_utc)
+    assert orbits.find_decays(0) == []
+    with pytest.raises(InputError, match=r"'TEST-2' has decayed .* at -\d+ s from start_utc"):
+        load_orbits(tmp_path, json.dumps(records), max_element_age_days=365)
+
+
+@pytest.mark.parametrize("format_text", [json.dumps, format_csv, format_xml, format_kvn])
+def test_recorded_decay_date_applies(tmp_path, format_text):
+    records = [record | {"DECAY_DATE": ""} for record in create_omm_records()]
+    records[2]["DECAY_DATE"] = "2027-01-03"
+    orbits = load_orbits(tmp_path, format_text(records))
+    positions_km = orbits.compute_positions_km(np.array([1.9, 2.0]) * 86400)
+    assert positions_km.any(axis=0)[1:3].tolist() == [[True, True], [True, False]]
+    with pytest.raises(InputError, match=r"'TEST-2' has decayed .* -86400 s .*DECAY_DATE"):
+        load_orbits(tmp_path, format_text(records), start_utc=datetime.datetime(2027, 1, 4))

@@ -3,14 +3,14 @@
 import bisect
 import dataclasses
 import datetime
-import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
-from orbitsplit.contacts.parsers import parse_decimal_plan, parse_hdtn, parse_ion
+from orbitsplit.contacts.ion import parse_ion
+from orbitsplit.contacts.parsers import parse_decimal_plan, parse_hdtn
 from orbitsplit.contacts.rows import (
     CONTACT_DTYPE,
     Rows,
@@ -25,6 +25,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.orbits.text_files import read_text
 from orbitsplit.scenario.sections.world import MAX_RELAY_COUNT, MAX_SATELLITE_COUNT
+from orbitsplit.tables.names import parse_node_name
 from orbitsplit.tables.reader import read_table
 from orbitsplit.units import SECOND_US
 
@@ -35,7 +36,7 @@ MAX_TIME_S = 4e9
 MAX_DELAY_S = 1e6
 MIN_KBIT_S = 0.001
 
-_NODE = re.compile(r"(?:(satellite|relay)-)?([0-9]{1,20})(?:\.0)?", re.IGNORECASE)
+_SYNONYMS = {"delay_s": "delay|owlt|latency|light(time|s)|propagation"}
 
 
 class PlanNode(NamedTuple):
@@ -130,18 +131,20 @@ def _read_csv(path: Path) -> PlanFile:
         {"source": str, "destination": str, "start_s": float, "end_s": float, "kbit_s": float},
         {"delay_s": float},
         max_row_count=MAX_CONTACT_COUNT,
+        synonyms=_SYNONYMS,
     )
     node_by_label: dict[str, PlanNode] = {}
     for column in ("source", "destination"):
         for label in dict.fromkeys(table[column].tolist()):
-            match = _NODE.fullmatch(label)
-            if match is None:
+            for tier in ("satellite", "relay"):
+                if (number := parse_node_name(label, tier)) is not None:
+                    node_by_label[label] = PlanNode("" if label[0].isdigit() else tier, number)
+            if label not in node_by_label:
                 line = table.get_line(int((table[column] == label).argmax()))
                 raise InputError(
                     f"{path}, line {line}: {column} = {label[:80]!r} must be satellite-N, "
                     "relay-N or a node number"
                 )
-            node_by_label[label] = PlanNode((match[1] or "").lower(), int(match[2]))
     nodes = sorted(set(node_by_label.values()))
     index_by_label = {label: bisect.bisect_left(nodes, n) for label, n in node_by_label.items()}
     pairs = [

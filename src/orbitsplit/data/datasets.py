@@ -14,10 +14,17 @@ from orbitsplit.data.synthetic import generate_calls
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import MAX_CLASS_COUNT, SyntheticCalls
+from orbitsplit.tables.names import find_intended_column, normalize_column, normalize_name
 
 MAX_ARCHIVE_BYTE_COUNT = 32 * 2**30
+# Limits on the test values, in standard deviations of the training values.
+MAX_DEVIATION_RATIO = 3.0
+MAX_MEAN_SHIFT = 1.5
 
 _REQUIRED_ARRAYS = ("train_images", "train_labels", "test_images", "test_labels")
+_SYNONYMS = {
+    "class_names": "^(class(es)?|species|categories|(label|species|target|category)?names|labels)$"
+}
 _CHUNK_VALUE_COUNT = 2**18
 _READ_ERRORS = (
     OSError,
@@ -84,7 +91,7 @@ def _read_arrays(path: Path) -> Arrays:
     except _READ_ERRORS as error:
         raise InputError(f"not a complete .npz archive as numpy.savez writes ({error})") from error
     with archive:
-        members = {member.filename.removesuffix(".npy"): member for member in archive.infolist()}
+        members = _find_members(archive)
         missing_names = [name for name in _REQUIRED_ARRAYS if name not in members]
         if missing_names:
             raise InputError(f"missing arrays {missing_names}; the file has {list(members)[:20]}")
@@ -93,6 +100,21 @@ def _read_arrays(path: Path) -> Arrays:
         if byte_count > MAX_ARCHIVE_BYTE_COUNT:
             raise InputError(f"{byte_count} bytes exceed the limit of {MAX_ARCHIVE_BYTE_COUNT}")
         return {name: _read_array(archive, members[name], name) for name in names}
+
+
+def _find_members(archive: zipfile.ZipFile) -> dict[str, zipfile.ZipInfo]:
+    """Return the arrays by name. The known names match whatever their case or spacing."""
+    known_names = {normalize_column(name): name for name in (*_REQUIRED_ARRAYS, "class_names")}
+    members: dict[str, zipfile.ZipInfo] = {}
+    for member in archive.infolist():
+        name = member.filename.removesuffix(".npy")
+        name = known_names.get(normalize_column(name), name)
+        if members.setdefault(name, member) is not member:
+            raise InputError(f"{members[name].filename} and {member.filename} both name {name}")
+    for name in () if "class_names" in members else members:
+        if find_intended_column(name, ["class_names"], _SYNONYMS):
+            raise InputError(f"unknown array {name!r}; did you mean class_names?")
+    return members
 
 
 def _read_array(archive: zipfile.ZipFile, member: zipfile.ZipInfo, name: str) -> NDArray[Any]:
@@ -127,6 +149,7 @@ def _build_dataset(arrays: Arrays) -> Dataset:
     mean, deviation = _compute_moments(train_images)
     if deviation == 0:
         raise InputError(f"every value of train_images is {mean:g}; it cannot be standardised")
+    _check_test_scale(test_images, mean, deviation)
     for name, images in (("train_images", train_images), ("test_images", test_images)):
         with np.errstate(over="ignore", invalid="ignore", divide="ignore"):
             images -= np.float32(mean)
@@ -148,7 +171,7 @@ def _convert_images(arrays: Arrays, split: str) -> NDArray[np.float32]:
         raise InputError(
             f"{name} has shape {array.shape}; expected a non-empty N x H x W or N x C x H x W"
         )
-    if array.ndim == 4 and array.shape[3] in (1, 3) and array.shape[1] > 4:
+    if array.ndim == 4 and _is_channels_last(*array.shape[1:]):
         raise InputError(
             f"{name} has shape {array.shape}, which is N x H x W x C; expected N x C x H x W, "
             "as from transpose(0, 3, 1, 2)"
@@ -161,6 +184,25 @@ def _convert_images(arrays: Arrays, split: str) -> NDArray[np.float32]:
             f"{name}[{', '.join(map(str, index))}] = {array[index]} is not a finite float32 value"
         )
     return images.reshape(len(images), -1, *images.shape[-2:])
+
+
+def _is_channels_last(first: int, second: int, last: int) -> bool:
+    """Return whether only the last axis is short enough to be the channels."""
+    return first > 4 and (last <= 4 or 3 * last <= min(first, second))
+
+
+def _check_test_scale(test_images: NDArray[np.float32], mean: float, deviation: float) -> None:
+    """Refuse test values on another scale than the training values' `mean` and `deviation`."""
+    test_mean, test_deviation = _compute_moments(test_images)
+    if (
+        max(deviation, test_deviation) > MAX_DEVIATION_RATIO * min(deviation, test_deviation)
+        or abs(test_mean - mean) > MAX_MEAN_SHIFT * deviation
+    ):
+        raise InputError(
+            f"train_images has mean {mean:.4g} and standard deviation {deviation:.4g}, but "
+            f"test_images has {test_mean:.4g} and {test_deviation:.4g}; save both on the same "
+            "scale, such as 0-255 or 0-1"
+        )
 
 
 def _convert_labels(arrays: Arrays, split: str) -> NDArray[np.int64]:
@@ -200,6 +242,13 @@ def _get_class_names(arrays: Arrays, max_label: int) -> tuple[str, ...]:
             name.decode(errors="replace") if isinstance(name, bytes) else str(name)
             for name in array.tolist()
         )
+    label_by_key: dict[str, int] = {}
+    for label, name in enumerate(names):
+        if (first_label := label_by_key.setdefault(normalize_name(name), label)) != label:
+            raise InputError(
+                f"class_names[{label}] = {name!r} repeats class_names[{first_label}]; expected "
+                "one name for each class, not for each clip"
+            )
     if len(names) < 2:
         raise InputError("every label is 0; at least 2 classes are required")
     return names

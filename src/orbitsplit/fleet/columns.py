@@ -11,15 +11,21 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
+from orbitsplit.tables.names import parse_node_name
 from orbitsplit.tables.parser import Table
 from orbitsplit.tables.reader import read_table
+
+RATE_SYNONYMS = "[kmg](bit|bps)|bits|bps$|^rate|(link|data|bit|sensor)rate|bandwidth|throughput"
 
 _NODE_COLUMNS = ("sensor", "relay")
 _HEAD_BYTE_COUNT = 2**16
 
 
 def read_node_table(
-    path: Path, required: Mapping[str, type], optional: Mapping[str, type] = {}
+    path: Path,
+    required: Mapping[str, type],
+    optional: Mapping[str, type] = {},
+    synonyms: Mapping[str, str] = {},
 ) -> Table:
     """Read a table whose `sensor` and `relay` columns hold indices or names such as `relay-3`.
 
@@ -34,9 +40,10 @@ def read_node_table(
     named = [
         column
         for column in _NODE_COLUMNS
-        if column in required and re.search(column.encode() + rb"-\d", head, re.IGNORECASE)
+        if column in required
+        and re.search(column.encode() + rb"[^\w,;|\t\r\n]{0,3}_?\d", head, re.IGNORECASE)
     ]
-    table = read_table(path, {**required, **dict.fromkeys(named, str)}, optional)
+    table = read_table(path, {**required, **dict.fromkeys(named, str)}, optional, synonyms=synonyms)
     if table.row_count == 0:
         raise InputError(f"{path}: the file has a header but no rows")
     indices = {column: parse_node_column(table, column) for column in named}
@@ -45,10 +52,9 @@ def read_node_table(
 
 def parse_node_column(table: Table, column: str) -> NDArray[np.int64]:
     """Convert a text column: in the column `relay`, both "3" and "relay-3" become 3."""
-    pattern = re.compile(rf"(?:{column}-)?([0-9]{{1,15}})(?:\.0)?", re.IGNORECASE)
     labels, label_indices = np.unique(table[column], return_inverse=True)
-    matches = map(pattern.fullmatch, labels.tolist())
-    indices = np.array([int(match[1]) if match else -1 for match in matches])[label_indices]
+    numbers = (parse_node_name(label, column) for label in labels.tolist())
+    indices = np.array([-1 if n is None or n >= 2**63 else n for n in numbers])[label_indices]
     check_column(table, column, indices >= 0, f"must be an index such as 3 or {column}-3")
     return indices
 

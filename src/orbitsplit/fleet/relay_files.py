@@ -1,12 +1,12 @@
 """Readers of `fleet.relays_path` and `fleet.trajectory_path`."""
 
-import re
 from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
 
 from orbitsplit.errors import InputError
+from orbitsplit.fleet.columns import RATE_SYNONYMS
 from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.fleet.motion import Trajectory
 from orbitsplit.scenario.sections.world import (
@@ -14,6 +14,7 @@ from orbitsplit.scenario.sections.world import (
     MAX_RELAY_COUNT,
     MAX_SENSORS_PER_RELAY,
 )
+from orbitsplit.tables.names import normalize_name, parse_node_name, unify_spellings
 from orbitsplit.tables.parser import Table
 from orbitsplit.tables.reader import read_table
 
@@ -30,7 +31,23 @@ _LIMITS = {
     "landed": (0, 1),
     **dict.fromkeys(RATE_COLUMNS, (0.001, 1e12)),
 }
-_RELAY_NUMBER = re.compile(r"(?:relay-)?([0-9]{1,9})(?:\.0)?", re.IGNORECASE)
+_SYNONYMS = {
+    "altitude_m": "^alt(m|ft|km)?$|altitude|^elev(m|ft)?$|^elevation(?!deg|mask|angle)|height",
+    "sensor_count": "sensors(?![a-z])|sensorsper|sensor(count|num)|^(n|num)?sensor$|clients|^count$",
+    "sensor_kbit_s": f"^(?!.*(up|down)).*({RATE_SYNONYMS})",
+    "relay_uplink_kbit_s": f"up(link|load)|^up.*({RATE_SYNONYMS})",
+    "relay_downlink_kbit_s": f"down(link|load)|^down.*({RATE_SYNONYMS})",
+    "landed": "^(is|on)?(land(ed|ing)?|ground(ed)?|airborne|flying|inflight)$",
+}
+# These have no column in the relays file.
+_REGION_KEYS = (
+    "motion",
+    "drift_speed_m_s",
+    "drift_heading_deg",
+    "flight_s",
+    "landed_s",
+    "exclusive_species",
+)
 
 
 def read_relays(path: Path) -> tuple[list[str], list[str], dict[str, FloatArray]]:
@@ -38,14 +55,17 @@ def read_relays(path: Path) -> tuple[list[str], list[str], dict[str, FloatArray]
     table = read_table(
         path,
         {"relay": str, "region": str, "latitude_deg": float, "longitude_deg": float},
-        dict.fromkeys(OVERRIDE_COLUMNS, float),
+        dict.fromkeys(OVERRIDE_COLUMNS, float) | dict.fromkeys(_REGION_KEYS, str),
         max_row_count=MAX_RELAY_COUNT,
+        synonyms=_SYNONYMS,
     )
+    for key in _REGION_KEYS:
+        if key in table:
+            raise InputError(f"{path}: {key} is not a column; set it in the fleet.regions entry")
     if table.row_count == 0:
         raise InputError(f"{path}: the file has no relay rows")
     order = _order_relays(path, table)
-    # A pasted non-breaking or doubled space must not start a new region.
-    region_names = [" ".join(name.split()) for name in table["region"][order].tolist()]
+    region_names = unify_spellings(table["region"][order].tolist())
     columns = {
         column: _read_column(path, table, column)[order]
         for column in ("latitude_deg", "longitude_deg", *OVERRIDE_COLUMNS)
@@ -62,6 +82,7 @@ def read_trajectories(
         {"time_s": float, "relay": str, "latitude_deg": float, "longitude_deg": float},
         {"altitude_m": float, "landed": float},
         max_row_count=MAX_WAYPOINT_COUNT,
+        synonyms=_SYNONYMS,
     )
     if table.row_count == 0:
         raise InputError(f"{path}: the file has no waypoint rows")
@@ -71,7 +92,7 @@ def read_trajectories(
     relay_count = len(default_altitude_m)
     label_relays = []
     for label, row in zip(labels.tolist(), first_rows.tolist(), strict=True):
-        relay = relay_by_label.get(label, _parse_relay_number(label))
+        relay = relay_by_label.get(normalize_name(label), parse_node_name(label, "relay"))
         if relay is None or relay >= relay_count:
             raise InputError(
                 f"{path}, line {table.get_line(row)}: relay = {label!r} is not one of the "
@@ -105,21 +126,16 @@ def read_trajectories(
     return trajectories
 
 
-def _parse_relay_number(label: str) -> int | None:
-    match = _RELAY_NUMBER.fullmatch(label)
-    return int(match[1]) if match else None
-
-
 def _order_relays(path: Path, table: Table) -> IntArray:
     """Return the row of each relay: by number if the labels are numbers, else in file order."""
     row_by_key: dict[int | str, int] = {}
     relays = []
     for row, label in enumerate(table["relay"].tolist()):
-        number = _parse_relay_number(label)
+        number = parse_node_name(label, "relay")
         prefix = f"{path}, line {table.get_line(row)}: relay = {label!r}"
         if number is not None and number >= table.row_count:
             raise InputError(f"{prefix} must be numbered from 0 to {table.row_count - 1}")
-        first_row = row_by_key.setdefault(label if number is None else number, row)
+        first_row = row_by_key.setdefault(normalize_name(label) if number is None else number, row)
         if first_row != row:
             raise InputError(f"{prefix} repeats line {table.get_line(first_row)}")
         if row and (number is None) != isinstance(next(iter(row_by_key)), str):

@@ -15,9 +15,11 @@ from orbitsplit.fleet.geodesy import (
     wrap_longitude,
 )
 from orbitsplit.fleet.motion import Motion, Trajectory
+from orbitsplit.fleet.regions import match_regions
 from orbitsplit.fleet.relay_files import RATE_COLUMNS, read_relays, read_trajectories
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.world import Region
+from orbitsplit.tables.names import normalize_name
 
 GOLDEN_ANGLE_DEG = 180 * (3 - math.sqrt(5))
 BALLOON_SPEED_SPREAD = 0.25
@@ -55,8 +57,7 @@ def build_relays(scenario: Scenario) -> Relays:
     else:
         labels, names, columns = read_relays(Path(fleet.relays_path))
         index_by_name = {name: index for index, name in enumerate(dict.fromkeys(names))}
-        region_by_name = {region.name: region for region in fleet.regions}
-        regions = tuple(region_by_name.get(name, Region(name=name)) for name in index_by_name)
+        regions = match_regions(scenario, list(index_by_name))
         region_index = np.array([index_by_name[name] for name in names])
 
     def resolve_column(column: str, region_key: str, default: float) -> FloatArray:
@@ -70,7 +71,7 @@ def build_relays(scenario: Scenario) -> Relays:
     rates = {key: resolve_column(key, key, getattr(scenario.links, key)) for key in RATE_COLUMNS}
     trajectories: dict[int, Trajectory] = {}
     if fleet.trajectory_path is not None:
-        relay_by_label = {label: relay for relay, label in enumerate(labels)}
+        relay_by_label = {normalize_name(label): relay for relay, label in enumerate(labels)}
         trajectories = read_trajectories(Path(fleet.trajectory_path), relay_by_label, altitude_m)
     coordinates = (columns["latitude_deg"], wrap_longitude(columns["longitude_deg"]), altitude_m)
     motion = _build_motion(regions, region_index, coordinates, trajectories, seed)

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
-from orbitsplit.fleet.columns import check_column, get_index_column, read_node_table
+from orbitsplit.fleet.columns import RATE_SYNONYMS, check_column, get_index_column, read_node_table
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.sensors import MAX_DURATION_S
@@ -21,6 +21,13 @@ _TRAIT_RANGES = {
     "awake_fraction": (0.0, 1.0),
     "duty_period_s": (1.0, MAX_DURATION_S),
     "wake_time_s": (0.0, MAX_DURATION_S),
+}
+_TRAIT_SYNONYMS = {
+    "sensor_step_s": "step|compute",
+    "sensor_kbit_s": f"uplink|{RATE_SYNONYMS}",
+    "awake_fraction": "awake|duty(cycle|fraction|percent|$)",
+    "duty_period_s": "period",
+    "wake_time_s": "^wake|phase",
 }
 
 
@@ -87,7 +94,9 @@ def _convert_to_microseconds(seconds: NDArray[np.float64]) -> NDArray[np.int64]:
 
 
 def _apply_trait_file(path: Path, traits: dict[str, NDArray[np.float64]], count: int) -> None:
-    table = read_node_table(path, {"sensor": int}, dict.fromkeys(_TRAIT_RANGES, float))
+    table = read_node_table(
+        path, {"sensor": int}, dict.fromkeys(_TRAIT_RANGES, float), _TRAIT_SYNONYMS
+    )
     columns = [column for column in _TRAIT_RANGES if column in table]
     if not columns:
         raise InputError(f"{path}: the header has none of the columns {', '.join(_TRAIT_RANGES)}")

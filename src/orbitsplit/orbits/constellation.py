@@ -21,7 +21,10 @@ EARTH_ROTATION_RAD_S = 7.292115855e-5
 # With extreme drag, SGP4 can report success with a position far outside the orbit.
 MAX_APOGEE_FACTOR = 1.1
 DECAY_CHECK_STEP_S = 600
+# Between an epoch and time 0. The steps grow geometrically, as the spans of SGP4's failures do.
+EARLY_DECAY_CHECK_COUNT = 128
 MAX_LISTED_PROBLEM_COUNT = 10
+_ERROR_REASONS = {**SGP4_ERRORS, -1: "the position is off the orbit", -2: "its DECAY_DATE"}
 
 _logger = logging.getLogger(__name__)
 
@@ -42,6 +45,9 @@ class Orbits:
         self._julian_day, self._day_fraction = compute_julian_date(start_utc)
         self._start_angle = gstime(self._julian_day + self._day_fraction)
         self._decay_s = np.full(len(elements), np.inf)
+        self._recorded_decay_s = np.array(
+            [(e.decay_utc - start_utc).total_seconds() if e.decay_utc else np.inf for e in elements]
+        )
         self._checked_day_count = 0
 
     def __getstate__(self) -> dict[str, object]:
@@ -86,23 +92,55 @@ class Orbits:
             errors, _ = self._propagate(times_s)
             for satellite in np.flatnonzero(errors.any(axis=1) & np.isinf(self._decay_s)).tolist():
                 index = np.flatnonzero(errors[satellite])[0]
-                self._decay_s[satellite] = times_s[index]
-                reason = SGP4_ERRORS.get(errors[satellite, index], "the position is off the orbit")
                 problems.append(
-                    f"{self.elements[satellite].origin} has decayed or cannot be propagated at "
-                    f"{times_s[index]:.0f} s from start_utc ({reason})"
+                    self._record_decay(satellite, times_s[index], errors[satellite, index])
                 )
             self._checked_day_count += 1
         return problems
+
+    def find_early_decays(self) -> list[str]:
+        """Describe the satellites for which SGP4 fails between their epoch and time 0."""
+        problems = []
+        fractions = np.geomspace(1e-4, 1, EARLY_DECAY_CHECK_COUNT)
+        days = np.full(len(fractions), self._julian_day)
+        for satellite, element in enumerate(self.elements):
+            times_s = (fractions - 1) * max((self.start_utc - element.epoch).total_seconds(), 0)
+            errors, positions_km, _ = element.create_propagator().sgp4_array(
+                days, self._day_fraction + times_s / DAY_S
+            )
+            errors = self._add_errors(satellite, times_s, errors, positions_km)
+            if errors.any():
+                index = np.flatnonzero(errors)[0]
+                problems.append(self._record_decay(satellite, times_s[index], errors[index]))
+        return problems
+
+    def _record_decay(self, satellite: int, time_s: float, error: int) -> str:
+        self._decay_s[satellite] = time_s = min(time_s, self._recorded_decay_s[satellite])
+        return (
+            f"{self.elements[satellite].origin} has decayed or cannot be propagated at "
+            f"{time_s:.0f} s from start_utc ({_ERROR_REASONS[error]})"
+        )
 
     def _propagate(self, times_s: FloatArray) -> tuple[IntArray, FloatArray]:
         errors, positions_km, _ = self._propagators.sgp4(
             np.full(len(times_s), self._julian_day), self._day_fraction + times_s / DAY_S
         )
-        squared_radius = np.einsum("stc,stc->st", positions_km, positions_km)
-        is_plausible = squared_radius <= (MAX_APOGEE_FACTOR * self.apogee_radius_km[:, None]) ** 2
-        errors = np.where((errors == 0) & ~is_plausible, -1, errors.astype(np.int64))
+        errors = self._add_errors(slice(None), times_s, errors, positions_km)
         return errors, positions_km.transpose(2, 0, 1)
+
+    def _add_errors(
+        self,
+        satellites: int | slice,
+        times_s: FloatArray,
+        errors: IntArray,
+        positions_km: FloatArray,
+    ) -> IntArray:
+        """Return SGP4's `errors`, and the negative codes of `_ERROR_REASONS` where they apply."""
+        squared_radius = np.einsum("...c,...c->...", positions_km, positions_km)
+        max_radius_km = MAX_APOGEE_FACTOR * self.apogee_radius_km[satellites, None]
+        is_plausible = squared_radius <= max_radius_km**2
+        errors = np.where((errors == 0) & ~is_plausible, -1, errors.astype(np.int64))
+        return np.where(times_s >= self._recorded_decay_s[satellites, None], -2, errors)
 
 
 def build_orbits(settings: Constellation) -> Orbits:
@@ -121,7 +159,9 @@ def build_orbits(settings: Constellation) -> Orbits:
     _check_epochs(elements, settings)
     node_deg = np.array([element.ascending_node_deg % 360 for element in elements])
     orbits = Orbits(elements, (node_deg * settings.plane_count // 360).astype(np.int64), start_utc)
-    _raise_problems(orbits.find_decays(0), "Remove these element sets.")
+    _raise_problems(
+        orbits.find_early_decays() + orbits.find_decays(0), "Remove these element sets."
+    )
     return orbits
 
 

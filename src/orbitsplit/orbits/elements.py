@@ -1,23 +1,21 @@
-"""Mean orbital elements, and readers of TLE and OMM (JSON, CSV, XML) files.
-
-The fields of a TLE are checked here, because the sgp4 package parses garbled lines into NaN.
-"""
+"""Mean orbital elements, and readers of TLE and OMM (JSON, CSV, XML, KVN) files."""
 
 import dataclasses
 import datetime
+import functools
 import json
 import math
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 from xml.etree import ElementTree
 
-from sgp4.alpha5 import from_alpha5
 from sgp4.api import WGS72, Satrec, jday
-from sgp4.io import compute_checksum
 
 from orbitsplit.errors import InputError
 from orbitsplit.orbits.text_files import read_text
+from orbitsplit.orbits.tle import Records, parse_tle
+from orbitsplit.tables.names import normalize_column
 from orbitsplit.tables.reader import read_table
 
 DAY_S = 86400
@@ -28,9 +26,9 @@ _NUMERIC_FIELDS = {
     "MEAN_MOTION": ("revolutions_per_day", 0.01, 20),
     "ECCENTRICITY": ("eccentricity", 0, 0.9999999),
     "INCLINATION": ("inclination_deg", 0, 180),
-    "RA_OF_ASC_NODE": ("ascending_node_deg", 0, 360),
-    "ARG_OF_PERICENTER": ("perigee_argument_deg", 0, 360),
-    "MEAN_ANOMALY": ("mean_anomaly_deg", 0, 360),
+    "RA_OF_ASC_NODE": ("ascending_node_deg", -360, 360),
+    "ARG_OF_PERICENTER": ("perigee_argument_deg", -360, 360),
+    "MEAN_ANOMALY": ("mean_anomaly_deg", -360, 360),
     "BSTAR": ("drag_term", -100, 100),
 }
 # OMM key: the values under which the elements are SGP4's. CelesTrak's JSON and CSV omit these keys.
@@ -38,21 +36,14 @@ _METADATA_VALUES = {
     "MEAN_ELEMENT_THEORY": ("SGP4", "SGP/SGP4", "SDP4", "TLE"),
     "REF_FRAME": ("TEME",),
     "TIME_SYSTEM": ("UTC",),
+    "CENTER_NAME": ("EARTH",),
 }
-_ANGLE = r" *[0-9]+\.[0-9]+"
-# OMM key: (line number in the pair, first column, last column, pattern). Columns count from 1.
-_TLE_FIELDS = {
-    "NORAD_CAT_ID": (1, 3, 7, r"[A-HJ-NP-Z][0-9]{4}| *[0-9]+"),
-    "EPOCH": (1, 19, 32, r"[ 0-9][0-9][ 0-9]{2}[0-9]\.[0-9]{8}"),
-    "BSTAR": (1, 54, 61, r"[ +-][ 0-9]{4}[0-9][ +-][0-9]"),
-    "INCLINATION": (2, 9, 16, _ANGLE),
-    "RA_OF_ASC_NODE": (2, 18, 25, _ANGLE),
-    "ECCENTRICITY": (2, 27, 33, r" *[0-9]+"),
-    "ARG_OF_PERICENTER": (2, 35, 42, _ANGLE),
-    "MEAN_ANOMALY": (2, 44, 51, _ANGLE),
-    "MEAN_MOTION": (2, 53, 63, _ANGLE),
+_OPTIONAL_KEYS = ("OBJECT_NAME", "EPHEMERIS_TYPE", "DECAY_DATE", *_METADATA_VALUES)
+_KEYS = {
+    normalize_column(key): key
+    for key in ("NORAD_CAT_ID", "EPOCH", *_NUMERIC_FIELDS, *_OPTIONAL_KEYS)
 }
-_TLE_DATA_LINE = re.compile(r"[12]\s+[A-Z]?[0-9]+[A-Z]?\s.{20,}")
+_normalize_key = functools.lru_cache(maxsize=256)(normalize_column)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -69,6 +60,7 @@ class Elements:
     perigee_argument_deg: float
     mean_anomaly_deg: float
     drag_term: float
+    decay_utc: datetime.datetime | None = None  # Space-Track's DECAY_DATE.
 
     def create_propagator(self) -> Satrec:
         propagator = Satrec()
@@ -104,12 +96,12 @@ def read_elements(path: Path) -> list[Elements]:
         records = _parse_json(path, text)
     elif text.lstrip().startswith("<"):
         records = _parse_xml(path, text)
-    elif re.search(r"CCSDS_OMM_VERS\s*=", text):
-        raise InputError(f"{path}: OMM in KVN form is not supported; use JSON, CSV, XML or TLE")
-    elif re.search(r"mean.motion", text, re.IGNORECASE):
+    elif re.search(r"^\s*MEAN_MOTION\s*=", text, re.IGNORECASE | re.MULTILINE):
+        records = _parse_kvn(path, text)
+    elif re.search(r"mean.?motion", text, re.IGNORECASE):
         records = _parse_csv(path)
     else:
-        records = _parse_tle(path, text)
+        records = parse_tle(path, text)
     elements: dict[int, Elements] = {}
     for location, fields in records:
         element = _convert_fields(f"{path}, {location}", fields)
@@ -122,10 +114,8 @@ def read_elements(path: Path) -> list[Elements]:
     return list(elements.values())
 
 
-_Records = Iterator[tuple[str, Mapping[str, object]]]
-
-
 def _convert_fields(location: str, fields: Mapping[str, object]) -> Elements:
+    fields = {_KEYS.get(_normalize_key(key), key): value for key, value in fields.items()}
     origin = f"{location}: {str(fields.get('OBJECT_NAME') or fields.get('NORAD_CAT_ID'))[:60]!r}"
     for key in ("NORAD_CAT_ID", "EPOCH", *_NUMERIC_FIELDS):
         if fields.get(key) in (None, ""):
@@ -147,25 +137,61 @@ def _convert_fields(location: str, fields: Mapping[str, object]) -> Elements:
             )
         return value
 
-    try:
-        epoch = datetime.datetime.fromisoformat(str(fields["EPOCH"]).strip())
-        epoch = epoch.astimezone(datetime.UTC) if epoch.tzinfo else epoch
-    except (ValueError, OverflowError):
-        raise InputError(
-            f"{origin} has EPOCH = {fields['EPOCH']!r}; expected ISO 8601, such as "
-            "2026-04-27T08:35:20.349"
-        ) from None
+    def parse_time(key: str) -> datetime.datetime:
+        try:
+            return _parse_time(str(fields[key]).strip())
+        except (ValueError, OverflowError):
+            raise InputError(
+                f"{origin} has {key} = {fields[key]!r}; expected ISO 8601, such as "
+                "2026-04-27T08:35:20.349 or 2026-117T08:35:20.349"
+            ) from None
+
     return Elements(
         origin=origin,
         catalog_number=int(parse_number("NORAD_CAT_ID", 0, 999_999_999)),
-        epoch=epoch.replace(tzinfo=datetime.UTC),
+        epoch=parse_time("EPOCH"),
+        decay_utc=parse_time("DECAY_DATE") if fields.get("DECAY_DATE") else None,
         **{
             name: parse_number(key, low, high) for key, (name, low, high) in _NUMERIC_FIELDS.items()
         },
     )
 
 
-def _parse_json(path: Path, text: str) -> _Records:
+def _parse_time(text: str) -> datetime.datetime:
+    """Parse a calendar or day-of-year time, which CCSDS allows to fall in a leap second."""
+    if match := re.fullmatch(r"(\d{4})-(\d{3})([T ].*)?", text):
+        date = datetime.date(int(match[1]), 1, 1) + datetime.timedelta(int(match[2]) - 1)
+        if date.year != int(match[1]):
+            raise ValueError(f"year {match[1]} has no day {match[2]}")
+        text = f"{date}{match[3] or ''}"
+    text, leap_second_count = re.subn("23:59:60", "23:59:59", text)
+    time = datetime.datetime.fromisoformat(text) + datetime.timedelta(seconds=leap_second_count)
+    return time.astimezone(datetime.UTC) if time.tzinfo else time.replace(tzinfo=datetime.UTC)
+
+
+def _parse_kvn(path: Path, text: str) -> Records:
+    """Yield one record per `CCSDS_OMM_VERS` line. Numbers may have a unit in brackets."""
+    records: list[tuple[str, dict[str, object]]] = []
+    for number, line in enumerate(text.split("\n"), 1):
+        key, separator, value = (part.strip() for part in line.partition("="))
+        key = key.upper().removeprefix("USER_DEFINED_")
+        if key == "CCSDS_OMM_VERS":
+            records.append((f"line {number}", {}))
+        elif not key or key.startswith("COMMENT"):
+            continue
+        elif not separator or not records:
+            expected = "KEYWORD = value" if records else "CCSDS_OMM_VERS = 2.0 or 3.0"
+            raise InputError(f"{path}, line {number}: expected {expected}, got {line[:80]!r}")
+        elif key in records[-1][1]:
+            raise InputError(
+                f"{path}, line {number}: {key} is repeated; each message starts with CCSDS_OMM_VERS"
+            )
+        else:
+            records[-1][1][key] = value.partition("[")[0] if key in _NUMERIC_FIELDS else value
+    yield from records
+
+
+def _parse_json(path: Path, text: str) -> Records:
     try:
         document = json.loads(text)
     except (ValueError, RecursionError) as error:
@@ -176,100 +202,23 @@ def _parse_json(path: Path, text: str) -> _Records:
         yield f"record {number}", record
 
 
-def _parse_xml(path: Path, text: str) -> _Records:
+def _parse_xml(path: Path, text: str) -> Records:
     try:
         root = ElementTree.fromstring(text.lstrip())
     except ElementTree.ParseError as error:
         raise InputError(f"{path}: invalid XML: {error}") from None
     for number, segment in enumerate(root.iterfind(".//{*}segment"), 1):
-        fields = {node.tag.rpartition("}")[2]: (node.text or "").strip() for node in segment.iter()}
+        fields = {
+            node.get("parameter") or node.tag.rpartition("}")[2]: (node.text or "").strip()
+            for node in segment.iter()
+        }
         yield f"record {number}", fields
 
 
-def _parse_csv(path: Path) -> _Records:
+def _parse_csv(path: Path) -> Records:
     required = {"norad_cat_id": int, "epoch": str} | {key.lower(): float for key in _NUMERIC_FIELDS}
-    optional = {key.lower(): str for key in ("OBJECT_NAME", "EPHEMERIS_TYPE", *_METADATA_VALUES)}
+    optional = {key.lower(): str for key in _OPTIONAL_KEYS}
     table = read_table(path, required, optional)
     columns = {name.upper(): values.tolist() for name, values in table.columns.items()}
     for row in range(table.row_count):
         yield f"line {table.get_line(row)}", {key: values[row] for key, values in columns.items()}
-
-
-def _parse_tle(path: Path, text: str) -> _Records:
-    lines = (
-        (number, line.strip())
-        for number, line in enumerate(text.split("\n"), 1)
-        if line.strip() and not line.lstrip().startswith("#")
-    )
-    name, name_line = "", 0
-    for number, line in lines:
-        if not _TLE_DATA_LINE.fullmatch(line):
-            # Text above the first element set is a title; later, it is a truncated element set.
-            if name and name_line:
-                raise InputError(f"{path}, line {number}: expected TLE line 1, got {line[:80]!r}")
-            name, name_line = line.removeprefix("0 "), name_line and number
-            continue
-        second = next(lines, None)
-        if line[0] != "1" or second is None or not second[1].startswith("2"):
-            missing = "its line 2 does not follow" if line[0] == "1" else "its line 1 is missing"
-            raise InputError(f"{path}, line {number}: TLE line {line[0]} is alone: {missing}")
-        yield (
-            f"line {number}",
-            {"OBJECT_NAME": name, **_parse_tle_pair(path, (number, line), second)},
-        )
-        name, name_line = "", number
-    if name:
-        raise InputError(f"{path}: the file ends with {name[:80]!r}, which no TLE lines follow")
-
-
-def _parse_tle_pair(path: Path, *pair: tuple[int, str]) -> dict[str, object]:
-    for number, line in pair:
-        _check_tle_line(f"{path}, line {number}", line)
-    texts = {}
-    for key, (line_number, first_column, last_column, pattern) in _TLE_FIELDS.items():
-        number, line = pair[line_number - 1]
-        texts[key] = line[first_column - 1 : last_column]
-        if not re.fullmatch(pattern, texts[key]) or line[first_column - 2] != " ":
-            raise InputError(
-                f"{path}, line {number}: columns {first_column}-{last_column} ({key}) are garbled "
-                f"or shifted: {texts[key]!r}"
-            )
-    (first_number, first_line), (second_number, second_line) = pair
-    if first_line[2:7].lstrip(" 0") != second_line[2:7].lstrip(" 0"):
-        raise InputError(
-            f"{path}, line {second_number}: catalog number {second_line[2:7]!r} differs from "
-            f"{first_line[2:7]!r} on line {first_number}"
-        )
-    year, day = int(texts["EPOCH"][:2]), float(texts["EPOCH"][2:].replace(" ", "0"))
-    if not 1 <= day < 367:
-        raise InputError(f"{path}, line {first_number}: epoch day {day} is not from 1 to 366")
-    year_start = datetime.datetime(year + (2000 if year < 57 else 1900), 1, 1)
-    drag = texts["BSTAR"]
-    return {
-        **texts,
-        "NORAD_CAT_ID": from_alpha5(texts["NORAD_CAT_ID"].replace(" ", "0")),
-        "EPOCH": (year_start + datetime.timedelta(days=day - 1)).isoformat(),
-        "ECCENTRICITY": "0." + texts["ECCENTRICITY"].replace(" ", "0"),
-        "BSTAR": f"{drag[0]}0.{drag[1:6].replace(' ', '0')}e{drag[6:].strip()}",
-        "EPHEMERIS_TYPE": first_line[62],
-    }
-
-
-def _check_tle_line(location: str, line: str) -> None:
-    for column, character in enumerate(line[:69], 1):
-        if not " " <= character <= "~":
-            raise InputError(
-                f"{location}: column {column} has the character U+{ord(character):04X}; a TLE "
-                "holds only ASCII characters and plain spaces"
-            )
-    if len(line) < 68:
-        raise InputError(
-            f"{location}: the line has {len(line)} columns instead of 69; it is truncated, or "
-            "its spaces were collapsed"
-        )
-    checksum = line[68:69].strip()
-    if checksum and checksum != str(compute_checksum(line)):
-        raise InputError(
-            f"{location}: the checksum is {checksum!r}, but the line's digits give "
-            f"{compute_checksum(line)}; the line is garbled"
-        )

@@ -5,6 +5,7 @@ import re
 from orbitsplit.scenario.keys import Key, create_value_error, format_suggestion
 from orbitsplit.scenario.schema import Scenario
 from orbitsplit.scenario.sections.control import Fault
+from orbitsplit.tables.names import normalize_name
 
 _GROUP_TIERS = {
     "aggregator": "satellite",
@@ -103,5 +104,7 @@ def _count_units(scenario: Scenario) -> dict[str, int]:
 
 def _check_region(scenario: Scenario, key: Key, value: str, region: str) -> None:
     names = [region.name for region in scenario.fleet.regions]
-    if scenario.fleet.relays_path is None and region not in names:
+    if scenario.fleet.relays_path is None and normalize_name(region) not in map(
+        normalize_name, names
+    ):
         raise create_value_error(key, value, f"unknown region; {format_suggestion(region, names)}")

@@ -15,6 +15,7 @@ from orbitsplit.simulation.control import (
     unpack_nodes,
 )
 from orbitsplit.simulation.world import World
+from orbitsplit.tables.names import normalize_name
 from orbitsplit.units import to_microseconds
 
 RUNNING, PAUSED, DOWN = 0, 1, 2
@@ -53,7 +54,8 @@ def get_link_quality(links: Links, tier: str, region: str | None = None) -> Link
     matches = [
         entry
         for entry in links.impairments
-        if entry.tier == tier and entry.region in (None, region)
+        if entry.tier == tier
+        and (entry.region is None or normalize_name(entry.region) == normalize_name(region or ""))
     ]
     entry = matches[-1] if matches else Impairment()
     return LinkQuality(

@@ -5,6 +5,7 @@ import numpy as np
 from orbitsplit.errors import InputError
 from orbitsplit.protocol.context import Environment
 from orbitsplit.records.names import NodeNames
+from orbitsplit.tables.names import normalize_name
 
 ROLE_TARGETS = ("aggregator", "successor", "replica", "archive")  # resolved when the fault fires
 
@@ -15,9 +16,10 @@ def list_target_nodes(environment: Environment, names: NodeNames, target: str) -
     first_sensor = first_relay + names.relay_count
     group, _, argument = target.partition(":")
     if group in ("region", "sensors") and argument:
-        if argument not in relays.region_names:
+        keys = [normalize_name(name) for name in relays.region_names]
+        if normalize_name(argument) not in keys:
             raise InputError(f"region {argument!r} is not one of {list(relays.region_names)}")
-        is_member = relays.region_index == list(relays.region_names).index(argument)
+        is_member = relays.region_index == keys.index(normalize_name(argument))
         if group == "region":
             return [first_relay + int(relay) for relay in np.flatnonzero(is_member)]
         sensors = np.flatnonzero(is_member[environment.sensors.home_relay])

@@ -5,7 +5,6 @@ rejects is converted cell by cell, which accepts irregular rows and locates erro
 """
 
 import csv
-import difflib
 import io
 import math
 import re
@@ -18,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
+from orbitsplit.tables.names import find_intended_column, normalize_column
 
 MAX_HEADER_LINE = 100
 MAX_TEXT_LENGTH = 1024
@@ -56,26 +56,26 @@ class Table:
         return int(self.line_numbers[row_index])
 
 
-def _normalize_name(cell: str) -> str:
-    """Map "Time (s)" to "time_s"."""
-    return re.sub(r"[\W_]+", "_", cell.casefold()).strip("_")
-
-
 class TableParser:
     """The state of reading one file: its header, position and decimal separator."""
 
     def __init__(
-        self, path: Path, stream: TextIO, required: Mapping[str, type], optional: Mapping[str, type]
+        self,
+        path: Path,
+        stream: TextIO,
+        required: Mapping[str, type],
+        optional: Mapping[str, type],
+        synonyms: Mapping[str, str],
     ) -> None:
         self.path = path
         self.stream = stream
         self.required = required
         self.line_count = 0
-        self.delimiter, self.header = self._find_header()
+        self.delimiter, self.header = self._find_header([*required, *optional])
         self.types = {
             name: kind for name, kind in {**required, **optional}.items() if name in self.header
         }
-        self._check_header([name for name in optional if name not in self.header])
+        self._check_header([name for name in optional if name not in self.header], synonyms)
         self.dtype = np.dtype(
             [
                 (name, _DTYPES[self.types[name]]) if name in self.types else (f"#{index}", "U1")
@@ -95,14 +95,15 @@ class TableParser:
     def _create_error(self, line_number: int, cause: str) -> InputError:
         return InputError(f"{self.path}, line {line_number}: {cause}")
 
-    def _find_header(self) -> tuple[str, list[str]]:
+    def _find_header(self, columns: list[str]) -> tuple[str, list[str]]:
         """Return the delimiter and names of the first line that has all required columns."""
+        column_by_key = {normalize_column(column): column for column in columns}
         closest: tuple[list[str], int, str] | None = None
         while self.line_count < MAX_HEADER_LINE and (line := self.stream.readline(2**16)):
             self.line_count += 1
             for delimiter in ",;\t|":
                 cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
-                names = [_normalize_name(cell) for cell in cells]
+                names = [column_by_key.get(normalize_column(cell), cell.strip()) for cell in cells]
                 missing = [name for name in self.required if name not in names]
                 if not missing:
                     return delimiter, names
@@ -116,14 +117,16 @@ class TableParser:
             line_number, f"{line[:200]!r} has no column {', '.join(missing)}; {expected}"
         )
 
-    def _check_header(self, absent_names: list[str]) -> None:
+    def _check_header(self, absent_names: list[str], synonyms: Mapping[str, str]) -> None:
         for name in self.header:
             if name in self.types:
                 if self.header.count(name) > 1:
                     raise self._create_error(self.line_count, f"column {name} is repeated")
-            elif matches := difflib.get_close_matches(name, absent_names, 1, cutoff=0.8):
+            elif intended := find_intended_column(name, absent_names, synonyms):
                 raise self._create_error(
-                    self.line_count, f"unknown column {name!r}; did you mean {matches[0]}?"
+                    self.line_count,
+                    f"unknown column {name[:80]!r}; did you mean {intended}? To have a column "
+                    'ignored, start its name with "note"',
                 )
 
     def parse_rows(self, max_row_count: int) -> Table:

@@ -17,17 +17,19 @@ def read_table(
     required: Mapping[str, type],
     optional: Mapping[str, type] = {},
     max_row_count: int = MAX_ROW_COUNT,
+    synonyms: Mapping[str, str] = {},
 ) -> Table:
     """Read the named columns, each of type int, float or str, and ignore the others.
 
     In an optional column, a blank float is NaN and a blank string is "". Any other blank or
-    non-finite value raises InputError with the file, line, column and value.
+    non-finite value raises InputError with the file, line, column and value. So does an unknown
+    column that resembles an absent optional one, in spelling or by its pattern in `synonyms`.
     """
     path = Path(path)
     try:
         _check_size(path, max_row_count)
         with path.open(encoding="utf-8-sig") as stream:
-            return TableParser(path, stream, required, optional).parse_rows(max_row_count)
+            return TableParser(path, stream, required, optional, synonyms).parse_rows(max_row_count)
     except UnicodeDecodeError:
         raise InputError(
             f'{path}, line {_find_undecodable_line(path)}: not UTF-8; save the file as "CSV UTF-8"'

@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta
 
 from orbitsplit.scenario.sections.base import Section
+from orbitsplit.tables.names import normalize_name
 
 MAX_RELAY_COUNT = 100_000
 MAX_SATELLITE_COUNT = 50_000
@@ -135,9 +136,11 @@ class Fleet(Section):
     def __post_init__(self) -> None:
         if not self.regions and self.relays_path is None:
             raise ValueError("regions = [] needs at least one region, or relays_path")
-        for name, count in Counter(region.name for region in self.regions).items():
+        for name, count in Counter(normalize_name(region.name) for region in self.regions).items():
             if count > 1:
-                raise ValueError(f"regions has name = {name!r} {count} times")
+                raise ValueError(
+                    f"regions has name = {name!r} {count} times, ignoring case and spacing"
+                )
         relay_count = sum(region.relay_count for region in self.regions)
         if relay_count > MAX_RELAY_COUNT:
             raise ValueError(
