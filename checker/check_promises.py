@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import csv
 import json
+import math
 import os
 import random
 import shutil
@@ -69,6 +70,13 @@ class RunRecords:
         self.links = list(
             map(json.loads, run_command("history", directory, "--links").splitlines())
         )
+        self.fleet_events = defaultdict(list)
+        for line in run_command("history", directory, "--fleet").splitlines():
+            row = json.loads(line)
+            self.fleet_events[row["event"]].append(row)
+        self.info = json.loads((directory / "run.json").read_text())
+        self.window_s = self.summary["pass_window_s"]
+        self.satellites = [f"satellite-{index}" for index in range(self.info["satellite_count"])]
         relay_count = sum(region["relay_count"] for region in self.scenario["fleet"]["regions"])
         self.relays = [f"relay-{index}" for index in range(relay_count)]
         self.metrics = list(csv.DictReader((directory / "metrics.csv").read_text().splitlines()))
@@ -83,6 +91,18 @@ class RunRecords:
                 spans[-1][1:] = map(max, spans[-1][1:], span[1:])
             else:
                 spans.append(span)
+        self.crosslinks = {
+            link: spans
+            for link, spans in self.contacts.items()
+            if all(name.startswith("satellite") for name in link)
+        }
+
+    def get_commit_times(self):
+        """Return, by version, when any client first saw it."""
+        times_s = {}
+        for row in self.events["version_adopted"]:
+            times_s[row["version"]] = min(row["time_s"], times_s.get(row["version"], math.inf))
+        return times_s
 
     def recover_versions(self, satellite_groups):
         """Return, for each group, the versions that `recover` rebuilds from its disks alone."""

@@ -5,7 +5,9 @@ from collections import Counter, defaultdict
 from itertools import islice, pairwise
 
 import numpy as np
+from durability import check_copies_through_time
 from safetensors.numpy import load_file
+from timeliness import check_commit_gaps, check_delivery, check_open_rounds
 
 SCALE = 2**20
 MIN_LEARNING_VERSION_COUNT = 6
@@ -16,14 +18,6 @@ CONTRIBUTION_OUTCOMES = [
 
 def compute_digest(path):
     return hashlib.sha256(path.read_bytes()).hexdigest() if path.exists() else None
-
-
-def get_first_adoption_times(run, client_prefix=""):
-    times = {}
-    for row in run.events["version_adopted"]:
-        if row["client"].startswith(client_prefix):
-            times[row["version"]] = min(row["time_s"], times.get(row["version"], np.inf))
-    return times
 
 
 def check_version_order(run):
@@ -60,9 +54,13 @@ def check_exactly_once(run):
             yield f"version {version}: {entry['id']} was not sent"
         elif not 0 < entry["weight"] == row["clip_count"]:
             yield f"{entry['id']}: weight {entry['weight']} is not clip_count {row['clip_count']}"
-    for field in ("id", "payload_digest"):
-        counts = Counter(entry[field] for _, entry in run.entries)
-        yield from (f"{key} is merged {count} times" for key, count in counts.items() if count > 1)
+    counts = Counter(entry["id"] for _, entry in run.entries)
+    yield from (f"{key} is merged {count} times" for key, count in counts.items() if count > 1)
+    # Separate trainings can give equal bytes, but each merged id needs a training of its own.
+    trained = {(row["client"], row["base_version"]) for row in run.events["training_finished"]}
+    for version, entry in run.entries:
+        if (entry["relay"], entry["base_version"]) not in trained:
+            yield f"version {version}: {entry['id']} has no training of its own"
     for row in run.events["contribution_acknowledged"]:
         run.counts["acknowledgements"] += 1
         if versions[row["id"]] != [row["version"]]:
@@ -148,59 +146,6 @@ def check_durability(run):
             yield f"without {pair}, versions {sorted(numbers - found)} are not recovered"
 
 
-def check_commit_gaps(run):
-    """P4: some relay first receives a new version in every eligible interval of 3W."""
-    passes = [
-        (source, *span[:2])
-        for (source, _), spans in run.contacts.items()
-        if source.startswith("relay")
-        for span in spans
-    ]
-    window_s = run.summary["pass_window_s"]
-    median_s = np.median([end_s - start_s for _, start_s, end_s in passes])
-    if abs(median_s - window_s) > 0.15 * window_s:
-        yield f"pass_window_s is {window_s}, but the median opened pass lasts {median_s} s"
-    # contacts.csv still lists the contacts that a link_outage fault cuts, so subtract them.
-    for fault in run.summary["faults"]:
-        if fault["kind"] == "link_outage" and not run.scenario["faults"][fault["index"]].get(
-            "rate_factor"
-        ):
-            cut_start_s, cut_end_s = fault["time_s"], fault.get("end_s") or np.inf
-            passes = [
-                (name, *part)
-                for name, start_s, end_s in passes
-                for part in (
-                    [(start_s, min(end_s, cut_start_s)), (max(start_s, cut_end_s), end_s)]
-                    if name in fault["victims"]
-                    else [(start_s, end_s)]
-                )
-                if part[0] < part[1]
-            ]
-    # Training stops at stop.max_versions, and P4 does not apply to the drain that follows.
-    last_number = run.scenario["stop"]["max_versions"]
-    times = sorted(
-        [
-            0,
-            *(
-                time_s
-                for number, time_s in get_first_adoption_times(run, "relay").items()
-                if 0 < number <= last_number
-            ),
-        ]
-    )
-    run.counts.update({"3W (s)": 3 * window_s, "longest gap (s)": max(np.diff(times), default=0)})
-    for previous_s, next_s in pairwise(times):
-        for time_s in np.arange(previous_s, next_s - 3 * window_s, 10):
-            relays = {
-                name
-                for name, start_s, end_s in passes
-                if start_s < time_s + window_s and end_s > time_s
-            }
-            if 2 * len(relays) >= len(run.relays):
-                yield f"no new version from {previous_s} s to {next_s} s"
-                break
-
-
 def has_crashed(run, node, start_s, end_s):
     """Return whether `node` was down in the interval. A fault without victims is a resume."""
     return any(
@@ -224,7 +169,7 @@ def find_conflicting_outcomes(run, key, rows, is_merged):
     if (
         not rows
         or len(decisions) > 1
-        or (is_merged and rows[0]["event"] == "contribution_superseded")
+        or (is_merged and any(row["event"] == "contribution_superseded" for row in rows))
         or not all(
             has_crashed(run, first["client"], first["time_s"], second["time_s"])
             for first, second in pairwise(rows)
@@ -235,18 +180,18 @@ def find_conflicting_outcomes(run, key, rows, is_merged):
 
 def check_contribution_outcomes(run):
     """P5: one outcome per contribution; reasons are true; nothing is refused and merged."""
-    merged = {entry["payload_digest"] for _, entry in run.entries}
+    merged = {(entry["id"], entry["payload_digest"]) for _, entry in run.entries}
     sent = {(row["id"], row["payload_digest"]): row for row in run.events["contribution_sent"]}
-    limit, times = run.scenario["round"]["max_staleness_versions"], get_first_adoption_times(run)
+    limit, times = run.scenario["round"]["max_staleness_versions"], run.get_commit_times()
     outcomes = defaultdict(list)
     for row in (row for event in CONTRIBUTION_OUTCOMES for row in run.events[event]):
         key = (row["id"], row["payload_digest"])
         outcomes[key].append(row)
         run.counts[f"{row['event']} {row.get('reason', '')}".strip()] += 1
         if row["event"] == "contribution_acknowledged":
-            if key[1] not in merged:
+            if key not in merged:
                 yield f"acknowledged payload is not merged: {row}"
-        elif not row.get("reason") or (row["event"] == "contribution_refused" and key[1] in merged):
+        elif not row.get("reason") or (row["event"] == "contribution_refused" and key in merged):
             yield f"no reason, or both refused and merged: {row}"
         elif row["event"] == "contribution_lost":
             if not has_crashed(run, row["client"], 0, row["time_s"]):
@@ -260,7 +205,7 @@ def check_contribution_outcomes(run):
             if min(newest, len(run.manifests) - 1) - sent[key]["base_version"] <= limit:
                 yield f"reason is false: {row}"
     for key in sent:
-        yield from find_conflicting_outcomes(run, key, outcomes[key], key[1] in merged)
+        yield from find_conflicting_outcomes(run, key, outcomes[key], key in merged)
     for version, entry in run.entries:
         if not 0 <= version - 1 - entry["base_version"] <= limit:
             yield f"{entry['id']} in version {version} is outside max_staleness_versions={limit}"
@@ -422,7 +367,10 @@ CHECKS = [
     check_exactly_once,
     check_merge_arithmetic,
     check_durability,
+    check_copies_through_time,
     check_commit_gaps,
+    check_open_rounds,
+    check_delivery,
     check_contribution_outcomes,
     check_complete_uploads,
     check_sensor_steps,

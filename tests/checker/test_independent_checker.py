@@ -76,12 +76,54 @@ def change_weight(run):
     run.manifests[1]["contributions"][0]["weight"] += 1
 
 
-def delay_last_version(run):
-    rows = [row for row in run.events["version_adopted"] if row["client"].startswith("relay")]
-    last_version = max(row["version"] for row in rows)
-    for row in rows:
-        if row["version"] == last_version:
-            row["time_s"] += 3 * run.summary["pass_window_s"]
+def merge_work_under_another_id(run):
+    version, entry = run.entries[0]
+    run.entries.append((version, entry | {"id": "relay-0.v99", "base_version": 99}))
+
+
+def lose_copies_for_good(run):
+    """Lose all but one of the satellites that ever stored version 1, after the last did."""
+    digest = run.manifests[1]["digest"]
+    rows = [row for row in run.fleet_events["disk_changed"] if digest in row["stored_digests"]]
+    satellites = sorted({row["satellite"] for row in rows})
+    time_s = rows[-1]["time_s"] + 1
+    add_fault(run, "crash", time_s, None, satellites[1:])
+
+
+def add_fault(run, kind, start_s, end_s, nodes):
+    row = {"kind": kind, "time_s": start_s, "end_s": end_s, "nodes": nodes, "rate_factor": 0}
+    run.fleet_events["fault_fired"].append(row)
+
+
+def delay_versions(run, client_prefix=""):
+    """Make the clients see every version after the first 4W late, in a job without faults."""
+    delay_s = 4 * run.window_s
+    for row in run.events["version_adopted"]:
+        if row["version"] > 1 and row["client"].startswith(client_prefix):
+            row["time_s"] += delay_s
+    run.fleet_events["fault_fired"].clear()
+    return run.get_commit_times()[1]
+
+
+def delay_delivery(run):
+    delay_versions(run, "relay")
+
+
+def delay_versions_beside_an_unrelated_partition(run):
+    time_s = delay_versions(run) + 2 * run.window_s
+    rows = run.fleet_events["replicas_changed"]
+    involved = {name for row in rows for name in row["satellites"] if row["time_s"] <= time_s}
+    involved |= {
+        satellite
+        for (relay, satellite), spans in run.contacts.items()
+        if relay in run.relays and any(start_s <= time_s <= end_s for start_s, end_s, _ in spans)
+    }
+    add_fault(run, "partition", time_s, time_s + 1, sorted(set(run.satellites) - involved)[:1])
+
+
+def delay_versions_beside_a_brief_outage(run):
+    time_s = delay_versions(run) + 2 * run.window_s
+    add_fault(run, "link_outage", time_s, time_s + 1, run.relays)
 
 
 def drop_outcome(run):
@@ -165,7 +207,13 @@ def misreport_digest(run):
         (fork_chain, "check_version_order", "parent_digest"),
         (merge_twice, "check_exactly_once", "is merged 2 times"),
         (change_weight, "check_merge_arithmetic", "differs by up to"),
-        (delay_last_version, "check_commit_gaps", "no new version"),
+        (merge_work_under_another_id, "check_exactly_once", "no training of its own"),
+        (lose_copies_for_good, "check_copies_through_time", "version 1 is only on"),
+        (delay_versions, "check_commit_gaps", "no commit from"),
+        (delay_versions_beside_an_unrelated_partition, "check_commit_gaps", "no commit from"),
+        (delay_versions_beside_a_brief_outage, "check_commit_gaps", "no commit from"),
+        (delay_versions, "check_open_rounds", "version 2 was due"),
+        (delay_delivery, "check_delivery", "no relay had version 2"),
         (drop_outcome, "check_contribution_outcomes", "has 0 outcomes"),
         (refuse_merged_contribution, "check_contribution_outcomes", "both refused and merged"),
         (supersede_without_crash, "check_contribution_outcomes", "has 2 outcomes"),
@@ -186,8 +234,32 @@ def misreport_digest(run):
 def test_planted_violation(checker, records, plant_violation, check_name, expected):
     run = copy.deepcopy(records)
     plant_violation(run)
-    check = next(check for check in checker.CHECKS if check.__name__ == check_name)
-    assert any(expected in message for message in check(run))
+    assert any(expected in message for message in run_check(checker, check_name, run))
+
+
+def run_check(checker, name, run):
+    return list(next(check for check in checker.CHECKS if check.__name__ == name)(run))
+
+
+@pytest.mark.parametrize(
+    ("kind", "victims"), [("link_outage", "relays"), ("crash", "satellites"), ("partition", "half")]
+)
+def test_delay_that_the_promise_permits_passes(checker, records, kind, victims):
+    run = copy.deepcopy(records)
+    start_s = delay_versions(run)
+    replicas = [row for row in run.fleet_events["replicas_changed"] if row["time_s"] <= start_s][
+        -1
+    ]["satellites"]
+    nodes = {"relays": run.relays, "satellites": replicas[:3], "half": replicas}[victims]
+    add_fault(run, kind, start_s, run.get_commit_times()[2], nodes)
+    assert run_check(checker, "check_commit_gaps", run) == []
+
+
+def test_equal_payloads_of_separate_trainings_pass(checker, records):
+    run = copy.deepcopy(records)
+    for row in (*run.events["contribution_sent"], *(entry for _, entry in run.entries)):
+        row["payload_digest"] = "00"
+    assert run_check(checker, "check_exactly_once", run) == []
 
 
 def test_checker_imports_nothing_from_the_product(repository_directory):

@@ -192,6 +192,9 @@ def print_status(path: RunOrSweepPath, as_json: JsonFlag = False) -> None:
 def print_history(
     run: RunPath,
     links: Annotated[bool, typer.Option("--links", help="Print the transmissions.")] = False,
+    fleet: Annotated[
+        bool, typer.Option("--fleet", help="Print terms, handoffs, faults and disk changes.")
+    ] = False,
     contribution: Annotated[
         str | None, typer.Option(metavar="ID", help="Only this contribution, such as relay-12.v7.")
     ] = None,
@@ -200,7 +203,7 @@ def print_history(
     from orbitsplit.records.export import write_history
     from orbitsplit.records.run import load_run
 
-    write_history(load_run(run), sys.stdout, links=links, contribution=contribution)
+    write_history(load_run(run), sys.stdout, links=links, contribution=contribution, fleet=fleet)
 
 
 @app.command("verify")

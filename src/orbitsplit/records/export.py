@@ -43,22 +43,32 @@ EVENT_NAMES: dict[type[Row], str] = {
     events.ColdStarted: "cold_started",
     events.LogsInterrupted: "logs_interrupted",
     events.TrainingStopped: "training_stopped",
+    events.DiskChanged: "disk_changed",
+    events.DiskListed: "disk_listed",
 }
 _LINES_PER_WRITE = 4096
 
 
 def write_history(
-    run: Run, stream: TextIO, links: bool = False, contribution: str | None = None
+    run: Run,
+    stream: TextIO,
+    links: bool = False,
+    contribution: str | None = None,
+    fleet: bool = False,
 ) -> None:
-    """Write the clients' history, the transmissions (`links`) or one contribution's rows.
+    """Write the clients' history, the transmissions, one contribution's rows or the `fleet`'s.
 
     Lines are ordered by time and then by client, so the output does not depend on placement.
     """
-    if links and contribution is not None:
-        raise InputError("--links and --contribution cannot be combined")
+    if links + fleet + (contribution is not None) > 1:
+        raise InputError("--links, --fleet and --contribution cannot be combined")
     entries: Iterator[Entry]
     if links:
         entries = _export_transmissions(run)
+    elif fleet:
+        disk_rows = sorted(run.read_disk_changes(), key=attrgetter("satellite"))
+        rows = sorted([*run.read_events(), *disk_rows], key=attrgetter("time_us"))
+        entries = map(_RowFormatter(run).format_row, rows)
     elif contribution is not None:
         entries = iter(_trace_contribution(run, contribution))
     else:
@@ -156,6 +166,10 @@ class _RowFormatter:
         self._conversions: dict[str, tuple[str, Callable[[Any], object]]] = {
             "digest": ("digest", bytes.hex),
             "payload_digest": ("payload_digest", bytes.hex),
+            **{
+                name: (name, lambda items: list(map(bytes.hex, items)))
+                for name in ("digests", "stored_digests", "deleted_digests")
+            },
             "relay": ("relay", "relay-{}".format),
             "satellite": ("satellite", format_satellite),
             "successor": ("successor", format_satellite),

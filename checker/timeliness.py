@@ -1,0 +1,250 @@
+"""P4's four rules, from the clients' record, `contacts.csv` and the faults in `history --fleet`.
+
+Rule 1 needs no code of its own: an interval throughout which half of the relays reach a live
+satellite, and in which a cycle fits, is eligible under rule 2.
+"""
+
+import math
+from collections import defaultdict
+from itertools import pairwise
+
+import numpy as np
+from durability import list_losses
+
+QUORUM_SIZE = 3
+SAMPLES_PER_WINDOW = 40
+RECORD_SIZE_IN_VERSIONS = 4  # the version, the strategy's state and a 64-bit sum
+
+
+def list_node_faults(run):
+    """Return each node's faults as (start_s, end_s, the fraction of its rates that remains)."""
+    faults = defaultdict(list)
+    for row in run.fleet_events["fault_fired"]:
+        if row["kind"] in ("crash", "pause", "link_outage"):
+            factor = row["rate_factor"] if row["kind"] == "link_outage" else 0
+            for node in row["nodes"]:
+                faults[node].append((row["time_s"], row["end_s"] or math.inf, factor))
+    return faults
+
+
+def apply_faults(spans, faults):
+    """Return the parts of the (start_s, end_s, kbit_s) `spans` that `faults` leave open."""
+    for first_s, last_s, factor in faults:
+        spans = [
+            part
+            for start_s, end_s, kbit_s in spans
+            for part in (
+                (start_s, min(end_s, first_s), kbit_s),
+                (max(start_s, first_s), min(end_s, last_s), kbit_s * factor),
+                (max(start_s, last_s), end_s, kbit_s),
+            )
+            if part[0] < part[1] and part[2]
+        ]
+    return spans
+
+
+def finish_transfer(spans, time_s, byte_count):
+    """Return when `byte_count` bytes have crossed the sorted `spans`, used one at a time."""
+    for start_s, end_s, kbit_s in spans:
+        time_s = max(time_s, start_s)
+        capacity = max(end_s - time_s, 0) * kbit_s * 125
+        if capacity >= byte_count:
+            return time_s + byte_count / (kbit_s * 125)
+        byte_count, time_s = byte_count - capacity, max(time_s, end_s)
+    return math.inf
+
+
+def is_in_contact(spans, start_s, end_s):
+    return any(span[0] <= end_s and start_s < span[1] for span in spans)
+
+
+class Coverage:
+    """What the relays could have done with the contacts that opened."""
+
+    def __init__(self, run):
+        self.run, self.faults, self.losses = run, list_node_faults(run), list_losses(run)
+        self.round_trip_s = 2 * run.scenario["links"]["slot_ms"] / 1000
+        self.planned, self.uplinks, self.downlinks = (defaultdict(list) for _ in range(3))
+        for (source, destination), spans in run.contacts.items():
+            is_uplink = source.startswith("relay")
+            relay, satellite = (source, destination) if is_uplink else (destination, source)
+            if relay.startswith("relay"):
+                budget = run.scenario["links"][
+                    f"satellite_{'up' if is_uplink else 'down'}link_kbit_s"
+                ]
+                limited = [
+                    (start_s, end_s, min(kbit_s, budget)) for start_s, end_s, kbit_s in spans
+                ]
+                live = apply_faults(limited, self.faults[satellite])
+                self.planned[relay] += live
+                usable = (self.uplinks if is_uplink else self.downlinks)[relay]
+                usable += apply_faults(live, self.faults[relay])
+        for spans in (*self.uplinks.values(), *self.downlinks.values()):
+            spans.sort()
+
+    def compute_loss_allowance_s(self, start_s, end_s):
+        """Return W / 2 for each satellite whose loss still costs time in the range."""
+        half_s = self.run.window_s / 2
+        return half_s * len(
+            {node for time_s, node in self.losses if start_s - half_s < time_s <= end_s}
+        )
+
+    def compute_quorum_write_s(self, time_s):
+        """Return the time of a record's way across the constellation, and of the answer."""
+        links = [
+            (*link, span[2])
+            for link, spans in self.run.crosslinks.items()
+            for span in spans
+            if span[0] <= time_s < span[1]
+        ]
+        if not links:
+            return math.inf
+        reached, hop_count = {links[0][0]}, 0
+        while added := {second for first, second, _ in links if first in reached} - reached:
+            reached, hop_count = reached | added, hop_count + 1
+        byte_count = RECORD_SIZE_IN_VERSIONS * self.run.info["version_byte_count"]
+        return hop_count * (self.round_trip_s + byte_count / (125 * min(link[2] for link in links)))
+
+    def finish_fetch(self, relay, time_s):
+        byte_count = self.run.info["version_byte_count"]
+        return finish_transfer(self.downlinks[relay], time_s + self.round_trip_s, byte_count)
+
+    def finish_cycle(self, relay, time_s):
+        info = self.run.info
+        time_s = self.finish_fetch(relay, time_s) + info["training_duration_s"] + self.round_trip_s
+        return finish_transfer(self.uplinks[relay], time_s, info["update_byte_count"])
+
+    def is_eligible(self, start_s):
+        run, window_s = self.run, self.run.window_s
+        end_s = start_s + 3 * window_s
+        relays = [
+            relay
+            for relay in run.relays
+            if is_in_contact(self.planned[relay], start_s, start_s + window_s)
+        ]
+        if (
+            2 * len(relays) < len(run.relays)
+            or self.measure_relay_outage_s(start_s, end_s) > window_s
+        ):
+            return False
+        reserve_s = self.compute_quorum_write_s(start_s) + self.compute_loss_allowance_s(
+            start_s, end_s
+        )
+        return min(self.finish_cycle(relay, start_s) for relay in relays) + reserve_s <= end_s
+
+    def measure_relay_outage_s(self, start_s, end_s):
+        """Return for how long faults leave fewer than half of the relays able to use a contact."""
+        relays = self.run.relays
+        cuts = [[item for item in self.faults[relay] if not item[2]] for relay in relays]
+        edges_s = {
+            min(max(edge, start_s), end_s) for items in cuts for item in items for edge in item[:2]
+        }
+        return sum(
+            last_s - first_s
+            for first_s, last_s in pairwise(sorted(edges_s))
+            if 2 * sum(is_in_contact(items, first_s, first_s) for items in cuts) > len(relays)
+        )
+
+
+def get_replicas(run, time_s):
+    rows = [row for row in run.fleet_events["replicas_changed"] if row["time_s"] <= time_s]
+    return set((rows or run.fleet_events["replicas_changed"])[-1 if rows else 0]["satellites"])
+
+
+def separates_quorum(run, isolated, time_s):
+    """Return whether cutting off `isolated` keeps most relays that have a satellite from a quorum."""
+    replicas = get_replicas(run, time_s)
+    quorum_sides = [
+        side
+        for side in (isolated, set(run.satellites) - isolated)
+        if len(side & replicas) >= QUORUM_SIZE
+    ]
+    links = [
+        link
+        for link, spans in run.contacts.items()
+        if link[0].startswith("relay") and is_in_contact(spans, time_s, time_s)
+    ]
+    served = {relay for relay, satellite in links if quorum_sides and satellite in quorum_sides[0]}
+    return not quorum_sides or 2 * len(served) < len({relay for relay, _ in links})
+
+
+def list_exemptions(run):
+    """Return the periods of the faults beyond the promises."""
+    window_s, losses, periods = run.window_s, list_losses(run), []
+    for time_s in {time_s for time_s, _ in losses}:
+        recent = [
+            (lost_s, node) for lost_s, node in losses if time_s - 3 * window_s < lost_s <= time_s
+        ]
+        is_involved = any(node in get_replicas(run, lost_s) for lost_s, node in recent)
+        if len({node for _, node in recent}) >= 3 and is_involved:
+            periods.append((time_s, time_s + 3.5 * window_s))
+    for row in run.fleet_events["fault_fired"]:
+        end_s = row["end_s"] or run.summary["simulated_time_s"]
+        if row["kind"] == "partition" and any(
+            separates_quorum(run, set(row["nodes"]), time_s)
+            for time_s in np.arange(row["time_s"], end_s, window_s / SAMPLES_PER_WINDOW)
+        ):
+            periods.append((row["time_s"], end_s + window_s / 2))
+    run.counts["exempt periods"] = len(periods)
+    return periods
+
+
+def check_commit_gaps(run):
+    """P4, rules 1 and 2: until training stops, every eligible interval of 3W holds a commit."""
+    window_s, coverage, exemptions = run.window_s, Coverage(run), list_exemptions(run)
+    median_s = np.median(
+        [
+            span[1] - span[0]
+            for (source, _), spans in run.contacts.items()
+            if source.startswith("relay")
+            for span in spans
+        ]
+    )
+    if abs(median_s - window_s) > 0.15 * window_s:
+        yield f"pass_window_s is {window_s}, but the median opened pass lasts {median_s} s"
+    stop_s = run.fleet_events["training_stopped"][0]["time_s"]
+    times_s = [
+        0,
+        *sorted(time_s for time_s in run.get_commit_times().values() if time_s < stop_s),
+        stop_s,
+    ]
+    run.counts.update({"3W (s)": 3 * window_s, "longest gap (s)": max(np.diff(times_s))})
+    for previous_s, next_s in pairwise(times_s):
+        for start_s in np.arange(previous_s, next_s - 3 * window_s, window_s / SAMPLES_PER_WINDOW):
+            is_exempt = is_in_contact(exemptions, start_s, start_s + 3 * window_s)
+            if not is_exempt and coverage.is_eligible(start_s):
+                yield f"no commit from {previous_s} s to {next_s} s; eligible from {start_s:.1f} s"
+                break
+
+
+def check_open_rounds(run):
+    """P4, rule 3: an acknowledged round commits within 3W of the last, or W of the acknowledgement."""
+    commit_times_s, exemptions, first_times_s = run.get_commit_times(), list_exemptions(run), {}
+    for row in run.events["contribution_acknowledged"]:
+        first_times_s[row["version"]] = min(
+            row["time_s"], first_times_s.get(row["version"], math.inf)
+        )
+    for version, acknowledged_s in first_times_s.items():
+        previous_s = commit_times_s.get(version - 1, math.inf)
+        deadline_s = max(previous_s + 3 * run.window_s, acknowledged_s + run.window_s)
+        commit_s = commit_times_s.get(version, run.summary["simulated_time_s"])
+        run.counts["rounds"] += 1
+        if commit_s > deadline_s and not is_in_contact(exemptions, previous_s, deadline_s):
+            yield f"version {version} was due at {deadline_s} s, but was open until {commit_s} s"
+
+
+def check_delivery(run):
+    """P4, rule 4: once half of the relays could have fetched a version, one has it within W."""
+    coverage, exemptions = Coverage(run), list_exemptions(run)
+    adoptions = [row for row in run.events["version_adopted"] if row["client"].startswith("relay")]
+    for version, commit_s in run.get_commit_times().items():
+        fetch_times_s = sorted(coverage.finish_fetch(relay, commit_s) for relay in run.relays)
+        deadline_s = fetch_times_s[(len(run.relays) - 1) // 2] + run.window_s
+        deadline_s += coverage.compute_loss_allowance_s(commit_s, deadline_s)
+        if deadline_s > run.summary["simulated_time_s"] or is_in_contact(
+            exemptions, commit_s, deadline_s
+        ):
+            continue
+        run.counts["deliveries"] += 1
+        if not any(row["version"] >= version and row["time_s"] <= deadline_s for row in adoptions):
+            yield f"no relay had version {version}, of {commit_s} s, by {deadline_s:.1f} s"
