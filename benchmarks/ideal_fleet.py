@@ -9,6 +9,7 @@ from orbitsplit.data.partition import build_partition
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.learner import build_learner
+from orbitsplit.protocol.consensus.record import ManifestEntry
 from orbitsplit.scenario import Scenario
 
 
@@ -52,17 +53,16 @@ class IdealFleet:
         merger, training = self.learner.merger, self.scenario.training
         clip_count = training.sensors_per_round * training.steps_per_round * training.batch_size
         accepted = [item for item in contributions if merger.check_payload(item[0]) is None]
-        merged_sum, total_weight = merger.create_sum(), 0
+        merged_sum, entries = merger.create_sum(), []
         for payload, base_version in accepted:
             weight = merger.get_weight(clip_count, len(self.versions) - 1 - base_version)
             merger.add_payload(merged_sum, payload, weight)
-            total_weight += weight
+            entries.append(ManifestEntry(0, base_version, weight, b"", clip_count))
         file, self._state = merger.commit(
             self.versions[-1],
             self._state,
             merged_sum,
-            total_weight,
-            len(accepted),
+            entries,
             len(self.versions),
         )
         self.versions.append(file)

@@ -4,7 +4,7 @@ import pytest
 
 from orbitsplit.experiment.preview.job import preview_scenario
 from orbitsplit.experiment.preview.text import format_preview
-from orbitsplit.scenario import load_scenario
+from orbitsplit.scenario import apply_overrides, load_scenario
 
 SMALL_SETTINGS = {
     "fleet.regions": [{"name": "[b]marsh[/b]", "latitude_deg": 45, "relay_count": 2}],
@@ -17,6 +17,8 @@ SMALL_SETTINGS = {
     },
     "model.conv_channels": [4, 4],
     "training.sensors_per_round": 3,
+    "training.sensor_step_s": 4,
+    "training.relay_step_s": 1,
     "stop.max_versions": 20,
 }
 PERIOD_S = 1000
@@ -24,7 +26,9 @@ PASS_S = 400
 
 
 def preview_small_scenario(overrides=None):
-    preview = preview_scenario(load_scenario(None, SMALL_SETTINGS | (overrides or {})))
+    preview = preview_scenario(
+        apply_overrides(load_scenario(None, SMALL_SETTINGS), overrides or {})
+    )
     assert json.loads(json.dumps(preview, allow_nan=False)) == preview
     return preview
 

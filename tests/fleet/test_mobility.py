@@ -19,7 +19,8 @@ HOUR_US = 3600 * SECOND_US
 
 
 def build_mobility(cache_directory=None, *, seed=1, relay_count=RELAY_COUNT, **settings):
-    settings = {"mobile_fraction": 0.5, "mean_dwell_s": 600, **settings}
+    if "trace_path" not in settings:
+        settings = {"mobile_fraction": 0.5, "mean_dwell_s": 600, **settings}
     overrides = {
         "seed": seed,
         "fleet.regions": [{"name": "valley", "relay_count": relay_count}],

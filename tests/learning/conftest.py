@@ -1,6 +1,7 @@
 """Small learners on random images."""
 
 import textwrap
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -10,7 +11,7 @@ from orbitsplit.data.partition import build_partition
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.learner import build_learner
-from orbitsplit.scenario import load_scenario
+from orbitsplit.scenario import apply_overrides, load_scenario
 
 
 @pytest.fixture
@@ -41,7 +42,7 @@ def create_learner(tmp_path):
             "strategy.optimizer": "fedavg",
             "strategy.logit_adjustment": 0,
         }
-        scenario = load_scenario(None, defaults | (overrides or {}))
+        scenario = apply_overrides(load_scenario(None, defaults), overrides or {})
         relays, dataset = build_relays(scenario), load_dataset(scenario)
         partition = build_partition(scenario, dataset, relays, build_sensors(scenario, relays))
         learner = build_learner(scenario, dataset, partition)
@@ -95,6 +96,7 @@ def train_version():
         assert len(update.payload) == learner.update_byte_count
         merged_sum = merger.create_sum()
         merger.add_payload(merged_sum, update.payload, 1)
-        return merger.commit(parent, merger.initial_state, merged_sum, 1, 1, 1)[0], update
+        entry = SimpleNamespace(base_version=0, clip_count=1, weight=1)
+        return merger.commit(parent, merger.initial_state, merged_sum, [entry], 1)[0], update
 
     return train_version

@@ -1,6 +1,7 @@
 """The fixed-point merge, with hand-computed results."""
 
 import itertools
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,7 +12,7 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.checksums import combine_checksums, compute_checksums
 from orbitsplit.learning.layout import format_tensors, parse_tensors
 from orbitsplit.learning.merge import build_merger
-from orbitsplit.scenario import load_scenario
+from orbitsplit.scenario import apply_overrides, load_scenario
 
 INT32_MAX = 2**31 - 1
 VERSION_0 = format_tensors({"weight": np.array([1, 2], np.float32)})
@@ -26,8 +27,14 @@ NORM_BUFFERS = ["0.num_batches_tracked", "0.running_var"]
 
 
 def create_merger(overrides=None, version_file=VERSION_0, buffer_names=(), relay_count=4):
-    scenario = load_scenario(None, {"strategy.optimizer": "fedavg"} | (overrides or {}))
+    scenario = apply_overrides(
+        load_scenario(None, {"strategy.optimizer": "fedavg"}), overrides or {}
+    )
     return build_merger(scenario, version_file, buffer_names, relay_count)
+
+
+def create_entries(*weights):
+    return [SimpleNamespace(base_version=0, clip_count=1, weight=weight) for weight in weights]
 
 
 def commit_changes(merger, weighted_changes, parent=VERSION_0, state=None):
@@ -35,9 +42,9 @@ def commit_changes(merger, weighted_changes, parent=VERSION_0, state=None):
     for change, weight in weighted_changes:
         update = merger.encode_change(np.array(change, np.float32))
         merger.add_payload(merged_sum, update.payload, weight)
-    total_weight = sum(weight for _, weight in weighted_changes)
+    entries = create_entries(*(weight for _, weight in weighted_changes))
     state = state or merger.initial_state
-    return merger.commit(parent, state, merged_sum, total_weight, len(weighted_changes), 1)
+    return merger.commit(parent, state, merged_sum, entries, 1)
 
 
 def test_version_is_the_parent_plus_the_weighted_mean():
@@ -65,8 +72,8 @@ def test_extreme_values_give_the_same_bytes_in_every_order_across_a_handoff():
             assert merger.check_payload(payload) is None
             merger.add_payload(merged_sum, payload, merger.max_weight)
         assert merged_sum.tolist() == [merger.max_weight] * 2
-        total_weight = 3 * merger.max_weight
-        versions.add(merger.commit(VERSION_0, merger.initial_state, merged_sum, total_weight, 3, 1))
+        entries = create_entries(*[merger.max_weight] * 3)
+        versions.add(merger.commit(VERSION_0, merger.initial_state, merged_sum, entries, 1))
     assert len(versions) == 1
 
 
@@ -119,7 +126,7 @@ def test_invalid_contributions_have_a_reason():
     with pytest.raises(ValueError, match="weight = 0"):
         merger.add_payload(merger.create_sum(), bytes(8), 0)
     with pytest.raises(ValueError, match="total_weight = 0"):
-        merger.commit(VERSION_0, merger.initial_state, merger.create_sum(), 0, 0, 1)
+        merger.commit(VERSION_0, merger.initial_state, merger.create_sum(), [], 1)
 
 
 @pytest.mark.parametrize(
@@ -197,7 +204,9 @@ def test_custom_strategy_has_no_hidden_state_and_cannot_modify_the_sum(write_fac
     merger = create_custom_merger(write_factory, result=result)
     merged_sum = np.array([5, 7])
     for _ in range(2):
-        version, state = merger.commit(VERSION_0, merger.initial_state, merged_sum, 1, 1, 9)
+        version, state = merger.commit(
+            VERSION_0, merger.initial_state, merged_sum, create_entries(1), 9
+        )
         assert parse_tensors(version)["weight"].tolist() == [2, 3]
         assert parse_tensors(state)["count"] == 9
     assert merged_sum.tolist() == [5, 7]

@@ -44,6 +44,7 @@ def draw_batches(learner, sensor):
 
 def train_unsplit(learner, batches):
     training, model = learner.scenario.training, load_reference(learner)
+    strategy = learner.scenario.strategy
     base = copy.deepcopy(model).requires_grad_(False)
     options = {"lr": training.learning_rate, "weight_decay": training.weight_decay}
     if training.optimizer == "adam":
@@ -52,8 +53,10 @@ def train_unsplit(learner, batches):
         optimizer = torch.optim.SGD(model.parameters(), momentum=training.momentum, **options)
     for images, labels in batches:
         optimizer.zero_grad()
-        offsets = torch.log(torch.bincount(labels, minlength=5) + 1e-8)
-        logits = model(images) + learner.scenario.strategy.logit_adjustment * offsets
+        offsets = torch.log(
+            torch.bincount(labels, minlength=5) / len(labels) + strategy.logit_smoothing / 5
+        )
+        logits = model(images) + strategy.logit_adjustment * offsets
         pairs = zip(model.parameters(), base.parameters(), strict=True)
         distance = sum((value - base_value).square().sum() for value, base_value in pairs)
         loss = functional.cross_entropy(logits, labels)

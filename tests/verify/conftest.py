@@ -11,6 +11,7 @@ import itertools
 import json
 import sqlite3
 from contextlib import closing
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -214,9 +215,9 @@ class RunBuilder:
                     "clip_count": clip_count,
                 }
             )
-        total_weight = sum(entry["weight"] for entry in entries)
+        merged = [SimpleNamespace(**entry) for entry in entries]
         file, self._state = merger.commit(
-            self.version_files[base], self._state, merged_sum, total_weight, len(entries), base + 1
+            self.version_files[base], self._state, merged_sum, merged, base + 1
         )
         self.version_files.append(file)
         self.sums[base + 1] = merged_sum

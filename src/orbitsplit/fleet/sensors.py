@@ -52,8 +52,11 @@ class Sensors:
         return phase_us < self.awake_us.item(sensor)
 
 
-def build_sensors(scenario: Scenario, relays: Relays) -> Sensors:
-    """Draw each sensor's traits, then apply `sensors.path`."""
+def build_sensors(scenario: Scenario, relays: Relays, derived_step_s: float = 0.0) -> Sensors:
+    """Draw each sensor's traits, then apply `sensors.path`.
+
+    `derived_step_s` is the median step time if `training.sensor_step_s` is absent.
+    """
     count = int(relays.sensor_count.sum())
     if not 1 <= count <= MAX_SENSOR_COUNT:
         raise InputError(
@@ -64,8 +67,9 @@ def build_sensors(scenario: Scenario, relays: Relays) -> Sensors:
     settings = scenario.sensors
     generator = np.random.default_rng([scenario.seed, *b"sensor traits"])
     step_factors, rate_factors = generator.standard_normal((2, count))
+    step_s = scenario.training.sensor_step_s
     traits = {
-        "sensor_step_s": scenario.training.sensor_step_s
+        "sensor_step_s": (derived_step_s if step_s is None else step_s)
         * np.exp(settings.step_time_sigma * step_factors),
         "sensor_kbit_s": relays.sensor_kbit_s[home_relay]
         * np.exp(settings.rate_sigma * rate_factors),

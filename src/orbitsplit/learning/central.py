@@ -27,7 +27,7 @@ def iterate_central_versions(learner: Learner, relay_count: int, seed: int) -> I
     )
     sampler = BatchSampler(clip_indices, sampler_seed)
     offsets = compute_logit_offsets(
-        setup.labels[clip_indices], setup.class_count, setup.logit_adjustment
+        setup.labels[clip_indices], setup.class_count, setup.logit_adjustment, setup.logit_smoothing
     )
     tensors = parse_tensors(learner.initial_version)
     front, back = (

@@ -16,6 +16,7 @@ from orbitsplit.learning.losses import Evaluation, compute_evaluation
 from orbitsplit.learning.merge import Update, build_merger
 from orbitsplit.learning.models import build_split_model
 from orbitsplit.learning.sessions import BackSession, FrontSession, TrainingSetup
+from orbitsplit.learning.step_times import compute_step_times
 from orbitsplit.scenario import Scenario
 
 __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "build_learner"]
@@ -43,7 +44,8 @@ class Learner:
         self.merger = build_merger(scenario, self.initial_version, model.buffer_names, relay_count)
         self.setup = TrainingSetup(
             training,
-            scenario.strategy.logit_adjustment,
+            scenario.strategy.get_logit_adjustment(),
+            scenario.strategy.logit_smoothing,
             dataset.class_count,
             model,
             self.merger,
@@ -57,6 +59,12 @@ class Learner:
             training.batch_size * math.prod(model.activation_shape)
         )
         self.update_byte_count = self.merger.payload_byte_count
+        # The first layer needs no gradient for its input.
+        self._front_flops = 3 * sum(model.front_forward_flops) - sum(model.front_forward_flops[:1])
+        self._back_flops = 3 * sum(model.back_forward_flops)
+        self.sensor_step_s, self.relay_step_s = compute_step_times(
+            training, self._front_flops, self._back_flops
+        )
 
     def describe_model(self) -> dict[str, Any]:
         """Return the model's shapes, sizes, costs and implementation, as JSON values.
@@ -69,8 +77,6 @@ class Learner:
             for chain in (model.front, model.back)
         ]
         uses_kernels = not {"torch", "relu"}.issuperset(stage_names[0] + stage_names[1])
-        # The first layer needs no gradient for its input.
-        front_flops = 3 * sum(model.front_forward_flops) - sum(model.front_forward_flops[:1])
         return {
             "input_shape": list(self._dataset.input_shape),
             "activation_shape": list(model.activation_shape),
@@ -83,8 +89,11 @@ class Learner:
             "front_byte_count": self.front_byte_count,
             "activation_byte_count": self.activation_byte_count,
             "update_byte_count": self.update_byte_count,
-            "front_flops_per_clip": front_flops,
-            "back_flops_per_clip": 3 * sum(model.back_forward_flops),
+            "front_flops_per_clip": self._front_flops,
+            "back_flops_per_clip": self._back_flops,
+            "sensor_step_s": self.sensor_step_s,
+            "relay_step_s": self.relay_step_s,
+            "server_optimizer": self._scenario.strategy.describe_optimizer(),
             "kernel": kernels.get_instruction_set() if uses_kernels else _describe_torch_path(),
             "front_stages": stage_names[0],
             "back_stages": stage_names[1],

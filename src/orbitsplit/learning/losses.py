@@ -19,10 +19,17 @@ class Evaluation:
     loss: float
 
 
-def compute_logit_offsets(labels: Array, class_count: int, strength: float) -> FloatArray:
-    """Return `strength` times the logarithm of each class's count among `labels`."""
+def compute_logit_offsets(
+    labels: Array, class_count: int, strength: float, smoothing: float
+) -> FloatArray:
+    """Return `strength` times the logarithm of each class's smoothed count among `labels`.
+
+    Without `smoothing`, absent classes leave the softmax: a batch of one class has no gradient,
+    and classes that never share a batch are never told apart.
+    """
+    added_count = ABSENT_CLASS_COUNT + smoothing * len(labels) / class_count
     counts = np.bincount(labels, minlength=class_count)
-    offsets: FloatArray = (strength * np.log(counts + ABSENT_CLASS_COUNT)).astype(np.float32)
+    offsets: FloatArray = (strength * np.log(counts + added_count)).astype(np.float32)
     return offsets
 
 

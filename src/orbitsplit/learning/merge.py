@@ -7,9 +7,9 @@ docs/learning.md specifies the arithmetic.
 
 import functools
 import math
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,9 +34,22 @@ from orbitsplit.learning.layout import (
 from orbitsplit.learning.strategies import MergeStrategy, RoundSummary, build_strategy
 from orbitsplit.scenario import Scenario, load_factory
 
-FIXED_POINT_SCALE = 2**20
+BUFFER_SCALE = 2.0**20
 MAX_TOTAL_WEIGHT = 2**32  # times MAX_FIXED_POINT_VALUE is below 2**63
 FRACTIONAL_WEIGHT_UNIT = 256
+
+
+class MergedEntry(Protocol):
+    """What a commit reads of a manifest's entry."""
+
+    @property
+    def base_version(self) -> int: ...
+
+    @property
+    def clip_count(self) -> int: ...
+
+    @property
+    def weight(self) -> int: ...
 
 
 @dataclass(frozen=True)
@@ -64,13 +77,14 @@ class Merger:
         self._relay_count = relay_count
         self._parameter_names = [name for name in tensors if name not in buffer_names]
         self._buffer_names = [name for name in tensors if name in buffer_names]
-        self._scales = self.layout.flatten_tensors(
-            {
-                name: np.array(FIXED_POINT_SCALE if tensor.dtype.kind == "f" else 1)
-                for name, tensor in tensors.items()
-            }
-        )
         training = scenario.training
+        # A buffer's change does not depend on the learning rate, so neither does its scale.
+        scales = dict.fromkeys(self._parameter_names, 2.0 ** training.get_fixed_point_bits())
+        for name in self._buffer_names:
+            scales[name] = BUFFER_SCALE if tensors[name].dtype.kind == "f" else 1
+        self._scales = self.layout.flatten_tensors(
+            {name: np.array(scale) for name, scale in scales.items()}
+        )
         codec_class = Int8PayloadCodec if training.update_bits == 8 else Int32PayloadCodec
         self._codec: PayloadCodec = codec_class(self.layout)
         self.payload_byte_count = self._codec.byte_count
@@ -88,6 +102,14 @@ class Merger:
         )
         self._create_strategy = _load_strategy_factory(scenario)
         self._has_custom_weights = hasattr(self._create_strategy(), "get_weight")
+        # Runs of format 1, which have no `staleness_scales_step`, may hold this combination.
+        is_weighted = self._settings.weighting != "clips" or self._settings.staleness_exponent
+        if self._has_custom_weights and is_weighted and self._settings.staleness_scales_step:
+            raise InputError(
+                f"strategy.weighting = {self._settings.weighting!r} and strategy.staleness_exponent "
+                f"= {self._settings.staleness_exponent:g} have no effect: "
+                f"{self._describe_strategy()} has a method get_weight, which replaces them"
+            )
         self.initial_state = self._create_initial_state(tensors)
 
     def encode_change(self, change: FloatArray) -> Update:
@@ -146,11 +168,11 @@ class Merger:
         parent_file: Buffer,
         state: Buffer,
         merged_sum: NDArray[np.int64],
-        total_weight: int,
-        contribution_count: int,
+        entries: Sequence[MergedEntry],
         version: int,
     ) -> tuple[bytes, bytes]:
         """Return the file and the strategy state of `version`: a pure function of the arguments."""
+        total_weight = sum(entry.weight for entry in entries)
         if total_weight <= 0:
             raise ValueError(f"total_weight = {total_weight} must be positive")
         tensors = parse_tensors(parent_file)
@@ -158,7 +180,11 @@ class Merger:
         for name in self._buffer_names:
             tensors[name] = _update_buffer(name, tensors[name], change[name])
         parameters = {name: tensors[name].astype(np.float64) for name in self._parameter_names}
-        summary = RoundSummary(version, contribution_count, total_weight, self._relay_count)
+        staleness = sum(entry.weight * (version - 1 - entry.base_version) for entry in entries)
+        summary = RoundSummary(
+            version, len(entries), total_weight, self._relay_count, staleness / total_weight
+        )
+        discount = self._compute_staleness_discount(entries, version)
         try:
             with np.errstate(all="ignore"):
                 result = self._create_strategy().update_parameters(
@@ -168,7 +194,9 @@ class Merger:
                     summary,
                 )
                 new_parameters, new_state = _unpack_update(result)
-                tensors.update(self._convert_parameters(new_parameters))
+                for name, value in self._convert_parameters(new_parameters).items():
+                    parent = tensors[name]
+                    tensors[name] = value if discount == 1 else parent + discount * (value - parent)
             state_file = format_tensors(_convert_finite_tensors(new_state, "state tensor", None))
         except Exception as error:
             raise JobError(
@@ -176,6 +204,18 @@ class Merger:
                 f"{format_user_error(error)}"
             ) from error
         return format_tensors(tensors), state_file
+
+    def _compute_staleness_discount(self, entries: Sequence[MergedEntry], version: int) -> float:
+        """Return the factor of the step: the weighted mean alone cancels a common discount."""
+        settings = self._settings
+        exponent = settings.staleness_exponent
+        if self._has_custom_weights or not (exponent and settings.staleness_scales_step):
+            return 1.0
+        counts = [entry.clip_count if settings.weighting == "clips" else 1 for entry in entries]
+        return math.fsum(
+            count * max(version - entry.base_version, 1) ** -exponent
+            for count, entry in zip(counts, entries, strict=True)
+        ) / max(sum(counts), 1)
 
     def _create_initial_state(self, tensors: Tensors) -> bytes:
         parameters = {name: tensors[name].astype(np.float64) for name in self._parameter_names}

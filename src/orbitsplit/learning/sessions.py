@@ -31,6 +31,7 @@ class TrainingSetup:
 
     settings: Training
     logit_adjustment: float
+    logit_smoothing: float
     class_count: int
     model: SplitModel
     merger: Merger
@@ -169,7 +170,9 @@ class BackSession:
         inputs = [setup.codec.decode_values(batch[1]) for batch in batches]
         logits = half.forward(inputs)
         labels = np.frombuffer(b"".join([batch[2] for batch in batches]), setup.labels.dtype)
-        offsets = compute_logit_offsets(labels, setup.class_count, setup.logit_adjustment)
+        offsets = compute_logit_offsets(
+            labels, setup.class_count, setup.logit_adjustment, setup.logit_smoothing
+        )
         # Backpropagating the sum of the sensors' mean losses gives each sensor its own gradient
         # without rescaling the activations' gradient; the back then divides by the sensor count.
         logit_gradient = compute_logit_gradient(logits, labels, offsets, setup.settings.batch_size)

@@ -27,6 +27,7 @@ class RoundSummary:
     contribution_count: int
     total_weight: int
     relay_count: int
+    mean_staleness: float = 0.0  # in versions, weighted like the contributions
 
 
 class MergeStrategy(Protocol):
@@ -121,6 +122,7 @@ class FedMuon:
     learning_rate: float
     momentum: float
     decay_versions: float
+    expects_all_relays: bool = False  # in version 1, which has no earlier peak
 
     def create_state(self, parameters: Tensors) -> Tensors:
         return _create_zeros(parameters, "first") | {
@@ -132,6 +134,8 @@ class FedMuon:
         self, parameters: Tensors, mean_change: Tensors, state: Tensors, summary: RoundSummary
     ) -> tuple[Tensors, Tensors]:
         peak_count = max(summary.contribution_count, PEAK_COUNT_DECAY * float(state["peak_count"]))
+        if self.expects_all_relays and summary.version == 1:
+            peak_count = max(peak_count, summary.relay_count)
         participation = min(1.0, 2 * summary.contribution_count / peak_count)
         progress = float(state["progress"])
         step_size = participation * self.learning_rate / (1 + progress / self.decay_versions)
@@ -148,10 +152,15 @@ class FedMuon:
 
 def build_strategy(settings: Strategy) -> MergeStrategy:
     """Return the built-in strategy that `settings.optimizer` names."""
-    default_momentum = 0.5 if settings.optimizer == "fedmuon" else 0.9
+    default_momentum = 0.5 if settings.is_step_normalized() else 0.9
     momentum = default_momentum if settings.momentum is None else settings.momentum
-    if settings.optimizer == "fedmuon":
-        return FedMuon(settings.learning_rate or 0.015, momentum, settings.decay_versions)
+    if settings.is_step_normalized():
+        return FedMuon(
+            settings.learning_rate or 0.015,
+            momentum,
+            settings.decay_versions or 2.0,
+            settings.optimizer == "adaptive",
+        )
     if settings.optimizer == "fedadam":
         return FedAdam(settings.learning_rate or 0.005, momentum)
     if settings.optimizer == "fedavgm":

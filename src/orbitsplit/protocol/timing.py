@@ -58,7 +58,7 @@ def compute_step_durations(
 ) -> StepDurations:
     slot_us = scenario.links.slot_ms * 1000
     latency_us = get_max_latency_us(scenario, "sensor")
-    relay_step_us = to_microseconds(scenario.training.relay_step_s)
+    relay_step_us = to_microseconds(learner.relay_step_s)
     label_bytes = scenario.training.batch_size * LABEL_BYTES
 
     def compute_leg_us(compute_us: int, byte_count: int) -> int:

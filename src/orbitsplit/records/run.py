@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.events import DiskChanged, DiskListed, Row, Transmission
-from orbitsplit.records.files import FORMAT_VERSION, format_version_stem
+from orbitsplit.records.files import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, format_version_stem
 from orbitsplit.records.log import read_rows
 from orbitsplit.records.names import NodeNames
 from orbitsplit.records.watermark import read_watermark
@@ -137,10 +137,10 @@ def load_run(path: str | os.PathLike[str]) -> Run:
     if not info_path.is_file():
         raise InputError(f"{run.path} is not a run directory: {_explain_missing_run(run.path)}")
     format_version = run.info.get("format_version")
-    if format_version != FORMAT_VERSION:
+    if format_version not in READABLE_FORMAT_VERSIONS:
         raise InputError(
             f"{info_path}: format_version is {format_version!r}, but this release of orbitsplit "
-            f"reads only format_version {FORMAT_VERSION}; use the release that wrote the run"
+            f"reads format_version 1 to {FORMAT_VERSION}; use the release that wrote the run"
         )
     for key in ("satellite_count", "relay_count", "sensor_count"):
         if not isinstance(run.info.get(key), int):

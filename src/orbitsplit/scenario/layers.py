@@ -2,7 +2,7 @@
 
 import re
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -26,11 +26,15 @@ _SYNTAX_HINTS = {
 
 @dataclass(frozen=True)
 class KeyAssignment:
-    """One value, and the file or option that set it. None restores the key's default."""
+    """One value, and the file or option that set it. None restores the key's default.
+
+    `layer` is 0 for overrides, variants and the grid, -1 for the file, -2 for its base, and so on.
+    """
 
     source: str
     key: Key
     value: Any
+    layer: int = 0
 
 
 def read_toml(path: Path) -> dict[str, Any]:
@@ -77,7 +81,10 @@ def expand_bases(path: Path, table: dict[str, Any]) -> list[KeyAssignment]:
     chain = [path.resolve()]
     while True:
         settings = {name: value for name, value in table.items() if name != "base"}
-        assignments[:0] = create_assignments(str(path), settings, path.parent)
+        assignments[:0] = [
+            replace(assignment, layer=-len(chain))
+            for assignment in create_assignments(str(path), settings, path.parent)
+        ]
         if "base" not in table:
             return assignments
         base = table["base"]

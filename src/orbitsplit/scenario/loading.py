@@ -1,5 +1,7 @@
 """Builds a validated `Scenario` from files and overrides, and writes it back as TOML."""
 
+import functools
+import math
 import re
 from collections.abc import Sequence
 from pathlib import Path
@@ -8,8 +10,9 @@ import tomli_w
 
 from orbitsplit.errors import InputError
 from orbitsplit.scenario.conversion import convert_scenario
+from orbitsplit.scenario.exclusions import check_effects, list_ignored_keys
 from orbitsplit.scenario.files import check_files
-from orbitsplit.scenario.keys import SettingError, has_prefix
+from orbitsplit.scenario.keys import Key, SettingError, has_prefix
 from orbitsplit.scenario.layers import (
     KeyAssignment,
     apply_assignment,
@@ -56,11 +59,31 @@ def build_scenario(initial: Scenario, assignments: Sequence[KeyAssignment]) -> S
     table = convert_to_toml(table)  # Removes the keys that were reset to their defaults.
     try:
         scenario = convert_scenario(table)
-        check_files(table)
+        check_effects(scenario, functools.partial(_find_layer, assignments))
+        scenario = reset_ignored_keys(scenario)
+        check_files(convert_to_toml(scenario))
         validate_scenario(scenario)
     except SettingError as error:
         raise InputError(f"{_find_sources(error, assignments)}: {error}") from None
     return scenario
+
+
+def reset_ignored_keys(scenario: Scenario) -> Scenario:
+    """Return `scenario` with the default in place of each value that has no effect."""
+    while keys := list_ignored_keys(scenario):
+        table = convert_to_toml(scenario)
+        for key in keys:
+            apply_assignment(table, KeyAssignment("", key, None))
+        scenario = convert_scenario(convert_to_toml(table))
+    return scenario
+
+
+def _list_assignments(assignments: Sequence[KeyAssignment], key: Key) -> list[KeyAssignment]:
+    return [item for item in assignments if has_prefix(key, item.key) or has_prefix(item.key, key)]
+
+
+def _find_layer(assignments: Sequence[KeyAssignment], key: Key) -> float:
+    return max((item.layer for item in _list_assignments(assignments, key)), default=-math.inf)
 
 
 def _find_sources(error: SettingError, assignments: Sequence[KeyAssignment]) -> str:
@@ -69,10 +92,6 @@ def _find_sources(error: SettingError, assignments: Sequence[KeyAssignment]) -> 
     keys += [(*error.key[:-1], name) for name in re.findall(r" (\w+) = ", str(error))]
     sources = []
     for key in keys:
-        sources += [
-            assignment.source
-            for assignment in assignments
-            if has_prefix(key, assignment.key) or has_prefix(assignment.key, key)
-        ][-1:]
+        sources += [assignment.source for assignment in _list_assignments(assignments, key)][-1:]
     sources = sources or [assignment.source for assignment in assignments] or ["scenario"]
     return " and ".join(dict.fromkeys(sources))

@@ -40,6 +40,8 @@ def build_world(scenario: Scenario, cache_directory: Path | None = None) -> Worl
     dataset = load_dataset(scenario)
     partition = build_partition(scenario, dataset, relays, sensors)
     learner = build_learner(scenario, dataset, partition)
+    if scenario.training.sensor_step_s is None:
+        sensors = build_sensors(scenario, relays, learner.sensor_step_s)
     timing = derive_timing(scenario, plan, sensors, relays.count, learner)
     world = World(
         scenario=scenario,

@@ -239,11 +239,8 @@ def _recompute_version(
     parent_file = records.read_version_file(version - 1)
     if parent_file is None or compute_digest(parent_file) != manifest.parent_digest:
         return None  # P1 reports this.
-    total_weight = sum(entry.weight for entry in entries)
     try:
-        version_file, next_state = merger.commit(
-            parent_file, state, merged_sum, total_weight, len(entries), version
-        )
+        version_file, next_state = merger.commit(parent_file, state, merged_sum, entries, version)
     except (JobError, ValueError) as error:
         check.add_violation(f"version {version} cannot be recomputed: {error}")
         return None

@@ -19,6 +19,7 @@ from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.run import Run
 from orbitsplit.records.watermark import read_watermark
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.migration import apply_format_1_defaults
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 from orbitsplit.verify.faults import FaultTimeline
 from orbitsplit.verify.interruptions import Interruptions
@@ -77,6 +78,8 @@ class RunRecords:
         self.facts = _convert_file(run, "run.json", run.info, RunFacts)
         # Not `load_scenario`: the job's input files need not exist where it is verified.
         self.scenario = _convert_file(run, "scenario.toml", run.settings, Scenario)
+        if run.info["format_version"] == 1:
+            self.scenario = apply_format_1_defaults(self.scenario)
         self.pass_window_us = to_microseconds(self.facts.pass_window_s)
         self.slot_us = self.scenario.links.slot_ms * 1000
 

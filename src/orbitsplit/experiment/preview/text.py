@@ -131,6 +131,12 @@ def _list_model(model: dict[str, Any], byte_counts: dict[str, int]) -> _Lines:
             f"{model['front_flops_per_clip'] / 1e6:,.2f} on the sensor, "
             f"{model['back_flops_per_clip'] / 1e6:,.2f} on the relay; kernel: {model['kernel']}",
         ),
+        (
+            "Compute per step",
+            f"{format_duration(model['sensor_step_s'])} on the sensor, "
+            f"{format_duration(model['relay_step_s'])} on the relay",
+        ),
+        ("Server optimiser", model["server_optimizer"]),
         ("BatchNorm", model["batch_norm_policy"]),
         ("Bytes per step", "{step_uplink} up, {step_downlink} down".format_map(sizes)),
         ("Bytes per relay", "{contribution} up, {version} down".format_map(sizes)),

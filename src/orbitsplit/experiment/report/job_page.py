@@ -3,6 +3,8 @@
 import json
 from typing import Any
 
+import msgspec
+
 from orbitsplit.experiment.measures import (
     TIER_LABELS,
     compute_measures,
@@ -24,6 +26,7 @@ from orbitsplit.experiment.report.timeline_entries import list_timeline_entries
 from orbitsplit.experiment.report.verdicts import Verdict, build_job_verdict_table, format_verdict
 from orbitsplit.experiment.report.world_map import plot_map
 from orbitsplit.records.run import Run
+from orbitsplit.scenario.sections.learning import Strategy
 
 MEASURES_FILE_NAME = "measures.json"
 
@@ -49,7 +52,8 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
     if "relays" in measures:
         description = (
             f"{names.sensor_count:,} sensors, {names.relay_count:,} relays and "
-            f"{names.satellite_count:,} satellites."
+            f"{names.satellite_count:,} satellites. Server optimiser: "
+            f"{_describe_optimizer(run)}."
         )
         facts |= {
             "Pass window": format_number(run.info["pass_window_s"], "{:,.0f} s"),
@@ -81,6 +85,10 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
             "Provenance": json.dumps(run.info.get("provenance"), indent=2, ensure_ascii=False),
         },
     )
+
+
+def _describe_optimizer(run: Run) -> str:
+    return msgspec.convert(run.settings["strategy"], Strategy).describe_optimizer()
 
 
 def _plot_charts(run: Run, metrics: list[dict[str, Any]], measures: dict[str, Any]) -> list[Chart]:

@@ -160,8 +160,7 @@ class Ledger:
             self._blobs[parent.digest],
             self._blobs[self._state_digest],
             self._sum,
-            sum(entry.weight for entry in manifest),
-            len(manifest),
+            manifest,
             parent.number + 1,
         )
         self._state_digest = self._add_blob(state)

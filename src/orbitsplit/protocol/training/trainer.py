@@ -139,7 +139,7 @@ class Trainer:
             for sensor, (message, buffer) in received.items()
             if isinstance(message, Activations)
         ]
-        compute_us = to_microseconds(self._training.relay_step_s)
+        compute_us = to_microseconds(self._environment.learner.relay_step_s)
         tags = [message.tag for message, _ in received.values()]
         for tag, gradient in zip(tags, current.back.step(batches), strict=True):
             current.step_counts[tag.sensor] = current.step + 1

@@ -1,5 +1,6 @@
 """The `[model]`, `[training]` and `[strategy]` tables."""
 
+import math
 from typing import Annotated, Literal
 
 from msgspec import Meta
@@ -8,6 +9,11 @@ from orbitsplit.scenario.sections.base import Section
 
 LayerWidth = Annotated[int, Meta(ge=1, le=65536)]
 DecayRate = Annotated[float, Meta(ge=0, lt=1)]
+
+MAX_STEP_S = 1e6
+BASE_FIXED_POINT_BITS = 20
+MAX_FIXED_POINT_BITS = 100
+NORMALIZING_OPTIMIZERS = ("adaptive", "fedmuon")
 
 
 class Model(Section):
@@ -89,14 +95,32 @@ class Training(Section):
     update_bits: Annotated[
         Literal[8, 32], Meta(description="Bits per value of a contribution.")
     ] = 32
+    fixed_point_bits: Annotated[
+        Annotated[int, Meta(ge=0, le=MAX_FIXED_POINT_BITS)] | None,
+        Meta(
+            description="Fractional bits of a trained weight's change in a contribution. Absent: 20, plus one for each halving of `learning_rate` x `steps_per_round` below 0.1."
+        ),
+    ] = None
     sensor_step_s: Annotated[
-        float,
-        Meta(ge=0, le=1e6, description="Simulated compute time of a sensor's step."),
-    ] = 4.0
+        Annotated[float, Meta(ge=0, le=MAX_STEP_S)] | None,
+        Meta(
+            description="Simulated compute time of a sensor's step. Absent: the front's arithmetic for one batch, at `sensor_mflop_s`."
+        ),
+    ] = None
     relay_step_s: Annotated[
+        Annotated[float, Meta(ge=0, le=MAX_STEP_S)] | None,
+        Meta(
+            description="Simulated compute time of a relay's step. Absent: the back's arithmetic for `sensors_per_round` batches, at `relay_mflop_s`."
+        ),
+    ] = None
+    sensor_mflop_s: Annotated[
         float,
-        Meta(ge=0, le=1e6, description="Simulated compute time of a relay's step."),
-    ] = 1.0
+        Meta(ge=1e-6, description="A sensor's speed. The default model and cut take 4 s a step."),
+    ] = 1.179648
+    relay_mflop_s: Annotated[
+        float,
+        Meta(ge=1e-6, description="A relay's speed. The default model and cut take 1 s a step."),
+    ] = 1147.20768
     selector_factory: Annotated[
         str | None,
         Meta(
@@ -108,35 +132,41 @@ class Training(Section):
         if self.optimizer == "adam" and self.momentum:
             raise ValueError(f"momentum = {self.momentum} requires optimizer = 'sgd', not 'adam'")
 
+    def get_fixed_point_bits(self) -> int:
+        """Return `fixed_point_bits`, or one more than 20 for each halving of a round's change."""
+        if self.fixed_point_bits is not None:
+            return self.fixed_point_bits
+        _, exponent = math.frexp(min(0.1 / (self.learning_rate * self.steps_per_round), 1e300))
+        return min(BASE_FIXED_POINT_BITS + max(exponent - 1, 0), MAX_FIXED_POINT_BITS)
+
 
 class Strategy(Section):
     """How contributions are weighted and how their mean becomes the next version."""
 
     optimizer: Annotated[
-        Literal["fedmuon", "fedadam", "fedavgm", "fedavg"],
+        Literal["adaptive", "fedmuon", "fedadam", "fedavgm", "fedavg"],
         Meta(
-            description="The server optimiser. `fedmuon` orthogonalises the momentum of each weight matrix."
+            description="The server optimiser. `adaptive` and `fedmuon` normalise their step, so its size does not follow `training.learning_rate`. The others are the published algorithms."
         ),
-    ] = "fedmuon"
+    ] = "adaptive"
     learning_rate: Annotated[
         Annotated[float, Meta(gt=0, le=1e6)] | None,
         Meta(
-            description="Server learning rate. Absent: 0.015 for `fedmuon`, 0.005 for `fedadam`, otherwise 1."
+            description="Server learning rate. Absent: 0.015 for `adaptive` and `fedmuon`, 0.005 for `fedadam`, otherwise 1."
         ),
     ] = None
     momentum: Annotated[
         DecayRate | None,
         Meta(
-            description="Decay rate of the first moment. Absent: 0.5 for `fedmuon`, otherwise 0.9. `fedavg` has none."
+            description="Decay rate of the first moment. Absent: 0.5 for `adaptive` and `fedmuon`, otherwise 0.9. `fedavg` has none."
         ),
     ] = None
     decay_versions: Annotated[
-        float,
+        Annotated[float, Meta(gt=0)] | None,
         Meta(
-            gt=0,
-            description="After v versions, `fedmuon` divides its learning rate by 1 + v / `decay_versions`.",
+            description="After v versions, `adaptive` and `fedmuon` divide their learning rate by 1 + v / `decay_versions`. Absent: 2.",
         ),
-    ] = 2.0
+    ] = None
     weighting: Annotated[
         Literal["clips", "equal"],
         Meta(description="A contribution's weight is proportional to its clip count, or constant."),
@@ -149,17 +179,46 @@ class Strategy(Section):
             description="Weights are multiplied by (1 + staleness) ^ -exponent.",
         ),
     ] = 0.0
+    staleness_scales_step: Annotated[
+        bool,
+        Meta(
+            description="The step is multiplied by the mean of those factors. `false`: they only weight a version's contributions against each other."
+        ),
+    ] = True
     logit_adjustment: Annotated[
+        Annotated[float, Meta(ge=0, le=100)] | None,
+        Meta(
+            description="This multiple of the logarithm of the batch's label frequencies is added to the logits in training. Absent: 1 for `adaptive` and `fedmuon`, otherwise 0, which disables it.",
+        ),
+    ] = None
+    logit_smoothing: Annotated[
         float,
         Meta(
             ge=0,
             le=100,
-            description="This multiple of the logarithm of the batch's label frequencies is added to the logits in training. 0 disables it.",
+            description="This over the class count is added to each of those frequencies. With 0, a batch of one class has no gradient.",
         ),
-    ] = 1.0
+    ] = 0.1
     factory: Annotated[
         str | None,
         Meta(
             description="`module:function` or `file.py:function`, returning a merge strategy that replaces `optimizer`."
         ),
     ] = None
+
+    def is_step_normalized(self) -> bool:
+        return self.factory is None and self.optimizer in NORMALIZING_OPTIMIZERS
+
+    def get_logit_adjustment(self) -> float:
+        if self.logit_adjustment is None:
+            return 1.0 if self.is_step_normalized() else 0.0
+        return self.logit_adjustment
+
+    def describe_optimizer(self) -> str:
+        """Return the server optimiser's name and properties, for `plan` and the report."""
+        parts = [self.factory or self.optimizer]
+        if self.is_step_normalized():
+            parts.append("normalises its step, whose size does not follow training.learning_rate")
+        strength = self.get_logit_adjustment()
+        parts.append(f"logit adjustment {strength:g}" if strength else "no logit adjustment")
+        return "; ".join(parts)

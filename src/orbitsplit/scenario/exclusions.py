@@ -1,0 +1,239 @@
+"""The combinations in which a key has no effect, and what happens to a value that is set anyway.
+
+A default value is always accepted, because a resolved scenario lists every key.
+"""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from orbitsplit.scenario.keys import Key, create_value_error, format_key, format_value, parse_key
+from orbitsplit.scenario.schema import Scenario, convert_to_toml
+from orbitsplit.scenario.sections.world import DEFAULT_REGIONS
+
+_WALKER_KEYS = "phasing altitude_km inclination_deg first_node_longitude_deg"
+_RELAY_RATE_KEYS = ("sensor_kbit_s", "relay_uplink_kbit_s", "relay_downlink_kbit_s")
+
+
+@dataclass(frozen=True)
+class Exclusion:
+    """The keys `names` of `table` have no effect, because of the values of `causes`.
+
+    `names` and `causes` are separated by spaces; a cause without a dot is a key of `table`. An
+    `is_inactive` key is not contradicted: it describes something that the job has none of.
+    """
+
+    table: str
+    names: str
+    causes: str
+    is_inactive: bool = False
+
+    def list_keys(self) -> list[Key]:
+        return [parse_key(f"{self.table}.{name}".lstrip(".")) for name in self.names.split()]
+
+    def list_causes(self) -> list[Key]:
+        return [
+            parse_key(cause if "." in cause else f"{self.table}.{cause}")
+            for cause in self.causes.split()
+        ]
+
+
+def check_effects(scenario: Scenario, get_layer: Callable[[Key], float]) -> None:
+    """Raise SettingError for a value without effect, unless a later layer has superseded it.
+
+    An inactive key is also accepted in the same layer as its cause.
+    """
+    superseded = []
+    errors: dict[Key, list[Key]] = {}
+    for exclusion in _list_exclusions(scenario):
+        for key in exclusion.list_keys():
+            if _is_default(scenario, key):
+                continue
+            causes = exclusion.list_causes()
+            layer, cause_layer = get_layer(key), max(map(get_layer, causes))
+            if layer < cause_layer and not exclusion.is_inactive:
+                superseded.append(key)
+            elif layer > cause_layer or not exclusion.is_inactive:
+                errors.setdefault(key, causes)
+    for key, causes in errors.items():
+        if key not in superseded:
+            reason = " and ".join(_describe_setting(scenario, cause) for cause in causes)
+            value = convert_to_toml(_get_value(scenario, key))
+            raise create_value_error(key, value, f"has no effect with {reason}; remove it")
+
+
+def list_ignored_keys(scenario: Scenario) -> list[Key]:
+    """Return the keys with a value that has no effect, except inactive ones."""
+    return [
+        key
+        for exclusion in _list_exclusions(scenario)
+        for key in exclusion.list_keys()
+        if not exclusion.is_inactive and not _is_default(scenario, key)
+    ]
+
+
+def _get_value(scenario: Scenario, key: Key) -> Any:
+    value: Any = scenario
+    for part in key:
+        value = value[part] if isinstance(part, int) else getattr(value, part)
+    return value
+
+
+def _is_default(scenario: Scenario, key: Key) -> bool:
+    section, name = _get_value(scenario, key[:-1]), str(key[-1])
+    return bool(getattr(section, name) == getattr(type(section)(), name))
+
+
+def _describe_setting(scenario: Scenario, key: Key) -> str:
+    value = convert_to_toml(_get_value(scenario, key))
+    return f"{format_key(key)} {'absent' if value is None else f'= {format_value(value)}'}"
+
+
+def _list_names(section: msgspec.Struct, *kept_names: str) -> str:
+    return " ".join(name for name in section.__struct_fields__ if name not in kept_names)
+
+
+def _list_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    yield from _list_learning_exclusions(scenario)
+    yield from _list_data_exclusions(scenario)
+    yield from _list_fleet_exclusions(scenario)
+    yield from _list_link_exclusions(scenario)
+    yield from _list_control_exclusions(scenario)
+    if scenario.training.scheme == "central":
+        yield from _list_central_exclusions(scenario)
+
+
+def _list_learning_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    model, training, strategy = scenario.model, scenario.training, scenario.strategy
+    if model.factory is not None:
+        yield Exclusion("model", "conv_channels hidden_units initialization", "factory")
+    if model.initial_weights_path is not None:
+        yield Exclusion("model", "initialization", "initial_weights_path")
+    if training.sensor_step_s is not None:
+        yield Exclusion("training", "sensor_mflop_s", "sensor_step_s")
+    if training.relay_step_s is not None:
+        yield Exclusion("training", "relay_mflop_s", "relay_step_s")
+    if training.steps_per_round == 1 and training.scheme in ("merged", "splitfed_v1"):
+        # The optimiser's state and the distance from the base version are 0 at the first step.
+        yield Exclusion("training", "momentum proximal_coefficient", "steps_per_round", True)
+    if strategy.factory is not None:
+        yield Exclusion("strategy", "optimizer learning_rate momentum decay_versions", "factory")
+    elif not strategy.is_step_normalized():
+        yield Exclusion("strategy", "decay_versions", "optimizer")
+    if strategy.optimizer == "fedavg":
+        yield Exclusion("strategy", "momentum", "optimizer")
+    if not strategy.get_logit_adjustment():
+        yield Exclusion("strategy", "logit_smoothing", "logit_adjustment optimizer factory", True)
+    if not strategy.staleness_exponent:
+        yield Exclusion("strategy", "staleness_scales_step", "staleness_exponent", True)
+    if scenario.round.max_staleness_versions == 0:
+        yield Exclusion("strategy", "staleness_exponent", "round.max_staleness_versions", True)
+
+
+def _list_data_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    data = scenario.data
+    species_keys = "species_per_relay species_per_sensor"
+    dirichlet_keys = "dirichlet_alpha dirichlet_level"
+    if data.path is not None:
+        yield Exclusion("data.synthetic", _list_names(data.synthetic), "data.path")
+    if data.partition_path is not None:
+        names = "partition zipf_exponent clips_per_sensor replacement"
+        yield Exclusion("data", f"{names} {species_keys} {dirichlet_keys}", "partition_path")
+        for index in range(len(scenario.fleet.regions)):
+            yield Exclusion(f"fleet.regions.{index}", "exclusive_species", "data.partition_path")
+    if data.partition != "species":
+        yield Exclusion("data", species_keys, "partition")
+    if data.partition != "dirichlet":
+        yield Exclusion("data", dirichlet_keys, "partition")
+
+
+def _list_fleet_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    fleet, sensors, mobility = scenario.fleet, scenario.sensors, scenario.mobility
+    for index, region in enumerate(fleet.regions):
+        table = f"fleet.regions.{index}"
+        if region.motion != "balloon":
+            yield Exclusion(table, "drift_speed_m_s drift_heading_deg", "motion")
+        if region.motion != "drone":
+            yield Exclusion(table, "flight_s landed_s", "motion")
+        if fleet.relays_path is not None and fleet.regions != DEFAULT_REGIONS:
+            names = "latitude_deg longitude_deg radius_km relay_count"
+            yield Exclusion(table, names, "fleet.relays_path", True)
+    for name in ("sensors_per_relay", *_RELAY_RATE_KEYS):
+        if fleet.relays_path is None and all(getattr(item, name) for item in fleet.regions):
+            causes = " ".join(f"fleet.regions.{i}.{name}" for i in range(len(fleet.regions)))
+            yield Exclusion("links" if name in _RELAY_RATE_KEYS else "fleet", name, causes, True)
+    if sensors.awake_fraction == 1 and sensors.path is None:
+        yield Exclusion("sensors", "duty_period_s", "awake_fraction", True)
+    if scenario.training.sensor_step_s == 0:
+        yield Exclusion("sensors", "step_time_sigma", "training.sensor_step_s", True)
+    has_move_fault = any(fault.kind == "move" for fault in scenario.faults)
+    neighbor_key = "" if has_move_fault else "neighbor_count"
+    if mobility.trace_path is not None:
+        yield Exclusion("mobility", f"mean_dwell_s {neighbor_key}", "trace_path")
+        if mobility.mobile_fraction:
+            yield Exclusion("mobility", "mobile_fraction", "trace_path")
+    elif not mobility.mobile_fraction:
+        names = "" if has_move_fault else "unannounced_fraction"
+        yield Exclusion("mobility", f"mean_dwell_s {neighbor_key} {names}", "mobile_fraction", True)
+    if not mobility.unannounced_fraction:
+        yield Exclusion("mobility", "association_timeout_s", "unannounced_fraction", True)
+
+
+def _list_link_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    constellation, links = scenario.constellation, scenario.links
+    if constellation.kind != "contact_plan":
+        yield Exclusion("constellation", "format relay_nodes", "kind")
+    if constellation.kind != "tle":
+        yield Exclusion("constellation", "max_element_age_days", "kind")
+    has_plane_target = any("plane:" in name for fault in scenario.faults for name in fault.targets)
+    if constellation.path is not None and not has_plane_target:
+        yield Exclusion("constellation", "plane_count", "kind", True)
+    if constellation.kind == "tle":
+        yield Exclusion("constellation", f"satellite_count {_WALKER_KEYS}", "kind")
+    if constellation.kind == "contact_plan":
+        yield Exclusion("constellation", f"min_elevation_deg min_pass_s {_WALKER_KEYS}", "kind")
+        yield Exclusion("links", "crosslink_range_km crosslink_topology", "constellation.kind")
+        if constellation.relay_nodes:
+            yield Exclusion("constellation", "satellite_count", "relay_nodes", True)
+    for index, impairment in enumerate(links.impairments):
+        if not impairment.late_fraction:
+            yield Exclusion(f"links.impairments.{index}", "late_delay_s", "late_fraction", True)
+
+
+def _list_control_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    if scenario.admission.factory is not None:
+        yield Exclusion("admission", "policy", "factory")
+    if not scenario.stop.target_macro_recall:
+        yield Exclusion("stop", "min_class_recall", "target_macro_recall")
+    if not scenario.stop.min_class_recall:
+        yield Exclusion(
+            "stop", "class_recall_versions", "min_class_recall target_macro_recall", True
+        )
+
+
+def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    """The constellation, the links and the round's duration still set the time axis."""
+    ignored_names = {
+        "": "faults",
+        "training": "proximal_coefficient activation_bits update_bits fixed_point_bits "
+        "selector_factory",
+        "strategy": _list_names(scenario.strategy, "logit_adjustment", "logit_smoothing"),
+        "round": "step_timeout_s handoff successor_factory",
+        "admission": _list_names(scenario.admission),
+        "record": "payloads",
+    }
+    inactive_names = {
+        "model": "cut",
+        "training": "sensor_step_s relay_step_s sensor_mflop_s relay_mflop_s",
+        "round": "max_staleness_versions",
+        "sensors": _list_names(scenario.sensors),
+        "mobility": _list_names(scenario.mobility),
+        "links": _list_names(scenario.links),
+        "energy": _list_names(scenario.energy),
+    }
+    for table, names in ignored_names.items():
+        yield Exclusion(table, names, "training.scheme")
+    for table, names in inactive_names.items():
+        yield Exclusion(table, names, "training.scheme", True)
