@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.run import Run
 from orbitsplit.scenario import (
     Scenario,
     format_scenario,
@@ -19,6 +20,7 @@ from orbitsplit.scenario import (
 )
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.keys import SettingError
+from orbitsplit.scenario.migration import apply_format_1_defaults
 
 MAX_LISTED_DIFFERENCE_COUNT = 5
 
@@ -59,11 +61,23 @@ def describe_inputs(scenario: Scenario) -> dict[str, str]:
     }
 
 
-def add_new_defaults(recorded: Mapping[str, str], scenario_path: Path) -> dict[str, str]:
-    """Return `recorded`, with the defaults of keys that the release that wrote it did not have."""
-    with contextlib.suppress(OSError, tomllib.TOMLDecodeError, SettingError):
-        scenario = convert_scenario(tomllib.loads(scenario_path.read_text("utf-8")))
-        return _describe_settings(scenario) | dict(recorded)
+def is_format_1_run(directory: Path) -> bool:
+    """Return whether `directory` holds a job that must continue with the defaults of format 1."""
+    with contextlib.suppress(InputError):
+        return Run(directory).info.get("format_version") == 1
+    with contextlib.suppress(InputError, KeyError):  # The job ended before it wrote run.json.
+        return "logit_smoothing" not in Run(directory).settings["strategy"]
+    return False
+
+
+def migrate_inputs(recorded: Mapping[str, str], directory: Path) -> dict[str, str]:
+    """Return the `recorded` inputs of the job in `directory`, as this release describes them."""
+    with contextlib.suppress(InputError, SettingError):
+        scenario = convert_scenario(Run(directory).settings)
+        if not is_format_1_run(directory):
+            return _describe_settings(scenario) | dict(recorded)
+        digests = {key: value for key, value in recorded.items() if key.startswith("sha256(")}
+        return _describe_settings(apply_format_1_defaults(scenario)) | digests
     return dict(recorded)
 
 

@@ -11,13 +11,12 @@ from typing import TYPE_CHECKING, Any
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import MAX_PROCESS_COUNT
 from orbitsplit.experiment.executor import Executor, Task
-from orbitsplit.experiment.inputs import add_new_defaults, require_same_inputs
+from orbitsplit.experiment.inputs import is_format_1_run, migrate_inputs, require_same_inputs
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import (
     CLUSTER_ID_FILE_NAME,
     INPUTS_FILE_NAME,
     PLAN_FILE_NAME,
-    SCENARIO_FILE_NAME,
     open_output_directory,
     read_json,
     write_scenario,
@@ -31,6 +30,7 @@ from orbitsplit.experiment.scheduler import (
 )
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Overrides, Scenario, apply_overrides, load_scenario
+from orbitsplit.scenario.migration import apply_format_1_defaults
 
 if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
@@ -67,6 +67,8 @@ def run_job(
     scenario = _resolve_scenario(scenario, overrides)
     check_process_limit(process_limit)
     directory = Path(output_directory).absolute()
+    if is_format_1_run(directory):
+        scenario = apply_format_1_defaults(scenario)
     marker_name = INPUTS_FILE_NAME if resume else None
     is_run = (directory / INPUTS_FILE_NAME).exists()
     hint = "; use --resume to continue its run" if is_run else "; it is not a run directory"
@@ -77,7 +79,7 @@ def run_job(
         job = ScheduledJob(directory.name, scenario, directory)
         if (directory / INPUTS_FILE_NAME).exists():
             recorded_inputs = read_json(directory / INPUTS_FILE_NAME, dict[str, str])
-            recorded_inputs = add_new_defaults(recorded_inputs, directory / SCENARIO_FILE_NAME)
+            recorded_inputs = migrate_inputs(recorded_inputs, directory)
             require_same_inputs(recorded_inputs, job.inputs, str(directory))
         if cluster is None and (directory / CLUSTER_ID_FILE_NAME).exists():
             raise InputError(

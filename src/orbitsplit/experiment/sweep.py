@@ -11,11 +11,10 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import count_step_clips
 from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.experiment.inputs import add_new_defaults, require_same_inputs
+from orbitsplit.experiment.inputs import is_format_1_run, migrate_inputs, require_same_inputs
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
 from orbitsplit.experiment.output_directory import (
     INPUTS_FILE_NAME,
-    SCENARIO_FILE_NAME,
     SWEEP_FILE_NAME,
     open_output_directory,
     read_json,
@@ -24,6 +23,7 @@ from orbitsplit.experiment.output_directory import (
 )
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
 from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
+from orbitsplit.scenario.migration import apply_format_1_defaults
 from orbitsplit.tables.writer import write_table
 
 if TYPE_CHECKING:
@@ -90,14 +90,15 @@ def run_sweep(
         sweep, overrides = load_sweep(Path(sweep), overrides), ()
     check_process_limit(process_limit)
     directory = Path(output_directory).absolute()
-    jobs = [
-        ScheduledJob(
-            job.name,
-            apply_overrides(job.scenario, overrides) if overrides else job.scenario,
-            directory / "jobs" / job.name,
-            job.settings,
-        )
+    scenarios = [
+        apply_overrides(job.scenario, overrides) if overrides else job.scenario
         for job in sweep.jobs
+    ]
+    if any(is_format_1_run(directory / "jobs" / job.name) for job in sweep.jobs):
+        scenarios = [apply_format_1_defaults(scenario) for scenario in scenarios]
+    jobs = [
+        ScheduledJob(job.name, scenario, directory / "jobs" / job.name, job.settings)
+        for job, scenario in zip(sweep.jobs, scenarios, strict=True)
     ]
     table = _ResultTable(directory / "results.csv", progress_callback)
     with (
@@ -196,7 +197,7 @@ def _require_compatible_sweep(
         if job.state != "pending":
             inputs = read_json(job.directory / INPUTS_FILE_NAME, dict[str, str])
             require_same_inputs(
-                add_new_defaults(inputs, job.directory / SCENARIO_FILE_NAME),
+                migrate_inputs(inputs, job.directory),
                 current.jobs[job.name].inputs,
                 f"job {job.name} of {directory}",
                 f"Restore them, delete jobs/{job.name} to run that job again, "

@@ -1,11 +1,7 @@
 """The settings with which a run of format 1 is verified and resumed as it was started."""
 
-from pathlib import Path
-
 from msgspec.structs import replace
 
-from orbitsplit.scenario.conversion import convert_scenario
-from orbitsplit.scenario.layers import read_toml
 from orbitsplit.scenario.loading import reset_ignored_keys
 from orbitsplit.scenario.schema import Scenario
 from orbitsplit.scenario.sections.learning import BASE_FIXED_POINT_BITS
@@ -29,8 +25,3 @@ def apply_format_1_defaults(scenario: Scenario) -> Scenario:
         logit_smoothing=0.0,
     )
     return reset_ignored_keys(replace(scenario, training=training, strategy=strategy))
-
-
-def load_format_1_scenario(path: Path) -> Scenario:
-    """Return the resolved scenario of a run of format 1. Its input files need not exist."""
-    return apply_format_1_defaults(convert_scenario(read_toml(path)))
