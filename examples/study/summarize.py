@@ -23,10 +23,10 @@ COLUMNS = {
 
 
 def measure_job(directory: Path) -> list[float]:
-    """Return the values of `COLUMNS`, up to the target version or else the last one."""
+    """Return the values of `COLUMNS`, up to the version at which the job stopped."""
     run = orbitsplit.load_run(directory)
     measures = compute_measures(run)
-    version = measures["target_version"] or len(run.manifests) - 1
+    version = run.final_version
     ridges = run.settings["fleet"]["regions"][1]
     entries = [
         (manifest["version"], entry)

@@ -129,7 +129,7 @@ def test_floor_on_the_worst_species_postpones_the_target(run_tiny):
 def test_time_limit_ends_training(run_tiny):
     run = run_tiny("run", "stop.max_time_s=1000", "stop.max_versions=50")
     assert run.summary["reason"] == "max_time"
-    assert run.summary["version_count"] == 3  # The open round is committed during the drain.
+    assert (run.summary["version_count"], run.summary["drain_version_count"]) == (2, 1)
 
 
 def test_job_continues_from_saved_weights(run_tiny, reference_run):

@@ -52,8 +52,8 @@ def test_job_that_has_just_started(run):
 
 
 def test_metrics_omit_an_incomplete_line(run):
-    (run.path / "metrics.csv").write_text("version,accuracy,loss\n0,0.25,\n1,0.")
-    assert run.metrics == [{"version": 0, "accuracy": 0.25, "loss": None}]
+    (run.path / "metrics.csv").write_text("version,accuracy,loss,is_drain\n0,0.25,,0\n1,0.")
+    assert run.metrics == [{"version": 0, "accuracy": 0.25, "loss": None, "is_drain": 0}]
 
 
 def test_load_version(run):

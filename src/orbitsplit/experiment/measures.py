@@ -1,5 +1,7 @@
 """The measures that papers report, computed from a run directory. See docs/reports.md."""
 
+import bisect
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 from operator import attrgetter
@@ -32,8 +34,9 @@ _RowsByType = Mapping[type, list[Any]]
 def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict[str, Any]:
     """Return the content of `measures.json`.
 
-    Outcomes and commit gaps are those that the checker counted. `verdict` is the run's
-    `Verdict.to_dict()`; without it, the saved one is used if current, or else the run is verified.
+    Costs and shares are counted until training stopped. Outcomes, takeovers and commit gaps include
+    the drain. `verdict` is the run's `Verdict.to_dict()`; without it, the saved one is used if
+    current, or else the run is verified.
     """
     summary, metrics = run.summary or {}, run.metrics
     measures: dict[str, Any] = {
@@ -46,16 +49,19 @@ def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict
     rows: defaultdict[type, list[Any]] = defaultdict(list)
     for row in run.read_history():
         rows[type(row)].append(row)
-    end_s = get_end_time_s(run)
-    measures |= _measure_traffic(run, rows[events.TrainingFinished], metrics)
-    relays = _measure_relays(run, rows, to_microseconds(end_s))
+    stop_s = run.read_stop_time_s() or get_end_time_s(run)
+    stop_us = to_microseconds(stop_s)
+    manifests = run.manifests[: len(run.training_metrics)]
+    steps = [row for row in rows[events.StepSent] if row.time_us <= stop_us]
+    measures |= _measure_traffic(run, rows[events.TrainingFinished], metrics, stop_us)
+    relays = _measure_relays(run, rows, manifests, stop_us)
     return measures | {
-        "staleness": _measure_staleness(run.manifests),
+        "staleness": _measure_staleness(manifests),
         "contributions": _measure_contributions(rows, checked["P5"]),
         "steps": _measure_steps(rows),
         "commit_gaps": checked["P4"],
         "takeovers": list_takeovers(sorted(run.read_events(), key=attrgetter("time_us"))),
-        "sensor_energy": _estimate_energy(run, rows[events.StepSent], measures["bytes"], end_s),
+        "sensor_energy": _estimate_energy(run, steps, measures["bytes"], stop_s),
         "regions": _summarize_regions(relays, run.info["region_names"]),
         "relays": relays,
     }
@@ -64,8 +70,20 @@ def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict
 def get_end_time_s(run: Run) -> float:
     """Return the job's last simulated time, also if it is live or was interrupted."""
     times_s = [(run.summary or {}).get("simulated_time_s"), (run.status or {}).get("time_s")]
-    times_s += [manifest["time_s"] for manifest in run.manifests[-1:]]
+    times_s += run.read_commit_times_s().values()
     return float(max(time_s or 0 for time_s in times_s))
+
+
+def count_uploaded_bytes(run: Run, times_s: list[float]) -> list[int]:
+    """Return the bytes that sensors and relays had uploaded at each of the ascending `times_s`."""
+    times_us = [to_microseconds(time_s) for time_s in times_s]
+    byte_counts = [0] * (len(times_us) + 1)
+    for row in run.read_relay_history():
+        if isinstance(row, events.TrainingFinished):
+            byte_counts[bisect.bisect_left(times_us, row.time_us)] += row.received_byte_count
+        elif isinstance(row, events.UploadSent):
+            byte_counts[bisect.bisect_left(times_us, row.time_us)] += row.byte_count
+    return list(itertools.accumulate(byte_counts[:-1]))
 
 
 def list_class_recalls(metric_row: Mapping[str, Any]) -> dict[int, float]:
@@ -105,9 +123,9 @@ def list_takeovers(event_rows: list[events.Row]) -> list[dict[str, Any]]:
 
 
 def _measure_traffic(
-    run: Run, trainings: list[events.TrainingFinished], metrics: list[dict[str, Any]]
+    run: Run, trainings: list[events.TrainingFinished], metrics: list[dict[str, Any]], stop_us: int
 ) -> dict[str, Any]:
-    """Return the bytes of each tier: in total, by kind, and up to each version's commit."""
+    """Return the bytes of each tier until `stop_us`: in total, by kind, and up to each version's commit."""
     transfers: defaultdict[tuple[str, str], list[float]] = defaultdict(list)  # end, bytes, end...
     for training in trainings:
         transfers["sensor_uplink", "step"] += training.time_us, training.received_byte_count
@@ -124,7 +142,7 @@ def _measure_traffic(
     cumulative = {tier: np.zeros(len(metrics) + 1) for tier in TIER_LABELS}
     for (tier, kind), values in sorted(transfers.items()):
         ends_us, byte_counts = np.array(values, dtype=float).reshape(-1, 2).T
-        by_kind[tier][kind] = round(byte_counts.sum())
+        by_kind[tier][kind] = round(byte_counts[ends_us <= stop_us].sum())
         rounds = np.searchsorted(commits_us, ends_us)
         cumulative[tier] += np.bincount(rounds, byte_counts, len(metrics) + 1).cumsum()
     return {
@@ -177,19 +195,22 @@ def _measure_steps(rows: _RowsByType) -> dict[str, Any]:
     }
 
 
-def _measure_relays(run: Run, rows: _RowsByType, end_us: int) -> list[dict[str, Any]]:
+def _measure_relays(
+    run: Run, rows: _RowsByType, manifests: list[dict[str, Any]], end_us: int
+) -> list[dict[str, Any]]:
     info, relay_count = run.info, run.names.relay_count
     inclusion_counts, weights = [0] * relay_count, [0] * relay_count
     versions, times_us = [], []
-    for manifest in run.manifests:
+    commit_times_s = run.read_commit_times_s()
+    for manifest in manifests:
         for entry in manifest["contributions"]:
             relay, _ = parse_contribution_id(entry["id"])
             if relay < relay_count:
                 inclusion_counts[relay] += 1
                 weights[relay] += entry["weight"]
                 versions.append((relay, manifest["version"]))
-                times_us.append((relay, to_microseconds(manifest["time_s"])))
-    latest_version = run.manifests[-1]["version"] if run.manifests else 0
+                times_us.append((relay, to_microseconds(commit_times_s[manifest["version"]])))
+    latest_version = manifests[-1]["version"] if manifests else 0
     version_waits = compute_inclusion_waits(versions, relay_count, latest_version)
     waits_us = compute_inclusion_waits(times_us, relay_count, end_us - 1)
 

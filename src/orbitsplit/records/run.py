@@ -5,17 +5,25 @@ import io
 import json
 import os
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
-from orbitsplit.records.events import DiskChanged, DiskListed, Row, Transmission
+from orbitsplit.records.events import (
+    DiskChanged,
+    DiskListed,
+    ReaderAdopted,
+    Row,
+    TrainingStopped,
+    Transmission,
+)
 from orbitsplit.records.files import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, format_version_stem
 from orbitsplit.records.log import read_rows
 from orbitsplit.records.names import NodeNames
 from orbitsplit.records.watermark import read_watermark
+from orbitsplit.units import to_seconds
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -68,6 +76,17 @@ class Run:
             return None
 
     @property
+    def training_metrics(self) -> list[dict[str, Any]]:
+        """The rows of `metrics.csv` up to the version at which training stopped."""
+        return [row for row in self.metrics if not row["is_drain"]]
+
+    @property
+    def final_version(self) -> int | None:
+        """The version that the job's results describe; while it trains, the last one evaluated."""
+        metrics = self.training_metrics
+        return metrics[-1]["version"] if metrics else None
+
+    @property
     def metrics(self) -> list[dict[str, Any]]:
         """The complete rows of `metrics.csv`. Numbers are converted, and blank cells are None."""
         path = self.path / "metrics.csv"
@@ -79,7 +98,12 @@ class Run:
             rows = list(csv.DictReader(io.StringIO(complete_lines)))
         except (OSError, ValueError, csv.Error) as error:
             raise InputError(f"{path}: {error}") from error
-        return [{key: _parse_cell(cell) for key, cell in row.items()} for row in rows]
+        rows = [{key: _parse_cell(cell) for key, cell in row.items()} for row in rows]
+        if rows and "is_drain" not in rows[0]:  # format 1
+            stop, target_version = self.settings["stop"], (self.summary or {}).get("target_version")
+            for row in rows:
+                row["is_drain"] = int(is_drain_version(row, stop, target_version))
+        return rows
 
     @cached_property
     def manifests(self) -> list[dict[str, Any]]:
@@ -93,6 +117,30 @@ class Run:
     def read_history(self) -> Iterator[Row]:
         """Yield the clients' rows, file by file. Each client's rows are in the order written."""
         return self._read_logs("history/*.log")
+
+    def read_relay_history(self) -> Iterator[Row]:
+        """Yield the relays' rows alone, which are a small part of the history."""
+        return self._read_logs("history/relay*.log")
+
+    def read_commit_times_s(self) -> dict[int, float]:
+        """Return the time at which a client first saw each version, by version.
+
+        The reader sees a version before any relay. If an interruption has lost its row, the time
+        at which the round closed is the closest that is recorded.
+        """
+        times_s: dict[int, float] = {}
+        for row in self._read_logs("history/reader.log"):
+            if isinstance(row, ReaderAdopted):
+                times_s.setdefault(row.version, to_seconds(row.time_us))
+        return {
+            manifest["version"]: times_s.get(manifest["version"], manifest["time_s"])
+            for manifest in self.manifests
+        }
+
+    def read_stop_time_s(self) -> float | None:
+        """Return the time at which training stopped and the drain began, if it has."""
+        rows = [row for row in self.read_events() if isinstance(row, TrainingStopped)]
+        return to_seconds(rows[-1].time_us) if rows else None
 
     def read_transmissions(self) -> Iterator[Transmission]:
         """Yield the link model's rows, file by file."""
@@ -128,6 +176,16 @@ class Run:
         for path in sorted(self.path.glob(pattern)):
             name = str(path.relative_to(self.path))
             yield from read_rows(path, watermark.byte_counts.get(name, 0) if watermark else None)
+
+
+def is_drain_version(
+    metric_row: Mapping[str, Any], stop: Mapping[str, Any], target_version: int | None
+) -> bool:
+    """Return whether the row's version follows `target_version` or exceeds a limit of `[stop]`."""
+    version, max_time_s = metric_row["version"], stop.get("max_time_s")
+    if version > (stop["max_versions"] if target_version is None else target_version):
+        return True
+    return bool(version and max_time_s and metric_row["time_s"] > max_time_s)
 
 
 def load_run(path: str | os.PathLike[str]) -> Run:

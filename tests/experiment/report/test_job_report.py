@@ -43,15 +43,16 @@ def test_every_figure_is_saved_in_three_formats(job_report, read_figure_rows):
 def test_figure_data_agree_with_the_run(job_report, read_figure_rows):
     run = load_run(job_report.parent)
     recalls = [float(row["macro_recall"]) for row in read_figure_rows(run.path, "recall_by_time")]
-    assert recalls == [row["macro_recall"] for row in run.metrics]
+    assert recalls == [row["macro_recall"] for row in run.training_metrics]
     counts = Counter(row["kind"] for row in read_figure_rows(run.path, "timeline"))
-    assert counts["round"] == run.summary["version_count"]
+    assert counts["round"] == len(run.manifests) - 1
     assert counts["handoff"] == run.summary["handoff_count"]
     assert counts["takeover"] == counts["fault_crash"] == 1
     assert counts["pass"] > 0
     measures = json.loads((run.path / "measures.json").read_text())
-    merged_count = sum(row["contribution_count"] for row in run.metrics)
-    assert measures["contributions"]["acknowledged_count"] == merged_count
+    merged_count = sum(row["contribution_count"] for row in run.training_metrics)
+    acknowledged_count = measures["contributions"]["acknowledged_count"]
+    assert acknowledged_count == sum(row["contribution_count"] for row in run.metrics)
     assert measures["bytes_by_kind"]["relay_uplink"]["upload"] >= (
         merged_count * run.info["update_byte_count"]
     )

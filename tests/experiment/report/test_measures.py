@@ -41,7 +41,7 @@ def measures(tmp_path_factory):
         "model": {"front_flops_per_clip": 125_000},
     }
     (directory / "run.json").write_text(json.dumps(info))
-    summary = {"simulated_time_s": 400, "target_version": 2, "target_time_s": 200}
+    summary = {"simulated_time_s": 500, "target_version": 3, "target_time_s": 300}
     (directory / "summary.json").write_text(json.dumps(summary))
     (directory / "versions").mkdir()
     metric_lines, history = ["version,time_s,macro_recall"], []
@@ -65,7 +65,8 @@ def measures(tmp_path_factory):
         events.TrainingStarted(50 * SECOND_US, 0, 0, 2),
         events.TrainingFinished(90 * SECOND_US, 0, 0, 16, 1000, 250),
         events.TrainingStarted(380 * SECOND_US, 1, 3, 2),
-        events.TrainingFinished(420 * SECOND_US, 1, 3, 16, 4000, 750),
+        events.TrainingFinished(420 * SECOND_US, 1, 3, 16, 9000, 900),  # during the drain
+        events.TrainingFinished(350 * SECOND_US, 2, 3, 16, 4000, 750),
         *(events.StepSent(0, sensor, 0, 0, 0, step) for step, sensor in enumerate((1, 1, 1, 2))),
         events.StepAbandoned(0, 2, 0, 0, 0, 3, "moved"),
     ]
@@ -76,6 +77,7 @@ def measures(tmp_path_factory):
         events.Transmission(0, 250 * SECOND_US, 4, FIRST_RELAY, 200.0, "version"),
         events.Transmission(0, 350 * SECOND_US, 4, 0, 7000.0, "handoff"),
     ]
+    write_log(directory / "events.log", [events.TrainingStopped(400 * SECOND_US, "target")])
     write_log(directory / "links/satellites.log", transmissions)
     verdict = {"checks": [{"promise": "P5", "measures": OUTCOME_MEASURES}]}
     return compute_measures(Run(directory), verdict)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 import safetensors.numpy
 
@@ -21,8 +22,10 @@ from orbitsplit.records.events import ReaderAdopted
 from orbitsplit.records.files import format_version_stem, write_atomically
 from orbitsplit.records.log import LogWriter
 from orbitsplit.records.names import format_contribution_id
+from orbitsplit.records.run import Run, is_drain_version
 from orbitsplit.scenario.sections.control import Stop
 from orbitsplit.simulation.world import World
+from orbitsplit.units import to_seconds
 
 
 def find_target_version(stop: Stop, evaluations: list[Evaluation], last_version: int) -> int | None:
@@ -52,10 +55,14 @@ class Results:
         )
         self.versions: list[dict[str, Any]] = []  # the digest and the first columns of metrics.csv
         self.evaluations: list[Evaluation] = []
+        # The results describe `final_version`. Later versions commit only to drain the fleet.
+        self.final_version: int | None = None
+        self.target_version: int | None = None
         self.evaluator = Evaluator(world, run_directory / "versions", self._write_metrics)
         (run_directory / "metrics.csv").write_bytes(b"")
-        while self._get_path("versions", len(self.versions), ".json").exists():  # when resuming
-            self._add_version(len(self.versions))
+        commit_times_s = Run(run_directory).read_commit_times_s()  # empty unless resuming
+        while (number := len(self.versions)) in commit_times_s:
+            self._add_version(number, commit_times_s[number])
 
     def publish_version(self, published: VersionPublished) -> str | None:
         """Save a committed version. Return the reason to stop training, if there is one."""
@@ -69,12 +76,12 @@ class Results:
             )
         else:
             self._write_files(published)
-            self._add_version(info.number)
+            self._add_version(info.number, to_seconds(published.time_us))
         # The decision uses the versions before this one, so it does not depend on timing.
         stop = self._world.scenario.stop
         if stop.target_macro_recall:
             self.evaluator.wait_for_version(info.number - 1, self._handle_idle)
-            if find_target_version(stop, self.evaluations, info.number - 1) is not None:
+            if self.target_version is not None and self.target_version < info.number:
                 return "target"
         return "max_versions" if info.number >= stop.max_versions else None
 
@@ -137,14 +144,14 @@ class Results:
             [ReaderAdopted(published.time_us, number, compute_digest(version.file))]
         )
 
-    def _add_version(self, number: int) -> None:
+    def _add_version(self, number: int, commit_time_s: float) -> None:
         manifest = json.loads(self._get_path("versions", number, ".json").read_bytes())
         contributions = manifest["contributions"]
         stalenesses = [number - 1 - entry["base_version"] for entry in contributions]
         self.versions.append(
             {
                 "version": number,
-                "time_s": manifest["time_s"],
+                "time_s": commit_time_s,
                 "contribution_count": len(contributions),
                 "clip_count": sum(entry["clip_count"] for entry in contributions),
                 "mean_staleness": sum(stalenesses) / max(len(stalenesses), 1),
@@ -156,15 +163,21 @@ class Results:
     def _write_metrics(self, number: int, evaluation: Evaluation) -> None:
         self.evaluations.append(evaluation)
         row = {key: value for key, value in self.versions[number].items() if key != "digest"}
+        stop = self._world.scenario.stop
+        is_drain = is_drain_version(row, msgspec.structs.asdict(stop), self.target_version)
+        if not is_drain:
+            self.final_version = number
+            self.target_version = find_target_version(stop, self.evaluations, number)
         row |= {
             "loss": evaluation.loss,
             "accuracy": evaluation.accuracy,
             "macro_recall": evaluation.macro_recall,
         }
         row |= {f"recall_{label}": recall for label, recall in enumerate(evaluation.recalls)}
+        row["is_drain"] = int(is_drain)
         with (self._directory / "metrics.csv").open("a", newline="") as stream:
             csv.writer(stream).writerows(
                 [row.keys(), row.values()] if number == 0 else [row.values()]
             )
-        if self._metric_writer:
+        if self._metric_writer and not is_drain:
             self._metric_writer.write(row)

@@ -7,16 +7,18 @@ import itertools
 import platform
 from typing import Any
 
+import numpy as np
+
 from orbitsplit.backends.fleet import format_ranges
 from orbitsplit.backends.processes import read_cpu_name
-from orbitsplit.experiment.job.results import Results, find_target_version
+from orbitsplit.experiment.job.results import Results
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.scenario import list_input_files
 from orbitsplit.simulation.control import pack_nodes
 from orbitsplit.simulation.world import World
-from orbitsplit.units import NEVER_US, to_seconds
+from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 
 RECORDED_PACKAGES = ("orbitsplit", "torch", "numpy", "sgp4", "msgspec", "safetensors")
 
@@ -74,16 +76,14 @@ def describe_fault(world: World, row: events.FaultFired) -> dict[str, Any]:
 def summarize_job(
     world: World, results: Results, rows: list[Row], failure: str | None, end_us: int
 ) -> dict[str, Any]:
-    stop, versions, evaluations = world.scenario.stop, results.versions, results.evaluations
+    stop, versions, target_version = world.scenario.stop, results.versions, results.target_version
     stopped = next((row for row in rows if isinstance(row, events.TrainingStopped)), None)
-    stopped_s = to_seconds(stopped.time_us if stopped else end_us)
-    # Versions that commit during the drain never count toward the target.
-    trained = [
-        version for version in versions[: stop.max_versions + 1] if version["time_s"] < stopped_s
-    ]
-    target_version = find_target_version(stop, evaluations, len(trained) - 1)
+    final_version = results.final_version
+    trained = [] if final_version is None else versions[: final_version + 1]
+    evaluation = None if final_version is None else results.evaluations[final_version]
     is_finished = target_version is not None or not stop.target_macro_recall
-    times_s = [version["time_s"] for version in trained]
+    # The first gap begins with the job, and the last one ends with it.
+    times_us = [0, *(to_microseconds(version["time_s"]) for version in versions), end_us]
     causes = [row.cause for row in rows if isinstance(row, events.TermStarted)]
     faults = [row for row in rows if isinstance(row, events.FaultFired)]
     unplanned = [describe_fault(world, row) for row in faults if row.fault_index < 0]
@@ -100,16 +100,20 @@ def summarize_job(
         "reached_target": target_version is not None,
         "target_version": target_version,
         "target_time_s": None if target_version is None else versions[target_version]["time_s"],
-        "version_count": max(len(versions) - 1, 0),
-        "final_digest": versions[-1]["digest"] if versions else None,
-        "final_accuracy": evaluations[-1].accuracy if evaluations else None,
-        "final_macro_recall": evaluations[-1].macro_recall if evaluations else None,
-        "final_min_class_recall": min(evaluations[-1].recalls) if evaluations else None,
+        "version_count": final_version or 0,
+        "drain_version_count": len(versions) - len(trained),
+        "final_digest": trained[-1]["digest"] if trained else None,
+        "final_time_s": trained[-1]["time_s"] if trained else None,
+        "final_clip_count": sum(version["clip_count"] for version in trained),
+        "final_accuracy": evaluation.accuracy if evaluation else None,
+        "final_macro_recall": evaluation.macro_recall if evaluation else None,
+        "final_min_class_recall": float(np.nanmin(evaluation.recalls)) if evaluation else None,
+        "stop_time_s": to_seconds(min(stopped.time_us, end_us)) if stopped else None,
         "simulated_time_s": to_seconds(end_us),
         "trained_clip_count": sum(version["clip_count"] for version in versions),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
-        "max_commit_gap_s": max(
-            (later - earlier for earlier, later in itertools.pairwise(times_s)), default=None
+        "max_commit_gap_s": to_seconds(
+            max(later - earlier for earlier, later in itertools.pairwise(times_us))
         ),
         "handoff_count": causes.count("handoff"),
         "takeover_count": causes.count("takeover"),

@@ -34,7 +34,7 @@ MEASURES_FILE_NAME = "measures.json"
 def build_job_page(run: Run, verdict: Verdict) -> Page:
     """Save the job's figures and `measures.json`, and return its page."""
     state, summary = read_state(run)
-    metrics, names = run.metrics, run.names
+    metrics, names = run.training_metrics, run.names
     measures = compute_measures(run, verdict)
     write_json(run.path / MEASURES_FILE_NAME, measures)
     last_metrics = metrics[-1] if metrics else {}
@@ -107,8 +107,9 @@ def _plot_charts(run: Run, metrics: list[dict[str, Any]], measures: dict[str, An
     relays = measures["relays"]
     if measures["staleness"]["counts"]:
         charts += [plot_inclusion(relays, region_names), plot_outcomes(measures)]
-    if any(row["relay_uplink_byte_count"] for row in measures["bytes_by_version"]):
-        charts.append(plot_recall_by_bytes(measures["bytes_by_version"], target))
+    bytes_by_version = measures["bytes_by_version"][: len(metrics)]
+    if any(row["relay_uplink_byte_count"] for row in bytes_by_version):
+        charts.append(plot_recall_by_bytes(bytes_by_version, target))
     charts.append(plot_map(run, [relay["inclusion_count"] for relay in relays]))
     return charts
 

@@ -44,8 +44,8 @@ def plot_bands_by_time(groups: list[JobGroup]) -> Chart:
 
 
 def plot_bands_by_bytes(groups: list[JobGroup]) -> Chart:
-    title, label = "Recall against uploaded bytes", "Merged contributions (MB)"
-    return _plot_bands(groups, "recall_by_bytes", title, "merged_byte_count", label, 1e6)
+    title, label = "Recall against uploaded bytes", "Uploads of sensors and relays (MB)"
+    return _plot_bands(groups, "recall_by_bytes", title, "uploaded_byte_count", label, 1e6)
 
 
 def compute_band(jobs: list[JobResult], column: str) -> dict[str, np.ndarray]:
@@ -139,7 +139,7 @@ def plot_time_to_target(groups: list[JobGroup]) -> Chart:
     medians = []
     for row, group in enumerate(shown_groups):
         for index, job in enumerate(group.jobs):
-            time_s = job.simulated_time_s if job.target_time_s is None else job.target_time_s
+            time_s = job.stop_time_s if job.target_time_s is None else job.target_time_s
             offset = 0.5 * ((index + 0.5) / len(group.jobs) - 0.5)  # separates equal times
             if job.state in points:
                 points[job.state].append(((time_s or 0) / HOUR_S, row + offset))
@@ -171,14 +171,14 @@ def plot_time_to_target(groups: list[JobGroup]) -> Chart:
             "job": job.name,
             "state": job.state,
             "target_time_s": job.target_time_s,
-            "simulated_time_s": job.simulated_time_s,
+            "stop_time_s": job.stop_time_s,
         }
         for group in groups
         for job in group.jobs
     ]
     caption = (
-        "One marker for each started job. A job that did not reach the target is drawn at its last "
-        "simulated time, and the median counts a complete one as infinitely slow."
+        "One marker for each started job. A job that did not reach the target is drawn where its "
+        "training stopped, and the median counts a complete one as infinitely slow."
     )
     if len(groups) > len(shown_groups):
         caption += f" The first {len(shown_groups)} of {len(groups)} settings are drawn."

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.measures import count_uploaded_bytes
 from orbitsplit.experiment.output_directory import SWEEP_FILE_NAME, read_json
 from orbitsplit.experiment.report.states import COMPLETE_STATES, read_state
 from orbitsplit.records.run import Run
@@ -27,7 +28,6 @@ class JobResult:
     summary: dict[str, Any] = field(default_factory=dict)
     metrics: list[dict[str, Any]] = field(default_factory=list)
     target: float = 0.0
-    update_byte_count: int = 0
 
     @property
     def is_complete(self) -> bool:
@@ -38,20 +38,20 @@ class JobResult:
         return self.summary["target_time_s"] if self.state == "reached" else None
 
     @property
-    def simulated_time_s(self) -> float | None:
-        time_s: float | None = self.summary.get("simulated_time_s", self.get_final_metric("time_s"))
+    def stop_time_s(self) -> float | None:
+        """The time at which training stopped or the job failed, or else that of the last commit."""
+        time_s: float | None = self.summary.get("stop_time_s") or self.summary.get(
+            "simulated_time_s", self.get_final_metric("time_s")
+        )
         return time_s
 
     def get_final_metric(self, column: str) -> Any:
         return self.metrics[-1][column] if self.metrics else None
 
     def get_curve(self, column: str) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        """Return each version's `time_s` or `merged_byte_count`, and its macro recall."""
+        """Return each version's `time_s` or `uploaded_byte_count`, and its macro recall."""
         recalls = np.array([row["macro_recall"] for row in self.metrics], dtype=float)
-        if column == "time_s":
-            return np.array([row[column] for row in self.metrics], dtype=float), recalls
-        counts = np.array([row["contribution_count"] or 0 for row in self.metrics], dtype=float)
-        return counts.cumsum() * self.update_byte_count, recalls
+        return np.array([row[column] for row in self.metrics], dtype=float), recalls
 
 
 @dataclass(frozen=True)
@@ -121,7 +121,10 @@ def _load_job(name: str, directory: Path, settings: dict[str, Any]) -> JobResult
     reason = summary.get("reason") or "" if state == "failed" else ""
     if not (directory / "run.json").exists():
         return JobResult(name, directory, settings, state, reason, summary)
-    is_central = run.settings["training"]["scheme"] == "central"
+    metrics = run.training_metrics
+    byte_counts = count_uploaded_bytes(run, [row["time_s"] for row in metrics])
+    for row, byte_count in zip(metrics, byte_counts, strict=True):
+        row["uploaded_byte_count"] = byte_count
     return JobResult(
         name,
         directory,
@@ -129,7 +132,6 @@ def _load_job(name: str, directory: Path, settings: dict[str, Any]) -> JobResult
         state,
         reason,
         summary,
-        run.metrics,
+        metrics,
         target=run.settings["stop"]["target_macro_recall"],
-        update_byte_count=0 if is_central else run.info["update_byte_count"],
     )

@@ -41,7 +41,7 @@ TARGET_COLUMNS = (
 
 
 def build_sweep_page(directory: Path, has_current_verdicts: bool) -> Page:
-    """Save the sweep's figures, and return its page. No job's history is read except to verify."""
+    """Save the sweep's figures, and return its page. Only verification reads sensors' rows."""
     jobs = load_jobs(directory)
     groups = group_jobs(jobs)
     verdicts = obtain_verdicts(

@@ -31,12 +31,10 @@ def list_timeline_entries(run: Run, end_s: float) -> list[TimelineEntry]:
     """Return the entries in order of start, none extending past `end_s`."""
     entries = [*_iterate_passes(run), *_iterate_events(run, end_s)]
     start_s = 0.0
-    for manifest in run.manifests:
-        if manifest["version"] > 0:
-            entries.append(
-                TimelineEntry("round", start_s, manifest["time_s"], version=manifest["version"])
-            )
-            start_s = manifest["time_s"]
+    for version, commit_s in run.read_commit_times_s().items():
+        if version > 0:
+            entries.append(TimelineEntry("round", start_s, commit_s, version=version))
+            start_s = commit_s
     return [
         entry._replace(end_s=min(entry.end_s, end_s))
         for entry in sorted(entries, key=attrgetter("start_s"))

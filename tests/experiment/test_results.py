@@ -1,0 +1,110 @@
+"""A job's results describe the version at which it stopped, and times are those of commits."""
+
+import csv
+import hashlib
+import json
+
+import pytest
+
+import orbitsplit
+from orbitsplit.experiment.measures import compute_measures
+from orbitsplit.records import events
+
+# relay-0 trains for longer than a round, so the drain commits work that was under way.
+LATE_UPLOADS = {
+    "sensors.path": "slow_sensors.csv",
+    "round.duration_s": 120,
+    "stop.max_versions": 2,
+}
+
+
+@pytest.fixture
+def run_tiny(repository_directory, tmp_path, monkeypatch):
+    lines = ["sensor,sensor_step_s", *(f"sensor-{index},90" for index in range(8))]
+    (tmp_path / "slow_sensors.csv").write_text("\n".join(lines))
+    monkeypatch.chdir(tmp_path)
+
+    def run_with_overrides(overrides):
+        path = repository_directory / "tests/scenarios/tiny.toml"
+        scenario = orbitsplit.load_scenario(path, overrides)
+        orbitsplit.run_job(scenario, tmp_path / "run", process_limit=1, report=False, verify=False)
+        return orbitsplit.load_run(tmp_path / "run")
+
+    return run_with_overrides
+
+
+def list_first_adoptions_s(run):
+    times_us = {}
+    for row in run.read_history():
+        if isinstance(row, events.ReaderAdopted | events.RelayAdopted | events.SensorAdopted):
+            times_us[row.version] = min(row.time_us, times_us.get(row.version, row.time_us))
+    return [time_us / 1e6 for _, time_us in sorted(times_us.items())]
+
+
+@pytest.mark.parametrize(
+    ("overrides", "final_version"),
+    [
+        (LATE_UPLOADS, 2),
+        ({"stop.max_time_s": 1300, "stop.max_versions": 50}, 2),
+        (LATE_UPLOADS | {"stop.target_macro_recall": 0.01, "stop.max_versions": 50}, 2),
+    ],
+)
+def test_results_exclude_the_versions_of_the_drain(run_tiny, overrides, final_version):
+    run = run_tiny(overrides)
+    summary, rows = run.summary, run.metrics
+    drain_count = len(run.manifests) - 1 - final_version
+    assert summary["drain_version_count"] == drain_count > 0
+    assert [row["is_drain"] for row in rows] == [0] * (final_version + 1) + [1] * drain_count
+    assert summary["version_count"] == run.final_version == final_version
+    assert run.training_metrics == rows[: final_version + 1]
+    file = run.get_version_path(final_version).read_bytes()
+    assert summary["final_digest"] == hashlib.sha256(file).hexdigest()
+    for column in ("accuracy", "macro_recall", "time_s"):
+        assert summary[f"final_{column}"] == rows[final_version][column]
+    assert summary["final_clip_count"] == sum(row["clip_count"] for row in run.training_metrics)
+    assert summary["trained_clip_count"] == sum(row["clip_count"] for row in rows)
+    inclusion_count = sum(relay["inclusion_count"] for relay in compute_measures(run)["relays"])
+    assert inclusion_count == sum(row["contribution_count"] for row in run.training_metrics)
+
+    # Format 1 has no is_drain column.
+    path = run.path / "metrics.csv"
+    lines = path.read_text().splitlines()
+    path.write_text("".join(line.rpartition(",")[0] + "\n" for line in lines))
+    assert run.metrics == rows
+
+
+def test_times_are_those_at_which_a_client_first_saw_the_version(run_tiny):
+    run = run_tiny({"stop.target_macro_recall": 0.01})
+    adoptions_s = list_first_adoptions_s(run)
+    assert [row["time_s"] for row in run.metrics] == adoptions_s
+    assert run.summary["target_time_s"] == adoptions_s[2] > run.manifests[2]["time_s"]
+
+
+def test_commit_gap_that_runs_to_the_end_of_the_job_counts(run_tiny):
+    outage = {"kind": "link_outage", "at_s": 1000, "duration_s": 7000, "targets": ["relays"]}
+    run = run_tiny({"stop.max_versions": 50, "stop.max_time_s": 7200, "faults": [outage]})
+    times_s = [*list_first_adoptions_s(run), run.summary["simulated_time_s"]]
+    start_s = max(time_s for time_s in times_s if time_s < 8000)
+    end_s = min(time_s for time_s in times_s if time_s >= 8000)
+    assert run.summary["max_commit_gap_s"] == end_s - start_s > 6000
+
+
+def test_sweep_counts_the_uploads_of_sensors(repository_directory, tmp_path):
+    base = json.dumps(str(repository_directory / "tests/scenarios/tiny.toml"))
+    path = tmp_path / "sweep.toml"
+    path.write_text(f'base = {base}\n[grid]\n"model.cut" = [1, 2]\n')
+    orbitsplit.run_sweep(
+        path, tmp_path / "out", overrides={"stop.max_versions": 1}, process_limit=1
+    )
+    with (tmp_path / "out/figures/recall_by_bytes.csv").open() as stream:
+        totals = {
+            row["setting"]: float(row["uploaded_byte_count"]) for row in csv.DictReader(stream)
+        }
+    assert totals["cut = 1"] != totals["cut = 2"]
+    for directory in (tmp_path / "out/jobs").iterdir():
+        run = orbitsplit.load_run(directory)
+        model, row = run.info["model"], run.training_metrics[1]
+        step_count = row["clip_count"] // run.settings["training"]["batch_size"]
+        minimum = step_count * model["activation_byte_count"]
+        minimum += row["contribution_count"] * model["update_byte_count"]
+        assert minimum < totals[f"cut = {model['cut']}"] < 2 * minimum
