@@ -5,11 +5,11 @@ import pytest
 import soundfile
 
 from orbitsplit import import_audio
-from orbitsplit.data import spectrogram
+from orbitsplit.data import decoding
 from orbitsplit.data.clip_settings import ClipSettings
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.data.recordings import find_recordings
-from orbitsplit.data.spectrogram import extract_clips
+from orbitsplit.data.spectrogram import compute_spectrogram, extract_clips
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import load_scenario
 from orbitsplit.tables.reader import read_table
@@ -24,6 +24,10 @@ def write_call(path, frequency_hz=2000, sample_rate=22050, duration_s=3.0, chann
     path.parent.mkdir(parents=True, exist_ok=True)
     soundfile.write(path, np.tile(samples[:, None], channel_count), sample_rate)
     return path
+
+
+def read_clips(path, settings):
+    return extract_clips(compute_spectrogram(path, settings), settings).images
 
 
 @pytest.fixture
@@ -56,24 +60,24 @@ def test_import_splits_by_recording_and_loads(source, tmp_path):
 
 
 def test_sample_rate_and_channels_do_not_change_the_clips(tmp_path):
-    mono = extract_clips(write_call(tmp_path / "a.wav", sample_rate=16000), ClipSettings())
+    mono = read_clips(write_call(tmp_path / "a.wav", sample_rate=16000), ClipSettings())
     stereo_path = write_call(tmp_path / "b.flac", sample_rate=96000, channel_count=2)
-    assert np.abs(extract_clips(stereo_path, ClipSettings()) - mono.astype(float)).mean() < 1
+    assert np.abs(read_clips(stereo_path, ClipSettings()) - mono.astype(float)).mean() < 1
 
 
 def test_block_length_does_not_change_the_clips(tmp_path, monkeypatch):
     path = write_call(tmp_path / "a.wav")
-    expected = extract_clips(path, ClipSettings())
-    monkeypatch.setattr(spectrogram, "_BLOCK_SAMPLE_COUNT", 1000)
-    assert (extract_clips(path, ClipSettings()) == expected).all()
+    expected = read_clips(path, ClipSettings())
+    monkeypatch.setattr(decoding, "_BLOCK_SAMPLE_COUNT", 1000)
+    assert (read_clips(path, ClipSettings()) == expected).all()
 
 
 def test_clips_cover_the_call_and_not_the_background(tmp_path):
     samples = np.random.default_rng(0).normal(0, 0.01, 16000 * 20)
     samples[160_000:192_000] += 0.5 * np.sin(np.arange(32000))
     soundfile.write(tmp_path / "a.wav", samples, 16000)
-    assert 3 <= len(extract_clips(tmp_path / "a.wav", ClipSettings())) <= 6
-    assert len(extract_clips(tmp_path / "a.wav", ClipSettings(max_clips_per_recording=2))) == 2
+    assert 3 <= len(read_clips(tmp_path / "a.wav", ClipSettings())) <= 6
+    assert len(read_clips(tmp_path / "a.wav", ClipSettings(max_clips_per_recording=2))) == 2
 
 
 def test_loaded_plus_named_skips_equals_found(source, tmp_path):
@@ -95,10 +99,10 @@ def test_loaded_plus_named_skips_equals_found(source, tmp_path):
     report = import_audio(source, tmp_path / "calls.npz")
     expected = {
         "owl/empty.wav": "empty",
-        "owl/header.wav": "shorter",
+        "owl/header.wav": "no valid audio frame",
         "owl/truncated.flac": "cannot be decoded",
         "owl/text.mp3": "cannot be decoded",
-        "owl/notes.txt": "suffix",
+        "owl/notes.txt": "cannot be decoded",
         "owl/dangling.wav": "does not exist",
         "owl/silent.wav": "silent",
         "owl/nan.wav": "non-finite",
@@ -182,3 +186,65 @@ def test_mixed_sample_rates_are_a_warning_until_all_bands_are_covered(source, tm
     assert "2 of 6 recordings" in warning and "--max-frequency-hz 11025 " in warning
     settings = ClipSettings(max_frequency_hz=11025)
     assert import_audio(source, tmp_path / "limited.npz", settings=settings).warnings == []
+
+
+def test_species_directories_match_whatever_their_case_or_spacing(source, tmp_path):
+    write_call(source / "Tawny Owl" / "a.wav", 900)
+    write_call(source / "tawny_owl" / "b.wav", 950)
+    report = import_audio(source, tmp_path / "calls.npz")
+    assert (report.class_names, report.skipped) == (["Tawny Owl", "owl", "wren"], [])
+
+
+def import_segments(tmp_path, header, rows, **options):
+    """Each of the files 0.wav to 4.wav holds an owl until 2 s, then a wren until 4 s."""
+    times_s = np.arange(64000) / 16000
+    for index in range(5):
+        samples = np.sin(2 * np.pi * np.where(times_s < 2, 800, 5000) * times_s) / (2 + index)
+        soundfile.write(tmp_path / f"{index}.wav", samples, 16000)
+    (tmp_path / "index.csv").write_text("\n".join([f"file,species,{header}", *rows]))
+    return import_audio(tmp_path / "index.csv", tmp_path / "calls.npz", **options)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("segments", [("0,2", "2,9"), ("1.9,2", "2.5,2.51")])
+def test_segments_hold_their_own_sound_and_a_file_stays_in_one_split(tmp_path, seed, segments):
+    rows = [f"{index}.wav,owl,{segments[0]}" for index in range(5)]
+    rows += [f"{index}.wav,wren,{segments[1]}" for index in range(2)]
+    report = import_segments(tmp_path, "start_s,end_s", [*rows, "0.wav,wren,4,5"], seed=seed)
+    assert report.skipped == [("0.wav from 4 to 5 s", "starts after the file's end at 4 s")]
+    with np.load(tmp_path / "calls.npz") as arrays:
+        assert (len(arrays["train_files"]), len(arrays["test_files"])) == (4, 1)
+        assert arrays["test_files"][0] not in arrays["train_files"]
+        for split in ("train", "test"):
+            is_loud = arrays[f"{split}_images"].max(axis=2) > 128
+            assert set(arrays[f"{split}_labels"]) == {0, 1}
+            assert (is_loud[:, 12:].any(axis=1) == arrays[f"{split}_labels"]).all()
+            assert (is_loud[:, :12].any(axis=1) != arrays[f"{split}_labels"]).all()
+
+
+def test_split_column_is_followed(tmp_path):
+    rows = ["0.wav,owl,Training", "1.wav,owl,TEST", "2.wav,wren,test", "3.wav,owl,val"]
+    report = import_segments(tmp_path, "Split", [*rows, "4.wav,swift,train"])
+    assert report.skipped == [("4.wav", "no usable row of 'swift' has split = test")]
+    assert report.warnings == ["the species ['wren'] have no training clips"]
+    with np.load(tmp_path / "calls.npz") as arrays:
+        files = [arrays[f"{split}_files"].tolist() for split in ("train", "validation", "test")]
+    assert files == [["0.wav"], ["3.wav"], ["1.wav", "2.wav"]]
+
+
+@pytest.mark.parametrize(
+    ("header", "cells", "options", "expected"),
+    [
+        ("Begin Time (s),End Time (s)", "0,1", {}, "did you mean start_s"),
+        ("start_s,duration_s", "0,1", {}, "both of the columns start_s and end_s"),
+        ("subset", "train", {}, "did you mean split"),
+        ("recorder", "3", {}, "did you mean sensor"),
+        ("start_s,end_s", "2,1", {}, "line 2: end_s = 1.0 must be after start_s"),
+        ("start_s,end_s", ",1", {}, "line 2: start_s = nan"),
+        ("split", "holdout", {}, "line 2: split = 'holdout' must be train, validation or test"),
+        ("split", "train", {"test_fraction": 0.5}, "no effect with a split column"),
+    ],
+)
+def test_invalid_index_is_refused(tmp_path, header, cells, options, expected):
+    with pytest.raises(InputError, match=expected):
+        import_segments(tmp_path, header, [f"0.wav,owl,{cells}"], **options)

@@ -11,7 +11,7 @@ from typing import Annotated
 import typer
 
 from orbitsplit.cli.parameters import Overrides, ScenarioPath
-from orbitsplit.data.clip_settings import ClipSettings
+from orbitsplit.data.clip_settings import DEFAULT_TEST_FRACTION, ClipSettings
 from orbitsplit.errors import InputError
 
 MAX_EXPORT_DURATION_S = 366 * 86400
@@ -28,7 +28,8 @@ def import_recordings(
         Path,
         typer.Argument(
             metavar="SOURCE",
-            help="One directory per species, or a CSV of file, species and optionally sensor.",
+            help="One directory per species, or a CSV of file, species and optionally "
+            "sensor, start_s, end_s and split.",
         ),
     ],
     output_path: Annotated[
@@ -52,8 +53,16 @@ def import_recordings(
     max_clips_per_recording: Annotated[
         int, typer.Option(help="The most active clips are kept.")
     ] = ClipSettings.max_clips_per_recording,
-    test_fraction: Annotated[float, typer.Option(help="Of each species' recordings.")] = 0.2,
-    seed: Annotated[int, typer.Option(min=0, help="Selects the test recordings.")] = 0,
+    test_fraction: Annotated[
+        float | None,
+        typer.Option(
+            help="Of each species' files, without a split column.",
+            show_default=str(DEFAULT_TEST_FRACTION),
+        ),
+    ] = None,
+    seed: Annotated[
+        int | None, typer.Option(min=0, help="Selects the test files.", show_default="0")
+    ] = None,
 ) -> None:
     """Convert audio recordings into a data set."""
     from orbitsplit.cli.progress import show_file_progress
@@ -78,11 +87,15 @@ def import_recordings(
         )
     for file, reason in report.skipped:
         print(f"Skipped {file}: {reason}")
+    unit = "segments" if report.has_segments else "files"
+    validation_count = report.validation_clip_count
     print(
-        f"Found {report.found_count} files: {report.loaded_count} loaded, "
+        f"Found {report.found_count} {unit}: {report.loaded_count} loaded, "
         f"{len(report.skipped)} skipped\n"
+        f"Read {report.loaded_duration_s:.1f} s of audio\n"
         f"Wrote {output_path}: {len(report.class_names)} species, "
         f"{report.train_clip_count} training clips, {report.test_clip_count} test clips"
+        + (f", {validation_count} validation clips" if validation_count else "")
     )
     if report.partition_path is not None:
         print(f"Wrote {report.partition_path}, for data.partition_path")

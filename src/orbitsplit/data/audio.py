@@ -3,20 +3,21 @@
 import contextlib
 import hashlib
 import os
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from orbitsplit.data.clip_settings import ClipSettings
-from orbitsplit.data.recordings import AUDIO_SUFFIXES, Recording, find_recordings
-from orbitsplit.data.spectrogram import extract_clips, read_sample_rate
+from orbitsplit.data.clip_settings import DEFAULT_TEST_FRACTION, ClipSettings
+from orbitsplit.data.recordings import Recording, find_recordings
+from orbitsplit.data.spectrogram import compute_spectrogram, extract_clips
+from orbitsplit.data.splits import Decoded, Skip, assign_splits
 from orbitsplit.errors import InputError
 
 ProgressCallback = Callable[[int, int], None]
@@ -24,14 +25,9 @@ ProgressCallback = Callable[[int, int], None]
 _LISTED_SKIP_COUNT = 20
 
 
-class Skip(NamedTuple):
-    file: str
-    reason: str
-
-
 @dataclass(frozen=True)
 class ImportReport:
-    """`loaded_count + len(skipped) == found_count`."""
+    """`loaded_count + len(skipped) == found_count`, which counts files, or an index's rows."""
 
     found_count: int
     loaded_count: int
@@ -41,14 +37,9 @@ class ImportReport:
     test_clip_count: int
     partition_path: Path | None
     warnings: list[str]
-
-
-@dataclass(frozen=True, eq=False)
-class _Decoded:
-    recording: Recording
-    digest: bytes
-    clips: NDArray[np.uint8]
-    sample_rate_hz: int
+    validation_clip_count: int
+    loaded_duration_s: float
+    has_segments: bool
 
 
 def import_audio(
@@ -57,42 +48,46 @@ def import_audio(
     progress_callback: ProgressCallback | None = None,
     *,
     settings: ClipSettings | None = None,
-    test_fraction: float = 0.2,
-    seed: int = 0,
+    test_fraction: float | None = None,
+    seed: int | None = None,
     worker_count: int | None = None,
 ) -> ImportReport:
     """Write the clips of `source`, a directory by species or a CSV index, to a new file `output`.
 
-    About `test_fraction` of each species' recordings supply the test clips. If the index names
-    sensors, `NAME.partition.csv` is written beside `NAME.npz`. `progress_callback` receives the
-    numbers of finished and of found files. The result does not depend on `worker_count`.
+    Unless the index has a `split` column, about `test_fraction` (0.2) of each species' files,
+    selected by `seed` (0), supply the test clips. If the index names sensors, `NAME.partition.csv`
+    is written beside `NAME.npz`. `progress_callback` receives the numbers of finished and of found
+    files. The result does not depend on `worker_count`.
     """
     source, output = Path(source), Path(output)
-    if not 0 < test_fraction < 1:
+    if test_fraction is not None and not 0 < test_fraction < 1:
         raise InputError(f"test_fraction = {test_fraction} must be between 0 and 1, exclusive")
     if worker_count is not None and worker_count < 1:
         raise InputError(f"worker_count = {worker_count} must be at least 1")
     _check_output(output)
     recordings = find_recordings(source)
+    if recordings[0].split is not None and (test_fraction, seed) != (None, None):
+        raise InputError(f"{source}: test_fraction and seed have no effect with a split column")
     partition_path = None
     if recordings[0].sensor is not None:
         partition_path = output.with_suffix(".partition.csv")
         _check_output(partition_path)
     settings = settings or ClipSettings()
     results = _decode_all(recordings, settings, worker_count, progress_callback)
-    loaded, skipped = _select_usable(results)
+    splits, skipped = assign_splits(results, test_fraction or DEFAULT_TEST_FRACTION, seed or 0)
+    loaded = [decoded for members in splits.values() for decoded in members]
     class_names = sorted({decoded.recording.species for decoded in loaded})
-    if len(class_names) < 2:
+    if len(class_names) < 2 or "train" not in splits:
         lines = [f"\n  {file}: {reason}" for file, reason in skipped[:_LISTED_SKIP_COUNT]]
         raise InputError(
-            f"{source}: at least 2 species with 2 usable recordings each are required, but found "
-            f"{class_names}; {len(skipped)} of {len(recordings)} files were skipped{''.join(lines)}"
+            f"{source}: at least 2 species with training and test recordings are required, but found "
+            f"{class_names} in the splits {sorted(splits)}; {len(skipped)} of {len(recordings)} "
+            f"recordings were skipped{''.join(lines)}"
         )
-    train, test = _split_recordings(loaded, test_fraction, seed)
     arrays = {"class_names": np.array(class_names)}
-    for split, members in (("train", train), ("test", test)):
+    for split, members in splits.items():
         arrays |= _collect_arrays(split, members, class_names)
-    _write_outputs(output, arrays, partition_path, train)
+    _write_outputs(output, arrays, partition_path, splits["train"])
     return ImportReport(
         found_count=len(recordings),
         loaded_count=len(loaded),
@@ -101,11 +96,28 @@ def import_audio(
         train_clip_count=len(arrays["train_labels"]),
         test_clip_count=len(arrays["test_labels"]),
         partition_path=partition_path,
-        warnings=_list_warnings(loaded, settings),
+        warnings=_list_rate_warnings(loaded, settings) + _list_split_warnings(splits, class_names),
+        validation_clip_count=len(arrays.get("validation_labels", ())),
+        loaded_duration_s=sum(decoded.duration_s for decoded in loaded),
+        has_segments=any(recording.segment_s for recording in recordings),
     )
 
 
-def _list_warnings(loaded: list[_Decoded], settings: ClipSettings) -> list[str]:
+def _list_split_warnings(splits: dict[str, list[Decoded]], class_names: list[str]) -> list[str]:
+    """Describe the flaws that an index's own split can have."""
+    warnings = []
+    train_digests = {decoded.digest for decoded in splits["train"]}
+    if shared := {d.recording.name for d in splits["test"] if d.digest in train_digests}:
+        warnings.append(
+            f"{len(shared)} files, such as {min(shared)}, have both training and test segments, "
+            "so a model can recognise the recording by its background"
+        )
+    if untrained := set(class_names) - {decoded.recording.species for decoded in splits["train"]}:
+        warnings.append(f"the species {sorted(untrained)} have no training clips")
+    return warnings
+
+
+def _list_rate_warnings(loaded: list[Decoded], settings: ClipSettings) -> list[str]:
     limits_hz = [min(decoded.sample_rate_hz / 2, settings.max_frequency_hz) for decoded in loaded]
     if min(limits_hz) == max(limits_hz):
         return []
@@ -131,93 +143,72 @@ def _decode_all(
     settings: ClipSettings,
     worker_count: int | None,
     progress_callback: ProgressCallback | None,
-) -> list[_Decoded | Skip]:
-    """Threads suffice, because libsndfile, hashlib and NumPy release the GIL."""
-    results: list[_Decoded | Skip] = []
+) -> list[Decoded | Skip]:
+    """Decode each file once. Threads suffice, because PyAV, hashlib and NumPy release the GIL."""
+    by_path = defaultdict(list)
+    for recording in recordings:
+        by_path[recording.path].append(recording)
+    results: list[Decoded | Skip] = []
     pool = ThreadPoolExecutor(worker_count or len(os.sched_getaffinity(0)))
     with threadpool_limits(1), contextlib.ExitStack() as stack:
         stack.callback(pool.shutdown, cancel_futures=True)
-        for result in pool.map(lambda recording: _decode_file(recording, settings), recordings):
-            results.append(result)
+        files = pool.map(lambda rows: _decode_file(rows, settings), by_path.values())
+        for finished_count, file_results in enumerate(files, 1):
+            results += file_results
             if progress_callback is not None:
-                progress_callback(len(results), len(recordings))
+                progress_callback(finished_count, len(by_path))
     return results
 
 
-def _decode_file(recording: Recording, settings: ClipSettings) -> _Decoded | Skip:
-    path = recording.path
-    if path.suffix.lower() not in AUDIO_SUFFIXES:
-        return Skip(recording.name, f"the suffix is not one of {', '.join(AUDIO_SUFFIXES)}")
-    if not recording.species:
-        return Skip(recording.name, "not in a species subdirectory")
+def _decode_file(recordings: list[Recording], settings: ClipSettings) -> list[Decoded | Skip]:
+    """Return a result for each of `recordings`, which have the same path."""
+    path = recordings[0].path
     try:
+        if not recordings[0].species:
+            raise InputError("not in a species subdirectory")
         if not path.is_file():
-            return Skip(recording.name, "does not exist or is not a regular file")
+            raise InputError("does not exist or is not a regular file")
         if path.stat().st_size == 0:
-            return Skip(recording.name, "empty file")
+            raise InputError("empty file")
+        spectrogram = compute_spectrogram(path, settings)
         with path.open("rb") as stream:
             digest = hashlib.file_digest(stream, "sha256").digest()
-        return _Decoded(recording, digest, extract_clips(path, settings), read_sample_rate(path))
-    except OSError as error:
-        return Skip(recording.name, f"cannot be read: {error.strerror}")
-    except InputError as error:
-        return Skip(recording.name, str(error))
-
-
-def _select_usable(results: list[_Decoded | Skip]) -> tuple[list[_Decoded], list[Skip]]:
-    """Skip what would put one recording into both splits: copies, and a species' only file."""
-    skipped = [result for result in results if isinstance(result, Skip)]
-    originals: dict[bytes, _Decoded] = {}
-    for result in results:
-        if isinstance(result, _Decoded):
-            original = originals.setdefault(result.digest, result)
-            if original is not result:
-                skipped.append(Skip(result.recording.name, f"a copy of {original.recording.name}"))
-    species_counts = Counter(decoded.recording.species for decoded in originals.values())
-    loaded = []
-    for decoded in originals.values():
-        species = decoded.recording.species
-        if species_counts[species] > 1:
-            loaded.append(decoded)
+    except (OSError, InputError) as error:
+        reason = f"cannot be read: {error.strerror}" if isinstance(error, OSError) else str(error)
+        return [Skip(recording.label, reason) for recording in recordings]
+    results: list[Decoded | Skip] = []
+    for recording in recordings:
+        start_s, end_s = recording.segment_s or (0, spectrogram.duration_s)
+        duration_s = min(end_s, spectrogram.duration_s) - start_s
+        try:
+            clips = extract_clips(spectrogram, settings, recording.segment_s)
+        except InputError as error:
+            results.append(Skip(recording.label, str(error)))
         else:
-            reason = f"the only usable recording of {species!r}; training and test each need one"
-            skipped.append(Skip(decoded.recording.name, reason))
-    return loaded, sorted(skipped)
-
-
-def _split_recordings(
-    loaded: list[_Decoded], test_fraction: float, seed: int
-) -> tuple[list[_Decoded], list[_Decoded]]:
-    """Order each species by a seeded hash of the content, so file names and order are irrelevant."""
-    by_species = defaultdict(list)
-    for decoded in loaded:
-        by_species[decoded.recording.species].append(decoded)
-    train: list[_Decoded] = []
-    test: list[_Decoded] = []
-    for _, members in sorted(by_species.items()):
-        members.sort(key=lambda decoded: hashlib.sha256(b"%d" % seed + decoded.digest).digest())
-        test_count = min(max(round(test_fraction * len(members)), 1), len(members) - 1)
-        test += members[:test_count]
-        train += members[test_count:]
-    return train, test
+            results.append(
+                Decoded(recording, digest, clips, spectrogram.sample_rate_hz, duration_s)
+            )
+    return results
 
 
 def _collect_arrays(
-    split: str, members: list[_Decoded], class_names: list[str]
+    split: str, members: list[Decoded], class_names: list[str]
 ) -> dict[str, NDArray[Any]]:
-    clip_counts = [len(decoded.clips) for decoded in members]
+    clip_counts = [len(decoded.clips.images) for decoded in members]
     labels = {name: label for label, name in enumerate(class_names)}
-    recording_labels = [labels[decoded.recording.species] for decoded in members]
+    names = [decoded.recording.name for decoded in members]
+    file_indices = {name: index for index, name in enumerate(dict.fromkeys(names))}
     return {
-        f"{split}_images": np.concatenate([decoded.clips for decoded in members]),
-        f"{split}_labels": np.repeat(recording_labels, clip_counts),
-        f"{split}_recordings": np.repeat(np.arange(len(members)), clip_counts),
-        f"{split}_files": np.array([decoded.recording.name for decoded in members]),
+        f"{split}_images": np.concatenate([decoded.clips.images for decoded in members]),
+        f"{split}_labels": np.repeat([labels[d.recording.species] for d in members], clip_counts),
+        f"{split}_recordings": np.repeat([file_indices[name] for name in names], clip_counts),
+        f"{split}_files": np.array(list(file_indices)),
+        f"{split}_start_s": np.concatenate([decoded.clips.starts_s for decoded in members]),
     }
 
 
 def _write_outputs(
-    output: Path, arrays: dict[str, Any], partition_path: Path | None, train: list[_Decoded]
+    output: Path, arrays: dict[str, Any], partition_path: Path | None, train: list[Decoded]
 ) -> None:
     """Create the files exclusively, and remove them again if either cannot be completed."""
     try:
@@ -230,10 +221,8 @@ def _write_outputs(
                 with partition_path.open("x", encoding="utf-8") as stream:
                     cleanup.callback(partition_path.unlink)
                     stream.write("sensor,clip_index\n")
-                    stream.writelines(
-                        f"{train[recording].recording.sensor},{clip_index}\n"
-                        for clip_index, recording in enumerate(arrays["train_recordings"].tolist())
-                    )
+                    sensors = (d.recording.sensor for d in train for _ in d.clips.starts_s)
+                    stream.writelines(f"{sensor},{index}\n" for index, sensor in enumerate(sensors))
             cleanup.pop_all()
     except OSError as error:
         raise InputError(f"{error.filename or output}: {error.strerror}") from error

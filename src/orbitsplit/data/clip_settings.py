@@ -4,6 +4,8 @@ from dataclasses import dataclass
 
 from orbitsplit.errors import InputError
 
+DEFAULT_TEST_FRACTION = 0.2
+
 
 @dataclass(frozen=True, kw_only=True)
 class ClipSettings:

@@ -2,34 +2,59 @@
 
 import os
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
-from unicodedata import normalize
+
+import numpy as np
 
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import check_column, parse_node_column
+from orbitsplit.tables.names import normalize_name, unify_spellings
 from orbitsplit.tables.parser import Table
 from orbitsplit.tables.reader import read_table
 
-AUDIO_SUFFIXES = (".wav", ".flac", ".mp3", ".ogg", ".aif", ".aiff")
 MAX_RECORDING_COUNT = 5_000_000
 
-_NUMERIC_LABEL = re.compile(r"(sensor-)?[-+\d.,\s]+(e[-+]\d+)?", re.IGNORECASE)
+_COMMON_SUFFIXES = (".wav", ".flac", ".mp3", ".ogg", ".opus", ".m4a", ".aif", ".aiff")
+_SPLIT_NAMES = {
+    **dict.fromkeys(("train", "training"), "train"),
+    **dict.fromkeys(("validation", "valid", "val", "dev"), "validation"),
+    **dict.fromkeys(("test", "testing"), "test"),
+}
+_UNIT = "(time)?(s|secs?|seconds|ms|samples?)?$"
+_SYNONYMS = {
+    "start_s": f"^(t|time|segment|clip|call)?(start|begin|onset|offset){_UNIT}|^(from|tmin)s?$",
+    "end_s": f"^(t|time|segment|clip|call)?(end|stop|offset){_UNIT}|^(to|tmax)s?$",
+    "split": "split|^(fold|set|subset|partition|(is)?(train|test)(ing)?|traintest)$",
+    "sensor": "^(sensor|recorder|device|client)(id|name|index|number)?$",
+}
+_NUMERIC_LABEL = re.compile(r"(sensor[\s_-]*)?[-+\d.,\s]+(e[-+]\d+)?", re.IGNORECASE)
 
 
 @dataclass(frozen=True)
 class Recording:
-    """`name` is the path relative to the source. `species` is empty outside a species directory."""
+    """`name` is the path relative to the source. `species` is empty outside a species directory.
+
+    `segment_s` is a start and an end; None is the whole file.
+    """
 
     path: Path
     name: str
     species: str
     sensor: int | None = None
+    segment_s: tuple[float, float] | None = None
+    split: str | None = None
+
+    @property
+    def label(self) -> str:
+        if self.segment_s is None:
+            return self.name
+        return f"{self.name} from {self.segment_s[0]:g} to {self.segment_s[1]:g} s"
 
 
 def find_recordings(source: Path) -> list[Recording]:
     """Return every file that `source` holds or lists, whether or not it is usable audio."""
-    if source.suffix.lower() in AUDIO_SUFFIXES and not source.is_dir():
+    if source.suffix.lower() in _COMMON_SUFFIXES and not source.is_dir():
         raise InputError(
             f"{source}: expected a directory with one subdirectory per species, or a CSV file "
             "with the columns file and species"
@@ -37,11 +62,15 @@ def find_recordings(source: Path) -> list[Recording]:
     recordings = _walk_directory(source) if source.is_dir() else _read_index(source)
     if not recordings:
         raise InputError(f"{source}: no files found")
-    return recordings
+    species = unify_spellings(recording.species for recording in recordings)
+    return [
+        recording if recording.species == name else replace(recording, species=name)
+        for recording, name in zip(recordings, species, strict=True)
+    ]
 
 
 def _walk_directory(source: Path) -> list[Recording]:
-    """Hidden directories are ignored, and so are hidden files without an audio suffix."""
+    """Hidden directories are ignored, and so are hidden files without a common audio suffix."""
 
     def raise_input_error(error: OSError) -> None:
         raise InputError(f"{error.filename}: {error.strerror}")
@@ -61,7 +90,7 @@ def _walk_directory(source: Path) -> list[Recording]:
         recordings += [
             Recording(directory / name, "/".join((*parts, name)), parts[0] if parts else "")
             for name in sorted(file_names)
-            if not name.startswith(".") or name.lower().endswith(AUDIO_SUFFIXES)
+            if not name.startswith(".") or name.lower().endswith(_COMMON_SUFFIXES)
         ]
         if len(recordings) > MAX_RECORDING_COUNT:
             raise InputError(f"{source}: exceeds the limit of {MAX_RECORDING_COUNT} files")
@@ -69,14 +98,48 @@ def _walk_directory(source: Path) -> list[Recording]:
 
 
 def _read_index(source: Path) -> list[Recording]:
-    table = read_table(source, {"file": str, "species": str}, {"sensor": str}, MAX_RECORDING_COUNT)
-    names = [name.replace("\\", "/") for name in table["file"].tolist()]
-    # Labels that differ only in white space or Unicode form would become separate classes.
-    species = [" ".join(normalize("NFKC", label).split()) for label in table["species"].tolist()]
+    table = read_table(
+        source,
+        {"file": str, "species": str},
+        {"sensor": str, "start_s": float, "end_s": float, "split": str},
+        MAX_RECORDING_COUNT,
+        _SYNONYMS,
+    )
     return [
-        Recording(source.parent / name, name, label, sensor)
-        for name, label, sensor in zip(names, species, _number_sensors(table), strict=True)
+        Recording(source.parent / name, name, species, sensor, segment_s, split)
+        for name, species, sensor, segment_s, split in zip(
+            [name.replace("\\", "/") for name in table["file"].tolist()],
+            table["species"].tolist(),
+            _number_sensors(table),
+            _read_segments(table),
+            _read_splits(table),
+            strict=True,
+        )
     ]
+
+
+def _read_segments(table: Table) -> list[tuple[float, float] | None]:
+    """A row with neither `start_s` nor `end_s` is a whole file."""
+    if ("start_s" in table) != ("end_s" in table):
+        raise InputError(f"{table.path}: a segment needs both of the columns start_s and end_s")
+    if "start_s" not in table:
+        return [None] * table.row_count
+    starts_s, ends_s = table["start_s"], table["end_s"]
+    is_whole = np.isnan(starts_s) & np.isnan(ends_s)
+    check_column(table, "start_s", is_whole | (starts_s >= 0), "must be 0 or more")
+    is_valid = is_whole | ((ends_s > starts_s) & (ends_s <= 1e9))
+    check_column(table, "end_s", is_valid, "must be after start_s, and at most 1e9")
+    segments_s = zip(starts_s.tolist(), ends_s.tolist(), strict=True)
+    return [None if whole else pair for whole, pair in zip(is_whole, segments_s, strict=True)]
+
+
+def _read_splits(table: Table) -> list[str | None]:
+    if "split" not in table or not (table["split"] != "").any():
+        return [None] * table.row_count
+    splits = [_SPLIT_NAMES.get(normalize_name(name)) for name in table["split"].tolist()]
+    is_valid = np.array([split is not None for split in splits])
+    check_column(table, "split", is_valid, "must be train, validation or test")
+    return splits
 
 
 def _number_sensors(table: Table) -> list[int | None]:
@@ -88,5 +151,6 @@ def _number_sensors(table: Table) -> list[int | None]:
     if any(_NUMERIC_LABEL.fullmatch(label) for label in labels):
         indices: list[int | None] = parse_node_column(table, "sensor").tolist()
         return indices
+    labels = unify_spellings(labels)
     ranks = {label: rank for rank, label in enumerate(sorted(set(labels)))}
     return [ranks[label] for label in labels]

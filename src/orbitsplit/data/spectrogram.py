@@ -4,36 +4,112 @@ Window lengths are defined in seconds and bands in hertz, so files with differen
 comparable clips without resampling. A file is decoded in blocks, so its length is not limited.
 """
 
-import contextlib
+import itertools
 import math
-from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
-import soundfile
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from orbitsplit.data.clip_settings import ClipSettings
+from orbitsplit.data.decoding import decode_blocks
+from orbitsplit.data.frequency_range import Floats, Survey, compute_mel_edges
 from orbitsplit.errors import InputError
 
 DYNAMIC_RANGE_DB = 45.0
 ACTIVITY_RANGE_DB = 10.0
-_BLOCK_SAMPLE_COUNT = 2**19
-
-Floats = NDArray[np.float64]
 
 
-def extract_clips(path: Path, settings: ClipSettings) -> NDArray[np.uint8]:
-    """Return the file's most active clips, which overlap by half, in time order.
+class Clips(NamedTuple):
+    images: NDArray[np.uint8]
+    starts_s: Floats  # From the start of the file.
 
-    Raise `InputError`, without the file's name, if it yields no clip.
+
+@dataclass(frozen=True, eq=False)
+class Spectrogram:
+    """Frame `i` is a Hann window from `i * hop_s` to `(i + 2) * hop_s`."""
+
+    power: Floats  # Frames x mel bands.
+    survey: Survey
+    survey_density: Floats  # Frames x survey bands.
+    hop_s: float
+    duration_s: float
+    sample_rate_hz: int
+
+    def find_frames(self, start_s: float, end_s: float) -> slice:
+        """Return the frames within the segment, or else the frame nearest to its centre."""
+        if start_s >= self.duration_s:
+            raise InputError(f"starts after the file's end at {self.duration_s:g} s")
+        first = math.ceil(round(start_s / self.hop_s, 6))
+        stop = min(math.floor(round(end_s / self.hop_s, 6)) - 1, len(self.power))
+        if first >= stop:
+            first = min(max(round((start_s + end_s) / 2 / self.hop_s) - 1, 0), len(self.power) - 1)
+        return slice(first, max(stop, first + 1))
+
+
+def compute_spectrogram(path: Path, settings: ClipSettings) -> Spectrogram:
+    """Average the channels' power, since averaging their samples would cancel opposite phases.
+
+    Raise `InputError`, without the file's name, if the file is not usable.
     """
-    power = _compute_band_power(path, settings)
-    if len(power) < settings.frame_count / 4:
+    blocks = decode_blocks(path)
+    sample_rate_hz, samples = next(blocks, (0, np.empty((1, 0))))
+    if sample_rate_hz / 2 <= settings.min_frequency_hz:
+        raise InputError(
+            f"sample rate {sample_rate_hz} Hz is too low for "
+            f"min_frequency_hz = {settings.min_frequency_hz:g}"
+        )
+    hop = max(round(sample_rate_hz * settings.clip_duration_s / settings.frame_count), 1)
+    transform_length = 2 ** math.ceil(math.log2(2 * hop))
+    frequencies_hz = np.fft.rfftfreq(transform_length, 1 / sample_rate_hz).astype(np.float64)
+    filters, survey = (
+        _create_mel_filters(frequencies_hz, settings),
+        Survey(frequencies_hz, settings),
+    )
+    window = np.hanning(2 * hop + 1)[:-1]
+    powers, densities = [], []
+    remainder, sample_count = samples[:, :0], 0
+    for block in itertools.chain([samples], (block for _, block in blocks)):
+        sample_count += block.shape[1]
+        samples = np.hstack([remainder[np.arange(len(block)) % len(remainder)], block])
+        frame_count = max(samples.shape[1] // hop - 1, 0)
+        remainder = samples[:, frame_count * hop :]
+        if frame_count:
+            frames = sliding_window_view(samples, 2 * hop, axis=1)[:, ::hop]
+            with np.errstate(invalid="ignore", over="ignore"):
+                # A recorder's constant offset is not a sound below the frequency range.
+                frames = frames - (frames @ window / window.sum())[..., None]
+                spectra = np.fft.rfft(frames * window, transform_length)
+                bin_power = (spectra.real**2 + spectra.imag**2).mean(axis=0)
+                powers.append(bin_power @ filters)
+                densities.append(survey.compute_density(bin_power))
+    if sum(map(len, powers)) < settings.frame_count / 4:
         raise InputError(f"shorter than a quarter of a {settings.clip_duration_s:g} s clip")
+    return Spectrogram(
+        np.concatenate(powers),
+        survey,
+        np.concatenate(densities),
+        hop / sample_rate_hz,
+        sample_count / sample_rate_hz,
+        sample_rate_hz,
+    )
+
+
+def extract_clips(
+    spectrogram: Spectrogram, settings: ClipSettings, segment_s: tuple[float, float] | None = None
+) -> Clips:
+    """Return the most active clips of the file or segment, which overlap by half, in time order.
+
+    Raise `InputError`, without the file's name, if there is none.
+    """
+    frames = slice(0, None) if segment_s is None else spectrogram.find_frames(*segment_s)
+    power = spectrogram.power[frames]
     if not np.isfinite(power).all():
         raise InputError("holds non-finite samples")
+    spectrogram.survey.check_range(spectrogram.survey_density[frames])
     activity = np.maximum(power - np.percentile(power, 10, axis=0), 0).sum(axis=1)
     padding = max(settings.frame_count - len(power), 0)
     power, activity = np.pad(power, ((0, padding), (0, 0))), np.pad(activity, (0, padding))
@@ -45,62 +121,20 @@ def extract_clips(path: Path, settings: ClipSettings) -> NDArray[np.uint8]:
     if candidates.size == 0:
         raise InputError("silent")
     strongest = np.argsort(-scores[candidates], kind="stable")[: settings.max_clips_per_recording]
-    clips = windows[np.sort(candidates[strongest])]
+    indices = np.sort(candidates[strongest])
+    clips = windows[indices]
     ratios = np.maximum(clips / clips.max(axis=(1, 2), keepdims=True), 1e-30)
     levels = np.maximum(1 + 10 * np.log10(ratios) / DYNAMIC_RANGE_DB, 0)
-    images: NDArray[np.uint8] = np.rint(255 * levels).astype(np.uint8)
-    return images
+    starts_s: Floats = np.float64(spectrogram.hop_s) * (frames.start + indices * stride)
+    return Clips(np.rint(255 * levels).astype(np.uint8), starts_s)
 
 
-def read_sample_rate(path: Path) -> int:
-    """Return the file's sample rate in hertz."""
-    with _open_audio(path) as audio:
-        return int(audio.samplerate)
-
-
-@contextlib.contextmanager
-def _open_audio(path: Path) -> Iterator[soundfile.SoundFile]:
-    try:
-        with (
-            path.open("rb") as stream,
-            soundfile.SoundFile(stream.fileno(), closefd=False) as audio,
-        ):
-            yield audio
-    except soundfile.LibsndfileError as error:
-        raise InputError(f"cannot be decoded: {error.error_string}") from error
-
-
-def _compute_band_power(path: Path, settings: ClipSettings) -> Floats:
-    """Return frames x bands. Channels are averaged, and Hann windows overlap by half."""
-    parts = [np.empty((0, settings.band_count))]
-    with _open_audio(path) as audio:
-        if audio.samplerate / 2 <= settings.min_frequency_hz:
-            raise InputError(
-                f"sample rate {audio.samplerate} Hz is too low for "
-                f"min_frequency_hz = {settings.min_frequency_hz:g}"
-            )
-        hop = max(round(audio.samplerate * settings.clip_duration_s / settings.frame_count), 1)
-        samples = np.empty(0)
-        while len(block := audio.read(_BLOCK_SAMPLE_COUNT, always_2d=True)):
-            samples = np.concatenate([samples, block.mean(axis=1)])
-            if len(samples) >= 2 * hop:
-                frames = sliding_window_view(samples, 2 * hop)[::hop]
-                parts.append(_transform_frames(frames, audio.samplerate, settings))
-                samples = samples[len(frames) * hop :]
-    return np.concatenate(parts)
-
-
-def _transform_frames(frames: Floats, sample_rate: int, settings: ClipSettings) -> Floats:
-    window_length = frames.shape[1]
-    transform_length = 2 ** math.ceil(math.log2(window_length))
-    frequencies = np.fft.rfftfreq(transform_length, 1 / sample_rate)
-    limits = np.log1p(np.array([settings.min_frequency_hz, settings.max_frequency_hz]) / 700)
-    edges = 700 * np.expm1(np.linspace(limits[0], limits[1], settings.band_count + 2))
-    # Triangular filters, at least one bin wide on either side so that none is empty.
-    widths = np.maximum(np.diff(edges), frequencies[1])
-    offsets = frequencies[:, None] - edges[1:-1]
-    filters = np.maximum(1 - np.maximum(-offsets / widths[:-1], offsets / widths[1:]), 0)
-    with np.errstate(invalid="ignore", over="ignore"):
-        spectra = np.fft.rfft(frames * np.hanning(window_length + 1)[:-1], transform_length)
-        power: Floats = (spectra.real**2 + spectra.imag**2) @ filters
-    return power
+def _create_mel_filters(frequencies_hz: Floats, settings: ClipSettings) -> Floats:
+    """Return bins x bands: triangles, at least one bin wide on either side so that none is empty."""
+    edges = compute_mel_edges(
+        settings.min_frequency_hz, settings.max_frequency_hz, settings.band_count + 2
+    )
+    widths = np.maximum(np.diff(edges), frequencies_hz[1])
+    offsets = frequencies_hz[:, None] - edges[1:-1]
+    filters: Floats = np.maximum(1 - np.maximum(-offsets / widths[:-1], offsets / widths[1:]), 0)
+    return filters
