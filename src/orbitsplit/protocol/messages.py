@@ -42,6 +42,7 @@ class DownloadRequest(Message, frozen=True):
     minimum_version: int
     partial_version: int  # the relay has the first `offset` bytes of this version
     offset: int
+    is_prefetch: bool = False  # the relay is busy; this request does not replace its other one
 
 
 class UploadRequest(Message, frozen=True):
@@ -85,6 +86,7 @@ class VersionPart(Message, frozen=True):
     byte_count: int
     offset: int
     data: bytes
+    next_version_us: int  # no later version is scheduled before this time
 
 
 class UploadGrant(Message, frozen=True):

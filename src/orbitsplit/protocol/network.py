@@ -1,8 +1,8 @@
 """Store-and-forward delivery between satellites.
 
 The sender computes a tree of earliest-arrival routes, so a message with several destinations
-crosses each link once. A hop follows the tree unless its link is closed or silent; then it
-routes the rest of that branch afresh. Delivery is best effort: the protocol above retries.
+crosses each link once. A hop follows the tree unless its link is closed, silent or slow; then
+it routes the rest of that branch afresh. Delivery is best effort: the protocol above retries.
 Each hop drops the duplicates of its incoming link, or their count would be exponential in the
 route's length.
 """
@@ -21,12 +21,13 @@ from orbitsplit.protocol.messages import (
     TrafficKind,
     measure_message,
 )
-from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.units import NEVER_US, compute_transmission_us, to_microseconds
 
 MAX_DETOUR_COUNT = 8
 MAX_ATTEMPTS_PER_DESTINATION = 2
 SIZE_CLASS_BITS = 15  # routes are cached for sizes that round up to the same multiple of 32 KiB
 ADDRESS_BYTES = 2
+SLOW_LINK_FACTOR = 4  # between the time that a queue needs and the time that the plan gives it
 HOP_ID_BITS = 16  # below the incarnation, so that no id repeats after a restart
 
 Departures = list[tuple[Branch, int]]  # each first hop, with the time at which its link opens
@@ -40,6 +41,7 @@ class Network:
         self._here = Branch(context.node, is_destination=False, children=())
         self.loopback: deque[SatelliteMessage] = deque()
         self._silent_until_us: dict[int, int] = {}
+        self._planned_drain_us: dict[int, int] = {}  # of the bulk sent to each neighbor
         self._routes: dict[RouteKey, tuple[Departures, int]] = {}
         self._held: list[tuple[int, Packet]] = []
         self._hop_id = context.incarnation << HOP_ID_BITS
@@ -95,6 +97,8 @@ class Network:
                 self._start_detour(packet, child)
             elif self._plan.get_contact(context.node, child.satellite, context.now_us) is None:
                 self._route_packet(packet, _list_destinations(child))
+            elif packet.kind != "control" and child.children and self._is_slow(child.satellite):
+                self._bypass_satellite(packet, child)
             else:
                 self._transmit_packet(packet, child)
 
@@ -116,10 +120,39 @@ class Network:
         routes = context.environment.router.find_routes(context.node, others, context.now_us, 0)
         return sorted(routes, key=lambda satellite: (routes[satellite].arrival_us, satellite))
 
+    def _is_slow(self, neighbor: int) -> bool:
+        context = self._context
+        backlog_us = context.device.get_link_backlog().get(neighbor, 0) - context.now_us
+        planned_us = max(self._planned_drain_us.get(neighbor, 0) - context.now_us, 0)
+        return backlog_us > SLOW_LINK_FACTOR * planned_us + context.timing.tick_us
+
+    def _bypass_satellite(self, packet: Packet, branch: Branch) -> None:
+        """Route around the root of `branch`, if every destination behind it has another route."""
+        detour = replace(packet, avoided=(*packet.avoided, branch.satellite))
+        behind = tuple(sorted(set(_list_destinations(branch)) - {branch.satellite}))
+        routed_count = sum(
+            len(list(_list_destinations(first)))
+            for first, _ in self._find_departures(detour, behind)
+        )
+        if routed_count < len(behind) or len(detour.avoided) > MAX_DETOUR_COUNT:
+            self._transmit_packet(packet, branch)
+            return
+        self._context.count_branch("slow_link_bypassed")
+        self._route_packet(detour, behind)
+        if branch.is_destination:
+            self._transmit_packet(packet, replace(branch, children=()))
+
     def _transmit_packet(self, packet: Packet, branch: Branch) -> None:
+        context, neighbor = self._context, branch.satellite
+        if packet.kind != "control" and (
+            contact := self._plan.get_contact(context.node, neighbor, context.now_us)
+        ):
+            start_us = max(self._planned_drain_us.get(neighbor, 0), context.now_us)
+            transmission_us = compute_transmission_us(packet.byte_count, contact.kbit_s)
+            self._planned_drain_us[neighbor] = start_us + transmission_us
         self._hop_id += 1
         hop = replace(packet, branch=branch, is_retry=False, hop_id=self._hop_id)
-        self._context.send(branch.satellite, hop, packet.kind)
+        context.send(neighbor, hop, packet.kind)
 
     def _start_detour(self, packet: Packet, branch: Branch) -> None:
         avoided = (*packet.avoided, branch.satellite)

@@ -5,7 +5,7 @@ gateway until it has it. After a restart it cannot tell whether its disk is old,
 sends a nonce and learns the latest version from a write that began afterwards.
 
 After a round that no sensor finished, it trains again on the version that it holds, unless it
-learns of a later one first.
+learns of a later one first. A relay that is busy when a later version is due asks to prefetch it.
 """
 
 from collections.abc import Callable
@@ -17,15 +17,20 @@ from orbitsplit.protocol.access.contribution import (
     load_contribution,
     store_contribution,
 )
+from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.access.gateway_selection import GatewaySelector
 from orbitsplit.protocol.aggregation.ledger import SUPERSEDED, UNKNOWN
-from orbitsplit.protocol.consensus.record import VersionInfo, compute_digest
+from orbitsplit.protocol.consensus.record import compute_digest
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
 from orbitsplit.protocol.training.trainer import TrainingJob, TrainingResult
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
+
+# This many relays, spread over the fleet, prefetch as soon as a version is due. The others wait
+# for half a pass window, by when most have finished their work.
+PROMPT_RELAY_COUNT = 16
 
 
 class Relay:
@@ -48,10 +53,11 @@ class Relay:
         self._last_served_us = -SECOND_US
         self._gateway: int | None = None  # holds this relay's request
         self._selector = GatewaySelector(context, self._relay)
-        self._partial_version, self._partial_file = -1, b""
+        self._download = Download()
+        self._next_version_us = 0  # no version after the adopted one is scheduled before it
         self._job: TrainingJob | None = None
         self._job_started_us = 0
-        self._unfinished_job: TrainingJob | None = None  # whose round no sensor finished
+        self._held: TrainingJob | None = None  # an adopted version without a contribution
         self.contribution, self._payload = load_contribution(context)
         self._is_sent_recorded = False
         self._assembler: int | None = None
@@ -75,17 +81,15 @@ class Relay:
                 self._minimum_version = max(
                     message.latest_version, message.recorded_base_version + 1
                 )
-                job, self._unfinished_job = self._unfinished_job, None
-                if job and job.info.number >= self._minimum_version and not self.is_stopped:
-                    self._start_job(job._replace(confirmed_us=self._confirmed_us))
-                else:
-                    self._schedule_request(0)
+                self._continue_work(0)
 
     def handle_undelivered(self, destination: int, message: m.LinkMessage) -> None:
         if isinstance(message, m.CancelRequest):
             return
         self._selector.record_undelivered(destination)
-        if isinstance(message, m.UploadPart):
+        if isinstance(message, m.DownloadRequest) and message.is_prefetch:
+            self._schedule_prefetch()
+        elif isinstance(message, m.UploadPart):
             if self.contribution is None or message.header != self.contribution.header:
                 return
             self._offset = min(self._offset, message.offset)
@@ -105,7 +109,7 @@ class Relay:
         if result is None:
             # Sensors that restarted accept only a version that was confirmed since.
             self._is_confirmed, self._confirmed_us = False, context.now_us
-            self._unfinished_job = job
+            self._held = self._held or job
             self._schedule_request(self._job_started_us + context.timing.request_timeout_us)
         else:
             check_invariant(self.contribution is None, "a relay has two outstanding contributions")
@@ -147,11 +151,14 @@ class Relay:
         context = self._context
         request = self._create_request()
         if request is None:
+            self._schedule_prefetch()
             return
         contact, retry_us = self._selector.choose_gateway()
         if contact is None:
-            if self._unfinished_job and retry_us > context.now_us + context.timing.training_us:
-                self._start_job(self._unfinished_job)
+            held = None if self._is_busy() else self._held
+            if held and retry_us > context.now_us + context.timing.training_us:
+                self._is_confirmed, self._confirmed_us = True, held.confirmed_us
+                self._start_job(held)
             else:
                 self._schedule_request(retry_us)
             return
@@ -184,17 +191,12 @@ class Relay:
         )
 
     def _create_request(self) -> m.RelayMessage | None:
-        if self._job or (self.is_stopped and self.contribution is None):
+        if self._job:
             return None
         if not self._is_confirmed:
             return m.BootQuery(self._relay, self._confirmed_us)
         if self.contribution is None:
-            return m.DownloadRequest(
-                self._last_served_us,
-                self._minimum_version,
-                self._partial_version,
-                len(self._partial_file),
-            )
+            return None if self.is_stopped else self._create_download_request()
         header = self.contribution.header
         if header.defect or self._offset >= header.byte_count:
             return m.Submission(header, None)
@@ -210,31 +212,67 @@ class Relay:
             return closed_us
         return closed_us + round_count * self._context.timing.round_us
 
-    def _receive_version(self, part: m.VersionPart) -> None:
-        number = part.info.number
-        if (
-            not isinstance(self._create_request(), m.DownloadRequest)
-            or number < self._minimum_version
-        ):
-            return
-        if part.offset == 0:
-            self._partial_version, self._partial_file = number, part.data
-        elif (number, part.offset) == (self._partial_version, len(self._partial_file)):
-            self._partial_file += part.data
-        if len(self._partial_file) < part.byte_count:
-            self._schedule_request(0)
-        else:
-            self._adopt_version(part.info)
+    def _is_busy(self) -> bool:
+        return bool(self._job or self.contribution or self.is_stopped)
 
-    def _adopt_version(self, info: VersionInfo) -> None:
-        context, file = self._context, self._partial_file
-        self._partial_version, self._partial_file = -1, b""
-        digest = compute_digest(file)
-        check_invariant(digest == info.digest, "a downloaded version differs from its digest")
-        context.append_history(
-            events.RelayAdopted(context.now_us, self._relay, info.number, digest)
+    def _create_download_request(self) -> m.DownloadRequest:
+        download, held_version = self._download, self._held.info.number if self._held else -1
+        return m.DownloadRequest(
+            self._last_served_us,
+            max(self._minimum_version, held_version + 1),
+            download.version,
+            len(download.data),
+            is_prefetch=self._is_busy(),
         )
-        self._start_job(TrainingJob(info, file, max(self._confirmed_us, info.closed_us)))
+
+    def _schedule_prefetch(self) -> None:
+        context = self._context
+        stride = -(-context.environment.relays.count // PROMPT_RELAY_COUNT)
+        delay_us = context.timing.pass_window_us // 2 if self._relay % stride else 0
+        context.set_timer(
+            self._send_prefetch, max(self._next_version_us + delay_us, context.now_us)
+        )
+
+    def _send_prefetch(self) -> None:
+        context = self._context
+        if not (self._is_busy() and self._is_confirmed):
+            return
+        contact, retry_us = self._selector.choose_gateway()
+        if contact:
+            context.send(contact.destination, self._create_download_request())
+            retry_us = min(contact.end_us, context.now_us + context.timing.request_timeout_us)
+        context.set_timer(self._send_prefetch, retry_us)
+
+    def _receive_version(self, part: m.VersionPart) -> None:
+        context, info = self._context, part.info
+        if not self._is_confirmed or info.number < self._create_download_request().minimum_version:
+            return
+        if file := self._download.add_part(part):
+            context.append_history(
+                events.RelayAdopted(context.now_us, self._relay, info.number, info.digest)
+            )
+            self._held = TrainingJob(info, file, max(self._confirmed_us, info.closed_us))
+            self._next_version_us = part.next_version_us
+        if self._is_busy():
+            self._schedule_prefetch()
+        elif file and self._held:
+            self._start_job(self._held)
+        else:
+            self._schedule_request(0)
+
+    def _continue_work(self, request_us: int) -> None:
+        """Train on the held version if it is recent enough. Otherwise send the next request."""
+        held = self._held
+        if held and held.info.number >= self._minimum_version and not self._is_busy():
+            self._start_job(held._replace(confirmed_us=max(held.confirmed_us, self._confirmed_us)))
+            return
+        if held and held.info.number < self._minimum_version:
+            self._held = None
+        self._schedule_request(request_us)
+        if self._is_busy():
+            self._schedule_prefetch()
+        else:
+            self._context.cancel_timers(self._send_prefetch)
 
     def _start_job(self, job: TrainingJob) -> None:
         check_invariant(
@@ -242,10 +280,11 @@ class Relay:
             "a relay starts a round before its previous work has an outcome",
         )
         self._minimum_version = job.info.number + 1
-        self._gateway = self._unfinished_job = None
+        self._gateway = self._held = None
         self._context.cancel_timers(self._send_request)
         self._job, self._job_started_us = job, self._context.now_us
         self._report_activity()
+        self._schedule_prefetch()
         self._start_training(job)
 
     def _upload_part(self, satellite: int, grant: m.UploadGrant) -> None:
@@ -313,4 +352,4 @@ class Relay:
             self._minimum_version, header.base_version + 1, reply.minimum_version
         )
         self._report_activity()
-        self._schedule_request(next_request_us)
+        self._continue_work(next_request_us)

@@ -6,62 +6,25 @@ transfer that cannot finish within the pass is granted in part and resumes at th
 
 When the uplink is the bottleneck, downloads are held back until the upload that will follow can
 be taken. A relay that must wait then waits before it trains, and trains on a later version.
+
+Busy relays send prefetch requests. The gateway serves one of them if it has delivered the latest
+version to no relay, so that a commit reaches the ground even while every relay is busy.
 """
 
 import heapq
 from collections import deque
-from dataclasses import dataclass, field
 
 from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.access.budget import Budget, WaitingRelay
 from orbitsplit.protocol.access.submitter import Submitter
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.policies import AdmissionRequest, rank_option
-from orbitsplit.protocol.timing import RATE_MARGIN
 from orbitsplit.units import compute_transmission_us, to_seconds
 
 CACHED_VERSION_COUNT = 2
-
-
-@dataclass(order=True, slots=True)
-class WaitingRelay:
-    rank: tuple[float, int]
-    node: int = field(compare=False)
-    request: m.DownloadRequest | m.UploadRequest = field(compare=False)
-    arrived_us: int = field(compare=False)
-    kbit_s: float = field(compare=False)
-    pass_end_us: int = field(compare=False)
-
-
-class Budget:
-    """One direction's shared rate, booked in order."""
-
-    def __init__(self, context: NodeContext, kbit_s: float) -> None:
-        self._context = context
-        self.kbit_s = kbit_s
-        self.booked_until_us = 0
-        self.waiting: dict[int, WaitingRelay] = {}
-
-    def is_full(self) -> bool:
-        return self.booked_until_us - self._context.now_us > self._context.timing.tick_us // 2
-
-    def get_refill_us(self) -> int:
-        """Return when to grant again, early enough that the link does not fall idle."""
-        return self.booked_until_us - self._context.timing.tick_us // 4
-
-    def book_transfer(self, relay: WaitingRelay, byte_count: int) -> tuple[int, int]:
-        """Book as much of `byte_count` as fits the pass. Return that count and when it ends."""
-        timing = self._context.timing
-        start_us = max(self.booked_until_us, self._context.now_us)
-        available_us = relay.pass_end_us - start_us - 2 * timing.link_timeout_us
-        kbit_s = min(relay.kbit_s, self.kbit_s) * RATE_MARGIN
-        if compute_transmission_us(byte_count, kbit_s) > available_us:
-            if available_us < timing.tick_us // 2:
-                return 0, start_us
-            byte_count = int(available_us * kbit_s / 8000)
-        self.booked_until_us = start_us + compute_transmission_us(byte_count, self.kbit_s)
-        return byte_count, start_us + compute_transmission_us(byte_count, kbit_s)
 
 
 class Gateway:
@@ -82,17 +45,25 @@ class Gateway:
         self._is_query_unanswered = False
         self._downloads: dict[int, tuple[WaitingRelay, int]] = {}  # in progress, with their end
         self._expected_uploads_us: deque[int] = deque()  # from relays that are training
+        self._prefetches: dict[int, WaitingRelay] = {}
+        self._delivered_version = -1  # the latest whose last part was sent to a relay
+        self._prefetch_end_us = 0
 
     def handle_message(self, node: int, message: m.RelayMessage) -> None:
         context = self._context
+        if isinstance(message, m.DownloadRequest):
+            self._prefetches.pop(node, None)
+            if message.is_prefetch:
+                self._add_request(self._prefetches, node, message, None)
+                return
         previous = self._uplink.waiting.pop(node, None) or self._downlink.waiting.pop(node, None)
         match message:
             case m.DownloadRequest():
                 download, end_us = self._downloads.get(node, (None, 0))
                 if not (download and download.request == message and context.now_us < end_us):
-                    self._add_request(self._downlink, node, message, previous)
+                    self._add_request(self._downlink.waiting, node, message, previous)
             case m.UploadRequest():
-                self._add_request(self._uplink, node, message, previous)
+                self._add_request(self._uplink.waiting, node, message, previous)
             case m.UploadPart() if message.assembler == context.node:
                 self._submitter.assemble_part(message)
             case m.UploadPart():
@@ -106,6 +77,9 @@ class Gateway:
         """Let a relay whose download was lost ask again at once. It repeats anything else."""
         if isinstance(message, m.VersionPart):
             self._downloads.pop(node, None)
+            self._delivered_version, self._prefetch_end_us = -1, 0
+            if self._prefetches:
+                self._context.set_timer(self._serve_relays, self._context.now_us)
 
     def handle_replies(self, replies: m.Replies) -> None:
         context, plan = self._context, self._environment.plan
@@ -119,6 +93,10 @@ class Gateway:
 
     def handle_version(self, reply: m.VersionReply) -> None:
         number = reply.info.number
+        check_invariant(
+            self._versions.get(number, (reply.info,))[0] == reply.info,
+            "two different versions were announced under one number",
+        )
         self._is_query_unanswered = False
         if reply.file is not None and number > self._latest_version:
             self._latest_version, self._current_until_us, self._next_query_us = number, 0, 0
@@ -132,12 +110,12 @@ class Gateway:
     def restart_version_query(self) -> None:
         """Ask a new aggregator again, because it has not inherited this gateway's query."""
         self._next_query_us, self._is_query_unanswered = 0, False
-        if self._downlink.waiting or self._uplink.waiting:
+        if self._downlink.waiting or self._uplink.waiting or self._prefetches:
             self._context.set_timer(self._serve_relays, self._context.now_us)
 
     def _add_request(
         self,
-        budget: Budget,
+        waiting: dict[int, WaitingRelay],
         node: int,
         request: m.DownloadRequest | m.UploadRequest,
         previous: WaitingRelay | None,
@@ -168,7 +146,7 @@ class Gateway:
             size - request.offset,
         )
         rank = rank_option(environment.policies.admission, option)
-        budget.waiting[node] = WaitingRelay(
+        waiting[node] = WaitingRelay(
             rank, node, request, arrived_us, contact.kbit_s, contact.end_us
         )
         context.set_timer(self._serve_relays, context.now_us)
@@ -194,11 +172,45 @@ class Gateway:
                     )
                     break
                 else:
-                    self._start_download(relay, request)
+                    del budget.waiting[relay.node]
+                    if finish_us := self._start_download(relay, request):
+                        self._expected_uploads_us.append(finish_us + context.timing.training_us)
             if budget.waiting and budget.is_full():
                 context.advance_timer(self._serve_relays, budget.get_refill_us())
+        if self._prefetches:
+            needs_version |= self._serve_prefetches()
         if needs_version:
             self._query_version()
+
+    def _serve_prefetches(self) -> bool:
+        """Serve the relay that can finish first, if any is needed. Return whether to query."""
+        context, timing = self._context, self._context.timing
+        expired_us = context.now_us - timing.request_timeout_us - timing.link_timeout_us
+        self._prefetches = {
+            node: relay
+            for node, relay in self._prefetches.items()
+            if relay.arrived_us > expired_us and relay.pass_end_us > context.now_us
+        }
+        if context.now_us >= self._current_until_us:
+            return bool(self._prefetches)
+        byte_count = len(self._versions[self._latest_version][1])
+        for relay in sorted(
+            self._prefetches.values(),
+            key=lambda relay: ((byte_count - relay.request.offset) / relay.kbit_s, relay.node),
+        ):
+            request = relay.request
+            if self._delivered_version >= self._latest_version:
+                break
+            if context.now_us < self._prefetch_end_us:
+                context.advance_timer(self._serve_relays, self._prefetch_end_us)
+                break
+            if isinstance(request, m.DownloadRequest) and self._has_version_for(request):
+                context.count_branch("version_prefetched")
+                del self._prefetches[relay.node]
+                self._prefetch_end_us = self._start_download(relay, request)
+        if self._prefetches:
+            context.advance_timer(self._serve_relays, self._current_until_us)
+        return False
 
     def _has_version_for(self, request: m.DownloadRequest | m.UploadRequest) -> bool:
         now_us = self._context.now_us
@@ -250,8 +262,8 @@ class Gateway:
         backlog_us += (len(expected) + len(self._uplink.waiting)) * self._upload_us
         return backlog_us > timing.training_us + 4 * timing.tick_us
 
-    def _start_download(self, relay: WaitingRelay, request: m.DownloadRequest) -> None:
-        del self._downlink.waiting[relay.node]
+    def _start_download(self, relay: WaitingRelay, request: m.DownloadRequest) -> int:
+        """Return when the transfer ends, or 0 if too little of the pass is left."""
         number, offset = self._latest_version, 0
         if (
             request.partial_version in self._versions
@@ -260,8 +272,13 @@ class Gateway:
             number, offset = request.partial_version, request.offset
         info, file = self._versions[number]
         byte_count, finish_us = self._downlink.book_transfer(relay, len(file) - offset)
-        if byte_count:
-            self._downloads[relay.node] = (relay, finish_us + self._context.timing.link_timeout_us)
-            self._expected_uploads_us.append(finish_us + self._context.timing.training_us)
-            part = m.VersionPart(info, len(file), offset, file[offset : offset + byte_count])
-            self._context.send(relay.node, part, "version")
+        if not byte_count:
+            return 0
+        self._downloads[relay.node] = (relay, finish_us + self._context.timing.link_timeout_us)
+        if offset + byte_count == len(file):
+            self._delivered_version = max(self._delivered_version, number)
+        next_version_us = self._current_until_us if number == self._latest_version else 0
+        data = file[offset : offset + byte_count]
+        part = m.VersionPart(info, len(file), offset, data, next_version_us)
+        self._context.send(relay.node, part, "version")
+        return finish_us

@@ -1,0 +1,50 @@
+"""A gateway's shared rate in one direction, and the relays that wait for it."""
+
+from dataclasses import dataclass, field
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.invariants import check_invariant
+from orbitsplit.protocol.timing import RATE_MARGIN
+from orbitsplit.units import compute_transmission_us
+
+
+@dataclass(order=True, slots=True)
+class WaitingRelay:
+    rank: tuple[float, int]
+    node: int = field(compare=False)
+    request: m.DownloadRequest | m.UploadRequest = field(compare=False)
+    arrived_us: int = field(compare=False)
+    kbit_s: float = field(compare=False)
+    pass_end_us: int = field(compare=False)
+
+
+class Budget:
+    """One direction's shared rate, booked in order."""
+
+    def __init__(self, context: NodeContext, kbit_s: float) -> None:
+        self._context = context
+        self.kbit_s = kbit_s
+        self.booked_until_us = 0
+        self.waiting: dict[int, WaitingRelay] = {}
+
+    def is_full(self) -> bool:
+        return self.booked_until_us - self._context.now_us > self._context.timing.tick_us // 2
+
+    def get_refill_us(self) -> int:
+        """Return when to grant again, early enough that the link does not fall idle."""
+        return self.booked_until_us - self._context.timing.tick_us // 4
+
+    def book_transfer(self, relay: WaitingRelay, byte_count: int) -> tuple[int, int]:
+        """Book as much of `byte_count` as fits the pass. Return that count and when it ends."""
+        check_invariant(byte_count > 0, "a relay requests a transfer without any byte")
+        timing = self._context.timing
+        start_us = max(self.booked_until_us, self._context.now_us)
+        available_us = relay.pass_end_us - start_us - 2 * timing.link_timeout_us
+        kbit_s = min(relay.kbit_s, self.kbit_s) * RATE_MARGIN
+        if compute_transmission_us(byte_count, kbit_s) > available_us:
+            if available_us < timing.tick_us // 2:
+                return 0, start_us
+            byte_count = int(available_us * kbit_s / 8000)
+        self.booked_until_us = start_us + compute_transmission_us(byte_count, self.kbit_s)
+        return byte_count, start_us + compute_transmission_us(byte_count, kbit_s)
