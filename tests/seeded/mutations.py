@@ -25,8 +25,8 @@ MUTATIONS = {
     ),
     "replica_trusts_stored_blobs": (
         "protocol/consensus/replica.py",
-        "read_blob(self._context.read, digest) is None",
-        "self._context.read(format_blob_key(digest)) is None",
+        "read_blob(context.read, digest) is None",
+        "context.read(format_blob_key(digest)) is None",
     ),
     "corrupt_replica_keeps_running": (
         "protocol/consensus/replica.py",

@@ -243,7 +243,7 @@ def test_handoff_survives_a_message_of_the_old_term_in_the_same_slot(world):
     aggregator = constellation.get_aggregator()
     record = constellation.nodes[aggregator][1]._replica.record
     successor = next(node for node, _ in record.members if node != aggregator)
-    for body in (m.Handoff(m.Write(record, {}), 0, 900 * SECOND_US), m.Heartbeat(record.term)):
+    for body in (m.Handoff(record.get_position(), 0, 900 * SECOND_US, 0), m.Heartbeat(record.term)):
         constellation.queue.append((aggregator, successor, body))
     constellation.run_for(1)
     assert constellation.get_aggregator() == successor

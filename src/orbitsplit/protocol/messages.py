@@ -142,9 +142,22 @@ class AggregatorQuery(Message, frozen=True):
 # Replication.
 
 
+# By digest, the indices of the parts that have arrived of each incomplete blob.
+MissingBlobs = dict[bytes, tuple[int, ...]]
+
+
 class Write(Message, frozen=True):
+    """`blobs` omits those that the receiver has, and those that follow as BlobPart."""
+
     record: Record
     blobs: dict[bytes, bytes]
+
+
+class BlobPart(Message, frozen=True):
+    digest: bytes
+    index: int
+    part_count: int
+    data: bytes
 
 
 class Heartbeat(Message, frozen=True):
@@ -152,16 +165,34 @@ class Heartbeat(Message, frozen=True):
 
 
 class ReplicaStatus(Message, frozen=True):
-    """The reply to a Write, a Heartbeat or a Probe."""
+    """The reply to a Write, a BlobPart, a Heartbeat or a Probe."""
 
     incarnation: int
     current_term: Term
     position: Position
-    is_missing_blobs: bool
+    pending_position: Position | None  # of a record that waits for the `missing` blobs
+    missing: MissingBlobs
 
 
 class Probe(Message, frozen=True):
     pass
+
+
+class LinkTest(Message, frozen=True):
+    """Bulk traffic without content, which shows whether the sender's links still carry any."""
+
+    padding: bytes
+
+
+class LinkTestReply(Message, frozen=True):
+    incarnation: int
+
+
+class Resignation(Message, frozen=True):
+    """The aggregator of `term` has stalled, as had `stall_count` - 1 of its predecessors."""
+
+    term: Term
+    stall_count: int
 
 
 class Retire(Message, frozen=True):
@@ -172,7 +203,7 @@ class Retire(Message, frozen=True):
 
 class Prepare(Message, frozen=True):
     term: Term
-    is_pre_vote: bool  # only asks whether the replica would promise
+    is_pre_vote: bool  # only asks whether the replica would vote
     is_handoff: bool
 
 
@@ -186,19 +217,16 @@ class Vote(Message, frozen=True):
 
 
 class BlobQuery(Message, frozen=True):
-    digests: tuple[bytes, ...]
-
-
-class BlobReply(Message, frozen=True):
-    blobs: dict[bytes, bytes]
+    missing: MissingBlobs
 
 
 class Handoff(Message, frozen=True):
-    """Tells the successor to take over, with the round's state as the aggregator last wrote it."""
+    """Tells the successor to take over, once it has stored the record at `position`."""
 
-    write: Write
+    position: Position
     anchor_region: int
     pass_end_us: int
+    stall_count: int
 
 
 # Archive.
@@ -261,7 +289,7 @@ SatelliteMessage = (
     UploadPart | Submission | BootQuery | Replies | VersionQuery | VersionReply
     | Announcement | AggregatorQuery
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
-    | BlobQuery | BlobReply | Handoff
+    | BlobPart | BlobQuery | LinkTest | LinkTestReply | Resignation | Handoff
     | HolderMessage | ArchiveStatus | ManifestReply | DetachedBody
 )  # fmt: skip
 

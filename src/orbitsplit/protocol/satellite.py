@@ -6,7 +6,9 @@ from orbitsplit.protocol.access.submitter import Submitter
 from orbitsplit.protocol.aggregation.aggregator import Aggregator
 from orbitsplit.protocol.archive.holder import ArchiveHolder
 from orbitsplit.protocol.consensus.election import Campaign, Election
+from orbitsplit.protocol.consensus.record import Member
 from orbitsplit.protocol.consensus.replica import Replica
+from orbitsplit.protocol.consensus.transfer import split_blobs
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.stored import StoredVersion
@@ -77,6 +79,12 @@ class Satellite:
                 aggregator.handle_archive_status(source, message)
             case m.ManifestReply() if aggregator:
                 aggregator.handle_manifest_reply(source, message)
+            case m.LinkTestReply() if aggregator:
+                aggregator.stall_detector.record_test_reply(Member(source, message.incarnation))
+            case m.AggregatorQuery() if aggregator:
+                # A gateway searches for the aggregator when its requests go unanswered.
+                aggregator.stall_detector.start_link_test()
+                self._submitter.redirect_sender(source)
             case m.Submission() | m.VersionQuery() | m.BootQuery() | m.AggregatorQuery():
                 self._submitter.redirect_sender(source)
             case m.Replies():
@@ -96,12 +104,19 @@ class Satellite:
             case m.Write():
                 network.send(source, replica.handle_write(message))
                 self._follow_term(message.record.term == replica.current_term)
+            case m.BlobPart():
+                network.send(source, replica.handle_part(message))
+                self._election.handle_part()
             case m.Heartbeat():
                 is_accepted = replica.accept_term(message.term)
                 network.send(source, replica.get_status())
                 self._follow_term(is_accepted)
             case m.Probe():
                 network.send(source, replica.get_status())
+            case m.LinkTest():
+                network.send(source, m.LinkTestReply(replica.member.incarnation))
+            case m.Resignation():
+                self._follow_term(replica.handle_resignation(message))
             case m.Prepare():
                 vote = replica.handle_prepare(message, self._aggregator is not None)
                 network.send(source, vote, "handoff" if message.is_handoff else "control")
@@ -111,12 +126,10 @@ class Satellite:
             case m.Retire():
                 self._election.retire_replica(message.position)
             case m.BlobQuery():
-                network.send(source, m.BlobReply(replica.read_blobs(message.digests)), "record")
-            case m.BlobReply():
-                self._election.handle_blobs(message)
-            case m.Handoff() if message.write.record.term >= replica.current_term:
-                replica.handle_write(message.write)
-                self._follow_term(is_accepted=True)
+                blobs, timing = replica.read_blobs(message.missing), self._context.timing
+                for part in split_blobs(blobs, timing.part_byte_count, message.missing):
+                    network.send(source, part, "record")
+            case m.Handoff() if self._election.can_accept_handoff(message):
                 self._context.emit_observation(
                     HandoffArrived(self._context.now_us, self._context.node, source)
                 )
@@ -126,7 +139,7 @@ class Satellite:
         return self._aggregator.responder.get_version(number) if self._aggregator else None
 
     def _follow_term(self, is_accepted: bool) -> None:
-        """React to a message from the term that the replica has promised, if it `is_accepted`."""
+        """React to a message from the replica's current term, if it `is_accepted`."""
         if not is_accepted:
             return
         if self._aggregator is None:
@@ -137,7 +150,9 @@ class Satellite:
     def _become_aggregator(self, campaign: Campaign) -> None:
         if self._aggregator:
             self._aggregator.cancel_timers()
-        self._aggregator = Aggregator(self._context, self._network, campaign, self._step_down)
+        self._aggregator = Aggregator(
+            self._context, self._network, campaign, self._replica.resignation, self._step_down
+        )
 
     def _step_down(self) -> None:
         if self._aggregator:

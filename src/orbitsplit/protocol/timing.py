@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from orbitsplit.contacts.plan import ContactPlan
+from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.learning.learner import Learner
 from orbitsplit.scenario import Scenario
@@ -16,6 +17,8 @@ RECORD_BYTES_PER_RELAY = 100
 STEP_TIMEOUT_FACTOR = 1.25
 RATE_MARGIN = 0.9  # control traffic and retransmitted chunks share the link
 POLLS_PER_TICK = 4
+PARTS_PER_TICK = 8
+MIN_PART_BYTE_COUNT = 4096
 
 
 @dataclass(frozen=True)
@@ -23,14 +26,28 @@ class Timing:
     slot_us: int
     pass_window_us: int
     round_us: int  # from one round's close to the next, where coverage allows
+    max_round_us: int  # leaves the time for two takeovers and the commit within three windows
     tick_us: int  # between an aggregator's writes or heartbeats
     # Relays collect a trained round, and gateways finished uploads, at the multiples of this
     # period, so that their events share slots.
     poll_us: int
-    round_trip_us: int  # across the constellation, carrying a whole record one way
+    crosslink_kbit_s: float  # the plan's median
+    part_byte_count: int  # the largest part of a blob
+    # Detection and election. None of these depends on the model.
+    control_round_trip_us: int  # across the constellation, carrying a record without blobs one way
     failure_timeout_us: int  # of silence, before a replica campaigns or is replaced
-    campaign_timeout_us: int  # for each phase of a takeover
+    campaign_timeout_us: int  # of a candidate's silence, before the next one campaigns
     rank_delay_us: int  # between the campaigns of successive replicas
+    takeover_us: (
+        int  # from an aggregator's loss until the next term, if the first candidate is lost
+    )
+    offer_timeout_us: int  # before a successor that did not take over is replaced
+    # These grow with the model only until its blobs fill one part.
+    part_round_trip_us: int  # across the constellation, carrying a part one way
+    stall_timeout_us: int  # without a new part, before a transfer counts as stalled
+    # These grow with the model.
+    write_us: int  # a commit's blobs in parts, to a replica across the constellation
+    round_trip_us: int  # across the constellation, carrying all blobs one way in one message
     handoff_lead_us: int  # from the start of a handoff until the aggregator sets
     outcome_timeout_us: int
     request_timeout_us: int  # before a relay repeats its request
@@ -86,6 +103,18 @@ def get_max_latency_us(scenario: Scenario, tier: str) -> int:
     return to_microseconds(max(latencies_s, default=0.0))
 
 
+def measure_round_state(learner: Learner) -> int:
+    """Return the bytes of a version, its strategy state and one sum."""
+    sum_byte_count = learner.value_count * np.dtype(np.int64).itemsize
+    return len(learner.initial_version) + len(learner.merger.initial_state) + sum_byte_count
+
+
+def list_crosslink_rates(scenario: Scenario, plan: ContactPlan) -> FloatArray:
+    """Return the kbit/s of the plan's first crosslinks. A plan from a file sets its own rates."""
+    rates: FloatArray = plan.blocks.get_block(0).crosslinks["kbit_s"]
+    return rates if len(rates) else np.array([scenario.links.crosslink_kbit_s])
+
+
 def derive_timing(
     scenario: Scenario, plan: ContactPlan, sensors: Sensors, relay_count: int, learner: Learner
 ) -> Timing:
@@ -95,21 +124,27 @@ def derive_timing(
     scale_us = max(min(window_us, duration_us), 24 * slot_us)
     tick_us = round_up(scale_us // 12, slot_us)
 
-    record_bytes = (
-        len(learner.initial_version)
-        + len(learner.merger.initial_state)
-        + learner.merger.create_sum().nbytes
-        + relay_count * RECORD_BYTES_PER_RELAY
-    )
+    kbit_s = float(np.median(list_crosslink_rates(scenario, plan)))
     hop_us = round_up(get_max_latency_us(scenario, "crosslink") + 20_000, slot_us)
-    record_hop_us = compute_transmission_us(record_bytes, scenario.links.crosslink_kbit_s)
-    round_trip_us = (plan.hop_diameter + 1) * (2 * hop_us + record_hop_us) + SECOND_US
-    failure_timeout_us = max(5 * tick_us // 2, tick_us + 3 * round_trip_us // 2)
-    rank_delay_us = max(tick_us // 2, round_trip_us // 2)
+    record_bytes, blob_bytes = relay_count * RECORD_BYTES_PER_RELAY, measure_round_state(learner)
 
-    # A commit must reach a relay within three windows of the last one, even after two takeovers.
-    takeover_us = failure_timeout_us + 2 * rank_delay_us + round_trip_us
-    deadline_us = max(3 * window_us - 2 * takeover_us - window_us // 4, window_us)
+    def compute_round_trip_us(byte_count: int) -> int:
+        transmission_us = compute_transmission_us(record_bytes + byte_count, kbit_s)
+        return (plan.hop_diameter + 1) * (2 * hop_us + transmission_us) + SECOND_US
+
+    control_round_trip_us = compute_round_trip_us(0)
+    failure_timeout_us = max(5 * tick_us // 2, tick_us + 3 * control_round_trip_us // 2)
+    rank_delay_us = max(tick_us // 2, control_round_trip_us)
+    # A pre-vote, the vote and the write-back take one round trip each.
+    takeover_us = failure_timeout_us + rank_delay_us + 3 * control_round_trip_us
+
+    part_byte_count = max(int(kbit_s * tick_us / 8000 / PARTS_PER_TICK), MIN_PART_BYTE_COUNT)
+    first_part_bytes = min(blob_bytes, part_byte_count)
+    part_round_trip_us = compute_round_trip_us(first_part_bytes)
+    write_us = part_round_trip_us + compute_transmission_us(blob_bytes - first_part_bytes, kbit_s)
+    round_trip_us = compute_round_trip_us(blob_bytes)
+    # A write may be in progress at the close, and a takeover may have to repeat the commit's.
+    max_round_us = max(3 * window_us - 2 * takeover_us - 3 * write_us, window_us)
 
     step_count = scenario.training.steps_per_round
     median_phases = compute_step_durations(
@@ -128,17 +163,26 @@ def derive_timing(
     return Timing(
         slot_us=slot_us,
         pass_window_us=window_us,
-        round_us=min(duration_us, deadline_us),
+        round_us=min(duration_us, max_round_us),
+        max_round_us=max_round_us,
         tick_us=tick_us,
         poll_us=round_up(tick_us // POLLS_PER_TICK, slot_us),
-        round_trip_us=round_trip_us,
+        crosslink_kbit_s=kbit_s,
+        part_byte_count=part_byte_count,
+        control_round_trip_us=control_round_trip_us,
         failure_timeout_us=failure_timeout_us,
-        campaign_timeout_us=2 * round_trip_us,
+        campaign_timeout_us=4 * control_round_trip_us,
         rank_delay_us=rank_delay_us,
-        handoff_lead_us=min(4 * round_trip_us, window_us // 2),
+        takeover_us=takeover_us,
+        offer_timeout_us=4 * control_round_trip_us,
+        part_round_trip_us=part_round_trip_us,
+        stall_timeout_us=max(failure_timeout_us, tick_us + 2 * part_round_trip_us),
+        write_us=write_us,
+        round_trip_us=round_trip_us,
+        handoff_lead_us=min(4 * control_round_trip_us + 2 * write_us, window_us // 2),
         outcome_timeout_us=2 * tick_us + 2 * round_trip_us,
         request_timeout_us=4 * tick_us + 2 * get_max_latency_us(scenario, "relay"),
-        suspicion_us=max(6 * tick_us, 4 * round_trip_us),
+        suspicion_us=max(6 * tick_us, 4 * control_round_trip_us),
         link_timeout_us=round_up(max(2 * slot_us, SECOND_US), slot_us),
         training_us=sum(median_phases),
         expected_training_us=sum(expected_phases),

@@ -17,8 +17,10 @@ from orbitsplit.protocol.consensus.membership import propose_members
 from orbitsplit.protocol.consensus.peers import PeerMonitor
 from orbitsplit.protocol.consensus.record import Member, Record
 from orbitsplit.protocol.consensus.replication import Replicator
+from orbitsplit.protocol.consensus.stall import StallDetector
 from orbitsplit.protocol.consensus.succession import Succession
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
     Announcement,
     ArchiveStatus,
@@ -26,9 +28,9 @@ from orbitsplit.protocol.messages import (
     Handoff,
     ManifestReply,
     ReplicaStatus,
+    Resignation,
     Retire,
     Submission,
-    Write,
 )
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.observations import CommitStarted, WriteObserved
@@ -42,6 +44,7 @@ class Aggregator:
         context: NodeContext,
         network: Network,
         campaign: Campaign,
+        resignation: Resignation | None,
         step_down: Callable[[], None],
     ) -> None:
         environment, adopted = context.environment, campaign.record
@@ -58,15 +61,24 @@ class Aggregator:
             environment.learner.merger,
             environment.scenario.round.max_staleness_versions,
         )
-        others = [member for member in adopted.list_voters() if member.satellite != context.node]
-        self._replicator = Replicator(context, network, self._monitor, adopted, others)
+        self._replicator = Replicator(context, network, self._monitor, adopted)
+        if resignation:
+            self._monitor.suspect_slow(resignation.term.satellite)
+        predecessor = campaign.handoff or resignation
+        self.stall_detector = StallDetector(
+            context,
+            network,
+            self._monitor,
+            self._replicator,
+            predecessor.stall_count if predecessor else 0,
+        )
         self._archive = ArchiveIndex(context, network, self._monitor, adopted)
         self._succession = Succession(context, self._monitor, campaign.handoff)
         self._schedule = RoundSchedule(environment)
         self.responder = Responder(context, network, self._ledger, self._schedule, self._archive)
         self._is_writing = False
         self._is_dirty = False  # the ledger, or a nonce, needs a write
-        self._has_flushed_for_handoff = False
+        self._write_started_us = self._next_write_us = 0
         # The adopted record is written back under this term before anything else.
         self._write_record(
             replace(
@@ -127,15 +139,34 @@ class Aggregator:
             context.count_branch("aggregator_lost_quorum")
             self._step_down()
             return
+        if self.stall_detector.detect_stall():
+            self._resign_term()
+            return
         if confirmed := self.responder.confirmed:
             self._archive.poll_holders(confirmed)
         has_new_holders = record.archive != self._archive.archive
-        if not self._is_writing and (self._is_dirty or has_new_holders):
+        if self._can_write_at_tick() and (self._is_dirty or has_new_holders):
             self._write_changes(record.members)
         else:
             self._replicator.send_heartbeat()
             context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
             self._advance_round()
+
+    def _can_write_at_tick(self) -> bool:
+        """A handoff's last write is final, so that the successor can catch up with it."""
+        return not (
+            self._is_writing
+            or self._succession.has_flushed
+            or self._context.now_us < self._next_write_us
+        )
+
+    def _resign_term(self) -> None:
+        self._context.count_branch("stalled_aggregator_resigns")
+        self._network.multicast(
+            (member.satellite for member in self._replicator.record.list_voters()),
+            Resignation(self.term, self.stall_detector.stall_count + 1),
+        )
+        self._step_down()
 
     def _advance_round(self) -> None:
         """Begin the write or handoff that cannot wait for the next tick, if there is one."""
@@ -145,24 +176,29 @@ class Aggregator:
         if record.old_members:
             self._write_changes(record.members)
             return
+        succession.update_successor()
+        if succession.is_offered():
+            self._offer_handoff()
+            return
         if context.now_us >= self._get_close_us():
             context.emit_observation(CommitStarted(context.now_us, context.node))
             self._ledger.close_round(context.now_us)
             self._write_changes(record.members)
             return
-        succession.update_successor()
         successor = succession.successor.satellite if succession.successor else None
         members = propose_members(context.node, successor, record.members, self._monitor)
         if members is not None and members != record.members:
             self._write_changes(members, old_members=record.members)
             return
         handoff_us = succession.get_handoff_us()
-        if context.now_us >= handoff_us and members is not None:
-            if self._is_dirty and not self._has_flushed_for_handoff:
-                self._has_flushed_for_handoff = True
+        if context.now_us >= handoff_us and successor in dict(record.members):
+            has_flushed, succession.has_flushed = succession.has_flushed, True
+            if self._is_dirty and not has_flushed:
                 self._write_changes(record.members)
                 return
-            self._offer_handoff(record)
+            if self._replicator.is_stored_by(successor):
+                self._offer_handoff()
+                return
         context.set_timer(
             self._advance_round,
             min(self._get_close_us(), handoff_us if handoff_us > context.now_us else NEVER_US),
@@ -173,26 +209,33 @@ class Aggregator:
             return NEVER_US
         context = self._context
         close_us = self._schedule.get_close_us(self._ledger.get_latest())
-        if not context.environment.scenario.round.handoff and not self._has_flushed_for_handoff:
+        if not context.environment.scenario.round.handoff and not self._succession.has_flushed:
             close_us = min(close_us, self._succession.get_handoff_us())
         return close_us
 
-    def _offer_handoff(self, record: Record) -> None:
+    def _offer_handoff(self) -> None:
+        """Tell the successor to take over. It has the last record, so it needs no bulk transfer."""
         context, succession = self._context, self._succession
-        if successor := succession.successor:
-            succession.record_offer()
+        successor = succession.successor
+        if successor is None:
+            return
+        if not succession.is_offered():
             count = len(self._ledger.manifest)
             context.emit_observation(
                 HandoffStarted(
                     context.now_us, context.node, successor.satellite, succession.pass_end_us, count
                 )
             )
-            open_sum = record.round.open_sum_digest
-            blobs = self.responder.confirmed_blobs
-            write = Write(record, {open_sum: blobs[open_sum]} if open_sum else {})
-            self._network.send(
-                successor.satellite, Handoff(write, successor.region, successor.end_us), "handoff"
+        if context.now_us >= succession.resend_us:
+            succession.record_offer()
+            handoff = Handoff(
+                self._replicator.record.get_position(),
+                successor.region,
+                successor.end_us,
+                max(self.stall_detector.stall_count - 1, 0),
             )
+            self._network.send(successor.satellite, handoff, "handoff")
+        context.set_timer(self._advance_round, succession.resend_us)
 
     def _write_changes(
         self, members: tuple[Member, ...], old_members: tuple[Member, ...] = ()
@@ -215,7 +258,11 @@ class Aggregator:
 
     def _write_record(self, record: Record) -> None:
         context = self._context
-        self._is_writing = True
+        check_invariant(
+            record.term == self.term and not self._is_writing,
+            f"term {self.term} begins write {record.get_position()} during another, or for another term",
+        )
+        self._is_writing, self._write_started_us = True, context.now_us
         self._replicator.start_write(record, self._ledger.retain_blobs(record.list_blob_digests()))
         self._report_write(record)
         context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
@@ -225,6 +272,10 @@ class Aggregator:
         previous, responder.confirmed = responder.confirmed, record
         responder.confirmed_blobs = self._replicator.blobs
         self._is_writing = False
+        # Group commit: sums take at most half of the links' time, however large they are.
+        self._next_write_us = 2 * context.now_us - self._write_started_us
+        if previous:
+            _check_succeeding_version(previous, record)
         self._report_write(record)
         replicas = tuple(member.satellite for member in record.members)
         if previous is None:
@@ -267,3 +318,13 @@ class Aggregator:
                 self._schedule.get_close_us(latest),
             )
         )
+
+
+def _check_succeeding_version(previous: Record, record: Record) -> None:
+    parent, latest = previous.round.versions[-1], record.round.versions[-1]
+    check_invariant(
+        latest == parent
+        or (latest.number, latest.parent_digest) == (parent.number + 1, parent.digest),
+        f"version {latest.number} of record {record.get_position()} is not a child of "
+        f"version {parent.number}",
+    )

@@ -1,8 +1,10 @@
 """Takeover: how a replica becomes the aggregator, after a crash or at a planned handoff.
 
-A candidate collects promises from a quorum and adopts the highest record among them. If that
+A candidate collects votes from a quorum and adopts the highest record among them. If that
 record names other replicas, it needs their quorum too. Any record that a quorum stored is then
 contained in the adopted one, because the two quorums share a member.
+
+The election is control traffic alone. Blobs move only if the winner lacks some of that record's.
 """
 
 from collections.abc import Callable
@@ -11,15 +13,19 @@ from dataclasses import dataclass, field
 from orbitsplit.protocol.consensus.record import Member, Position, Record, Term
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
     BlobQuery,
-    BlobReply,
     Handoff,
+    Heartbeat,
+    MissingBlobs,
     Prepare,
     TrafficKind,
     Vote,
 )
 from orbitsplit.protocol.network import Network
+
+MAX_PREPARE_REPEAT_COUNT = 2
 
 
 @dataclass
@@ -28,11 +34,17 @@ class Campaign:
     cause: str  # start, handoff or takeover
     handoff: Handoff | None
     record: Record  # the highest so far
-    record_holder: int
+    holders: list[int]  # of `record`, in the order of their votes
+    ignored: frozenset[int]  # holders from which the previous campaign received no blob
     asked: set[int] = field(default_factory=set)
     voters: set[Member] = field(default_factory=set)
     blobs: dict[bytes, bytes] = field(default_factory=dict)
+    repeat_count: int = 0
     is_elected: bool = False
+    # Of the fetch of missing blobs.
+    progress_us: int = 0
+    queried_us: int = 0
+    query_count: int = 0
 
     def get_traffic_kind(self) -> TrafficKind:
         return "handoff" if self.handoff else "control"
@@ -75,8 +87,22 @@ class Election:
             self._retired_at = position
             self.stop_timeout()
 
+    def can_accept_handoff(self, handoff: Handoff) -> bool:
+        """Return whether `handoff` is of the current term, and not a repeat."""
+        replica, campaign = self._replica, self._campaign
+        return (
+            handoff.position[0] == replica.current_term
+            and handoff.position <= replica.get_position()
+            and not (campaign and campaign.handoff)
+        )
+
     def start_campaign(
-        self, cause: str, handoff: Handoff | None = None, *, is_pre_vote: bool = False
+        self,
+        cause: str,
+        handoff: Handoff | None = None,
+        *,
+        is_pre_vote: bool = False,
+        ignored: frozenset[int] = frozenset(),
     ) -> None:
         replica, context = self._replica, self._context
         if replica.record is None:
@@ -85,35 +111,40 @@ class Election:
         term = Term(highest.epoch, highest.counter + 1, *replica.member)
         self._highest_term = highest if is_pre_vote else term
         prepare = Prepare(term, is_pre_vote, is_handoff=handoff is not None)
-        self._campaign = Campaign(prepare, cause, handoff, replica.record, context.node)
+        self._campaign = Campaign(prepare, cause, handoff, replica.record, [context.node], ignored)
         self._continue_campaign(self._campaign)
 
     def handle_vote(self, source: int, vote: Vote) -> None:
         self._highest_term = max(self._highest_term, vote.current_term)
         campaign = self._campaign
-        if campaign is None or campaign.is_elected:
+        if campaign is None or source in campaign.ignored:
             return
         prepare = campaign.prepare
         if (vote.term, vote.is_pre_vote) != (prepare.term, prepare.is_pre_vote):
+            return
+        record = vote.record
+        is_holder = record and record.get_position() == campaign.record.get_position()
+        if is_holder and source not in campaign.holders:
+            campaign.holders.append(source)
+        if campaign.is_elected:
             return
         if not vote.is_granted and not prepare.is_pre_vote:
             self._abandon_campaign()
             return
         if vote.is_granted:
             campaign.voters.add(Member(source, vote.incarnation))
-        record = vote.record
         if record and record.get_position() > campaign.record.get_position():
             if record.members != campaign.record.members:
                 self._context.count_branch("takeover_follows_new_replica_set")
-            campaign.record, campaign.record_holder = record, source
+            campaign.record, campaign.holders = record, [source]
         self._continue_campaign(campaign)
 
-    def handle_blobs(self, reply: BlobReply) -> None:
+    def handle_part(self) -> None:
+        """Continue the fetch of an elected candidate, whose replica has assembled another part."""
         campaign = self._campaign
         if campaign and campaign.is_elected:
-            campaign.blobs.update(reply.blobs)
-            if all(digest in campaign.blobs for digest in campaign.record.list_blob_digests()):
-                self._finish_campaign(campaign)
+            campaign.progress_us = self._context.now_us
+            self._finish_if_complete(campaign)
 
     def _continue_campaign(self, campaign: Campaign) -> None:
         record = campaign.record
@@ -133,25 +164,63 @@ class Election:
             self._collect_blobs(campaign)
 
     def _collect_blobs(self, campaign: Campaign) -> None:
-        digests = campaign.record.list_blob_digests()
-        campaign.blobs = self._replica.read_blobs(digests)
-        missing = [digest for digest in digests if digest not in campaign.blobs]
-        if not missing:
-            self._finish_campaign(campaign)
-            return
-        self._context.count_branch("takeover_fetches_blobs")
-        self._network.send(campaign.record_holder, BlobQuery(tuple(missing)))
-        self._extend_campaign()
+        campaign.blobs = self._replica.read_blobs(campaign.record.list_blob_digests())
+        if not self._finish_if_complete(campaign):
+            self._context.count_branch("takeover_fetches_blobs")
+            campaign.progress_us = self._context.now_us
+            self._query_blobs(campaign)
+            self._continue_fetch(campaign)
 
-    def _finish_campaign(self, campaign: Campaign) -> None:
-        if campaign.record.old_members:
+    def _find_missing(self, campaign: Campaign) -> MissingBlobs:
+        return self._replica.assembler.find_missing(
+            digest for digest in campaign.record.list_blob_digests() if digest not in campaign.blobs
+        )
+
+    def _query_blobs(self, campaign: Campaign) -> None:
+        holders = [holder for holder in campaign.holders if holder != self._context.node]
+        if holders:
+            holder = holders[campaign.query_count % len(holders)]
+            self._network.send(holder, BlobQuery(self._find_missing(campaign)))
+        campaign.query_count += 1
+        campaign.queried_us = self._context.now_us
+
+    def _continue_fetch(self, campaign: Campaign) -> None:
+        """Keep the replicas from timing out for as long as parts arrive."""
+        context, timing = self._context, self._context.timing
+        if context.now_us - campaign.progress_us < timing.stall_timeout_us:
+            since_us = max(campaign.progress_us, campaign.queried_us)
+            if context.now_us - since_us >= timing.part_round_trip_us:
+                self._query_blobs(campaign)
+            self._network.multicast(campaign.asked, Heartbeat(campaign.prepare.term))
+            context.set_timer(self._handle_timeout, context.now_us + timing.tick_us // 2)
+        elif campaign.ignored:
+            self._abandon_campaign()
+        else:
+            # Any quorum will do, and one without these holders may have a record that can be read.
+            context.count_branch("takeover_avoids_slow_holder")
+            self.start_campaign("takeover", ignored=frozenset(campaign.holders) - {context.node})
+
+    def _finish_if_complete(self, campaign: Campaign) -> bool:
+        if self._find_missing(campaign):
+            return False
+        record = campaign.record
+        check_invariant(
+            record.has_quorum(campaign.voters) and record.term < campaign.prepare.term,
+            f"term {campaign.prepare.term} adopts record {record.get_position()} "
+            f"with the votes of {sorted(campaign.voters)}",
+        )
+        campaign.blobs = self._replica.assembler.blobs | campaign.blobs
+        if record.old_members:
             self._context.count_branch("takeover_inside_joint_change")
         self.stop_timeout()
         self._become_aggregator(campaign)
+        return True
 
     def _extend_campaign(self) -> None:
         context = self._context
-        context.set_timer(self._handle_timeout, context.now_us + context.timing.campaign_timeout_us)
+        context.set_timer(
+            self._handle_timeout, context.now_us + context.timing.control_round_trip_us
+        )
 
     def _abandon_campaign(self) -> None:
         self._campaign = None
@@ -172,7 +241,15 @@ class Election:
         )
 
     def _handle_timeout(self) -> None:
-        if self._campaign:
-            self._abandon_campaign()
-        else:
+        campaign = self._campaign
+        if campaign is None:
             self.start_campaign("takeover", is_pre_vote=True)
+        elif campaign.is_elected:
+            self._continue_fetch(campaign)
+        elif campaign.repeat_count < MAX_PREPARE_REPEAT_COUNT:
+            campaign.repeat_count += 1
+            silent = campaign.asked - {voter.satellite for voter in campaign.voters}
+            self._network.multicast(silent, campaign.prepare, campaign.get_traffic_kind())
+            self._extend_campaign()
+        else:
+            self._abandon_campaign()

@@ -9,7 +9,7 @@ from orbitsplit.protocol.network import Network
 
 
 class PeerMonitor:
-    """Tracks which satellites answer. Silence is the only evidence of a failure."""
+    """Tracks which satellites answer. Silence is the only evidence of a crash."""
 
     def __init__(self, context: NodeContext, network: Network) -> None:
         self._context = context
@@ -19,6 +19,7 @@ class PeerMonitor:
         self._asked_us: dict[int, int] = {}  # the first request since the last reply
         self._probed_us: dict[int, int] = {}
         self._suspected_until_us: dict[int, int] = {}
+        self._slow_until_us: dict[int, int] = {}  # a reply does not clear this
         self._by_distance: list[int] = []
 
     def record_request(self, satellite: int) -> None:
@@ -37,6 +38,11 @@ class PeerMonitor:
             self._context.now_us + self._context.timing.suspicion_us
         )
 
+    def suspect_slow(self, satellite: int) -> None:
+        """Avoid `satellite`, which answers but does not receive bulk traffic in time."""
+        context = self._context
+        self._slow_until_us[satellite] = context.now_us + 3 * context.timing.pass_window_us
+
     def is_suspected(self, satellite: int) -> bool:
         context = self._context
         if satellite == context.node:
@@ -46,7 +52,9 @@ class PeerMonitor:
             >= context.timing.failure_timeout_us
         ):
             self.suspect_satellite(satellite)
-        return self._suspected_until_us.get(satellite, 0) > context.now_us
+        return context.now_us < max(
+            self._suspected_until_us.get(satellite, 0), self._slow_until_us.get(satellite, 0)
+        )
 
     def has_restarted(self, member: Member) -> bool:
         return self._incarnations.get(member.satellite, -1) > member.incarnation
@@ -69,8 +77,8 @@ class PeerMonitor:
         if is_recent or satellite == context.node:
             return Member(satellite, self._incarnations[satellite])
         if (
-            self._probed_us.get(satellite, -context.timing.round_trip_us)
-            + context.timing.round_trip_us
+            self._probed_us.get(satellite, -context.timing.control_round_trip_us)
+            + context.timing.control_round_trip_us
             <= context.now_us
         ):
             self._probed_us[satellite] = context.now_us

@@ -1,6 +1,6 @@
-"""The replica role: it promises terms and stores records.
+"""The replica role: it votes for terms and stores records.
 
-Promises live in memory only. That is safe because a restarted satellite is a different member,
+Votes live in memory only. That is safe because a restarted satellite is a different member,
 which counts in no quorum until a membership change readmits it. The disk matters for a cold
 start and for `recover`.
 """
@@ -18,8 +18,10 @@ from orbitsplit.protocol.consensus.record import (
     encode,
     prefix_digest,
 )
+from orbitsplit.protocol.consensus.transfer import BlobAssembler
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.messages import Prepare, ReplicaStatus, Vote, Write
+from orbitsplit.protocol.invariants import check_invariant
+from orbitsplit.protocol.messages import BlobPart, Prepare, ReplicaStatus, Resignation, Vote, Write
 from orbitsplit.protocol.observations import CorruptionDetected
 from orbitsplit.protocol.stored import format_blob_key, format_version_key, read_blob, read_record
 
@@ -34,13 +36,22 @@ class Replica:
         self.current_term = self._disk_record.term if self._disk_record else NO_TERM
         self.last_contact_us = context.now_us  # with an aggregator or a candidate
         self.silence_timeout_us = context.timing.failure_timeout_us  # counted from that contact
+        self.resignation: Resignation | None = None  # since the last stored record
+        self.assembler = BlobAssembler()
+        self._pending: Record | None = None  # of the current term, while it lacks blobs
+        self._absent_digests: list[bytes] = []  # those of `_pending` that the disk lacks
 
     def get_position(self) -> Position:
         return self.record.get_position() if self.record else NO_POSITION
 
-    def get_status(self, is_missing_blobs: bool = False) -> ReplicaStatus:
+    def get_status(self) -> ReplicaStatus:
+        pending = self._pending
         return ReplicaStatus(
-            self.member.incarnation, self.current_term, self.get_position(), is_missing_blobs
+            self.member.incarnation,
+            self.current_term,
+            self.get_position(),
+            pending.get_position() if pending else None,
+            self.assembler.find_missing(self._absent_digests) if pending else {},
         )
 
     def read_blobs(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
@@ -60,9 +71,11 @@ class Replica:
         return blobs
 
     def accept_term(self, term: Term) -> bool:
-        """Vote to ignore terms below `term`, unless a higher one was promised."""
+        """Ignore terms below `term` from now on, unless the current one is higher."""
         if term < self.current_term:
             return False
+        if term > self.current_term:
+            self._pending = None  # a vote reports the record, so no older one may follow it
         self.current_term = term
         self.last_contact_us = self._context.now_us
         self.silence_timeout_us = self._context.timing.failure_timeout_us
@@ -95,16 +108,52 @@ class Replica:
             return self.get_status()
         if self._disk_record and record.get_position() <= self._disk_record.get_position():
             return self.get_status()
-        # A blob that an earlier write stored is read again, because it may be corrupt by now.
-        omitted = [digest for digest in record.list_blob_digests() if digest not in write.blobs]
-        if any(read_blob(self._context.read, digest) is None for digest in omitted):
-            return self.get_status(is_missing_blobs=True)
-        for digest, blob in write.blobs.items():
-            self._context.store_value(format_blob_key(digest), blob)
-        self._delete_unused_blobs(record)
-        self._context.store_value(RECORD_KEY, prefix_digest(encode(record)))
-        self.record = self._disk_record = record
+        # A small record overtakes the bulk of an earlier write, whose blobs it may still need.
+        if self._pending is None or record.get_position() > self._pending.get_position():
+            self._pending = record
+        self.assembler.blobs.update(write.blobs)
+        self.assembler.retain_blobs(self._pending.list_blob_digests())
+        self._store_pending(self._pending)
         return self.get_status()
+
+    def handle_part(self, part: BlobPart) -> ReplicaStatus:
+        self.assembler.add_part(part)
+        if self._pending and not self.assembler.find_missing(self._absent_digests):
+            self._store_pending(self._pending)
+        return self.get_status()
+
+    def handle_resignation(self, resignation: Resignation) -> bool:
+        """Return whether `resignation` ends the current term, without a further timeout."""
+        if resignation.term != self.current_term or resignation == self.resignation:
+            return False
+        self.resignation = resignation
+        self.last_contact_us, self.silence_timeout_us = self._context.now_us, 0
+        return True
+
+    def _store_pending(self, record: Record) -> None:
+        """Store `record` with its blobs, if all of them are here."""
+        context, received = self._context, self.assembler.blobs
+        # A blob that an earlier write stored is read again, because it may be corrupt by now.
+        self._absent_digests = [
+            digest
+            for digest in record.list_blob_digests()
+            if digest not in received and read_blob(context.read, digest) is None
+        ]
+        if self._absent_digests:
+            return
+        check_invariant(
+            record.term == self.current_term and record.get_position() > self.get_position(),
+            f"satellite {context.node} in term {self.current_term} would store record "
+            f"{record.get_position()} over {self.get_position()}",
+        )
+        for digest in record.list_blob_digests():
+            if digest in received:
+                context.store_value(format_blob_key(digest), received[digest])
+        self._delete_unused_blobs(record)
+        context.store_value(RECORD_KEY, prefix_digest(encode(record)))
+        self.record = self._disk_record = record
+        self._pending = self.resignation = None
+        self.assembler.retain_blobs(())
 
     def _delete_unused_blobs(self, record: Record) -> None:
         if self._disk_record is None:

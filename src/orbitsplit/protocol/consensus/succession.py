@@ -41,6 +41,8 @@ class Succession:
         self._monitor = monitor
         self.successor: RegionPass | None = None
         self._offered_us: int | None = None
+        self.resend_us = 0  # of an offer that may have been lost
+        self.has_flushed = False  # the last write for this successor has begun
         if handoff:
             self.anchor_region, self.pass_end_us = handoff.anchor_region, handoff.pass_end_us
         else:
@@ -58,11 +60,15 @@ class Succession:
         if self.successor and now_us >= self._get_offer_expiry_us():
             context.count_branch("successor_did_not_take_over")
             self._monitor.suspect_satellite(self.successor.satellite)
+            self.successor = None
+        if self.successor and self.is_offered():
+            return
         if self.successor and not (
             self._monitor.is_suspected(self.successor.satellite) or self.successor.end_us <= now_us
         ):
             return
         self.successor = self._offered_us = None
+        self.has_flushed, self.resend_us = False, 0
         if self.pass_end_us - now_us > 3 * timing.pass_window_us:
             return
         candidates = self._list_candidates(max(self.pass_end_us, now_us))
@@ -75,13 +81,19 @@ class Succession:
             )
 
     def get_handoff_us(self) -> int:
-        """Return when the successor must be sent the Handoff; NEVER_US if none is waiting."""
-        if self.successor is None or self._offered_us is not None:
+        """Return when the handoff begins; NEVER_US without a successor."""
+        if self.successor is None:
             return NEVER_US
         return self.pass_end_us - self._context.timing.handoff_lead_us
 
+    def is_offered(self) -> bool:
+        return self._offered_us is not None
+
     def record_offer(self) -> None:
-        self._offered_us = self._context.now_us
+        now_us = self._context.now_us
+        if self._offered_us is None:
+            self._offered_us = now_us
+        self.resend_us = now_us + self._context.timing.control_round_trip_us
 
     def _list_candidates(self, time_us: int) -> list[RegionPass]:
         """Return the usable passes of the first pass window from `time_us` on that has any."""
@@ -101,4 +113,4 @@ class Succession:
     def _get_offer_expiry_us(self) -> int:
         if self._offered_us is None:
             return NEVER_US
-        return self._offered_us + 2 * self._context.timing.round_trip_us
+        return self._offered_us + self._context.timing.offer_timeout_us

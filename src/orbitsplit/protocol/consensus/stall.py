@@ -1,0 +1,72 @@
+"""Detects an aggregator that answers, but whose links no longer carry its bulk traffic.
+
+Heartbeats cannot show this, so the aggregator judges itself: by its transfers to the replicas and,
+when it has none, by a link test. The timeout doubles with each resignation in a row, so that a
+constellation whose links are all slow still finishes its writes.
+"""
+
+from orbitsplit.protocol.consensus.peers import PeerMonitor
+from orbitsplit.protocol.consensus.record import Member
+from orbitsplit.protocol.consensus.replication import Replicator
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.messages import LinkTest
+from orbitsplit.protocol.network import Network
+from orbitsplit.units import NEVER_US
+
+
+class StallDetector:
+    def __init__(
+        self,
+        context: NodeContext,
+        network: Network,
+        monitor: PeerMonitor,
+        replicator: Replicator,
+        stall_count: int,
+    ) -> None:
+        self._context = context
+        self._network = network
+        self._monitor = monitor
+        self._replicator = replicator
+        self.stall_count = stall_count
+        self._timeout_us = context.timing.stall_timeout_us << stall_count
+        self._next_test_us = 0
+        self._test_deadline_us = NEVER_US
+        self._test_receivers: set[Member] = set()
+
+    def start_link_test(self) -> None:
+        """Test the links after a sign of delay, unless a test began within the timeout."""
+        context, replicator = self._context, self._replicator
+        if context.now_us < self._next_test_us or self._test_deadline_us != NEVER_US:
+            return
+        context.count_branch("link_test")
+        start_us = max(context.now_us, replicator.queue_end_us)
+        self._next_test_us = self._test_deadline_us = start_us + self._timeout_us
+        self._test_receivers = set()
+        byte_count = min(
+            context.timing.part_byte_count, context.environment.learner.update_byte_count
+        )
+        satellites = [member.satellite for member in replicator.record.list_voters()]
+        self._network.multicast(satellites, LinkTest(bytes(byte_count)), "record")
+
+    def record_test_reply(self, member: Member) -> None:
+        self._test_receivers.add(member)
+        if self._replicator.record.has_quorum(self._test_receivers):
+            self._test_deadline_us = NEVER_US
+
+    def detect_stall(self) -> bool:
+        """Return whether this aggregator has stalled. Suspect the replicas that alone have."""
+        record, stalled = self._replicator.record, self._replicator.list_stalled(self._timeout_us)
+        if self._context.now_us > self._test_deadline_us:
+            return True
+        if not self._replicator.has_quorum() and not record.has_quorum(
+            set(record.list_voters()).difference(stalled)
+        ):
+            return True
+        for member in stalled:
+            if not (
+                self._monitor.has_restarted(member) or self._monitor.is_suspected(member.satellite)
+            ):
+                self._context.count_branch("slow_replica")
+                self._monitor.suspect_slow(member.satellite)
+                self.start_link_test()
+        return False
