@@ -1,15 +1,17 @@
 """Small fault-free jobs over random geometries and settings.
 
-`python -m tests.faults.geometries --seeds 200 --workers 8` prints one JSON line for each seed.
-It exits with 1 if a job that `plan` called feasible fails or violates a promise.
+`python -m tests.faults.geometries --seeds 200 --workers 8` prints one JSON line for each seed,
+then the refusals by reason. It exits with 1 if a job that starts fails or violates a promise.
 """
 
 import argparse
 import json
 import random
+import re
 import subprocess
 import sys
 import tempfile
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -17,6 +19,7 @@ from orbitsplit.scenario import format_scenario, load_scenario
 
 TINY_PATH = Path(__file__).parents[1] / "scenarios/tiny.toml"
 COMMAND_TIMEOUT_S = 240
+INPUT_ERROR_STATUS = 2
 
 
 def draw_overrides(seed):
@@ -68,24 +71,25 @@ def run_command(*arguments):
 
 
 def run_geometry(overrides, directory):
-    """Plan, run and verify one job. Return the plan's judgement, and the job's problems."""
+    """Run and verify one job. Return why `run` refused it, if it did, and the job's problems."""
     path, output_directory = directory / "job.toml", directory / "run"
     path.write_text(format_scenario(load_scenario(TINY_PATH, overrides)))
-    planned = run_command("plan", path, "--json")
-    if not planned.stdout:
-        return {"feasible": False, "reasons": [planned.stderr], "problems": []}
-    promise = json.loads(planned.stdout)["three_window_promise"]
-    result = {"feasible": promise["feasible"], "reasons": promise["reasons"]}
     try:
-        run_command("run", path, "--processes", 1, "--no-report", "--output", output_directory)
+        process = run_command(
+            "run", path, "--processes", 1, "--no-report", "--output", output_directory
+        )
     except subprocess.TimeoutExpired as error:
-        return result | {"problems": [str(error)]}
+        return {"refusal": None, "problems": [str(error)]}
+    if process.returncode == INPUT_ERROR_STATUS:
+        return {"refusal": process.stderr.strip(), "problems": []}
+    if not (output_directory / "verdict.json").exists():
+        return {"refusal": None, "problems": [process.stderr]}
     summary = json.loads((output_directory / "summary.json").read_text())
     verdict = json.loads((output_directory / "verdict.json").read_text())
     problems = [summary["reason"]] if summary["status"] == "failed" else []
     for check in verdict["checks"]:
         problems += [f"{check['promise']}: {violation}" for violation in check["violations"]]
-    return result | {"problems": problems}
+    return {"refusal": None, "problems": problems}
 
 
 def run_seed(seed):
@@ -100,12 +104,15 @@ def run_search():
     parser.add_argument("--workers", type=int, default=2)
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
-    has_failed = False
+    failure_count, refusal_counts = 0, Counter()
     with ThreadPoolExecutor(arguments.workers) as executor:
         for result in executor.map(run_seed, seeds):
             print(json.dumps(result), flush=True)
-            has_failed |= result["feasible"] and bool(result["problems"])
-    return int(has_failed)
+            failure_count += bool(result["problems"])
+            if result["refusal"]:
+                refusal_counts[re.sub(r"\d[\d.,]*", "N", result["refusal"])] += 1
+    print(json.dumps({"failure_count": failure_count, "refusal_counts": refusal_counts}))
+    return int(failure_count > 0)
 
 
 if __name__ == "__main__":

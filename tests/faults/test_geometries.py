@@ -8,7 +8,7 @@ from tests.faults.geometries import TINY_PATH, draw_overrides, run_command, run_
 from orbitsplit.experiment.preview.job import preview_scenario
 from orbitsplit.scenario import load_scenario
 
-KEPT = {"feasible": True, "reasons": [], "problems": []}
+KEPT = {"refusal": None, "problems": []}
 
 
 def test_p4_round_closes_before_a_coverage_gap(tmp_path):
@@ -51,7 +51,7 @@ def test_contact_plan_that_ends_during_the_job_fails_without_a_violation(tmp_pat
     ],
 )
 def test_p4_holds_on_a_random_geometry(seed, tmp_path):
-    assert run_geometry(draw_overrides(seed), tmp_path)["problems"] == []
+    assert run_geometry(draw_overrides(seed), tmp_path) == KEPT
 
 
 def test_p5_drain_waits_for_a_pass_after_the_commit_timeout(tmp_path):
@@ -60,9 +60,8 @@ def test_p5_drain_waits_for_a_pass_after_the_commit_timeout(tmp_path):
     assert (tmp_path / "run/summary.json").exists()
 
 
-def test_job_without_handoffs_that_plan_rejects_violates_at_most_p4(tmp_path):
+def test_job_without_handoffs_violates_at_most_p4(tmp_path):
     result = run_geometry(draw_overrides(81), tmp_path)
-    assert not result["feasible"]
     assert [problem for problem in result["problems"] if not problem.startswith("P4")] == []
 
 
