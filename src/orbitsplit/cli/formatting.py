@@ -68,6 +68,8 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
         outcome += f", worst species {recall:.3f}"
     if summary.get("digests_may_differ"):
         outcome += "; the machines' CPU types are mixed, so digests may differ from one machine's"
+    if note := summary.get("round_duration_note"):
+        outcome += f"; {note}"
     return (
         f"{outcome}; {summary['version_count']} versions in "
         f"{format_duration(summary['simulated_time_s'])} simulated, "

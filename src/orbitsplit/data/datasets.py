@@ -41,7 +41,7 @@ Arrays = dict[str, NDArray[Any]]
 
 @dataclass(frozen=True, eq=False)
 class Dataset:
-    """Standardised N x C x H x W images. The arrays are shared between jobs: do not modify them."""
+    """N x C x H x W images, as the model gets them. The arrays are shared between jobs: do not modify them."""
 
     train_images: NDArray[np.float32]
     train_labels: NDArray[np.int64]
@@ -62,25 +62,27 @@ class Dataset:
 def load_dataset(scenario: Scenario) -> Dataset:
     """Return the data set of `data.path`, or the synthetic calls. Repeated calls are cached."""
     if scenario.data.path is None:
-        return _load_synthetic(scenario.data.synthetic)
+        return _load_synthetic(scenario.data.synthetic, scenario.data.standardize)
     path = Path(scenario.data.path)
     try:
         status = path.stat()
     except OSError as error:
         raise InputError(f"data.path = {str(path)!r}: {error.strerror}") from error
-    return _load_archive(path, (status.st_ino, status.st_size, status.st_ctime_ns))
+    return _load_archive(
+        path, (status.st_ino, status.st_size, status.st_ctime_ns), scenario.data.standardize
+    )
 
 
 @lru_cache(maxsize=2)
-def _load_synthetic(settings: SyntheticCalls) -> Dataset:
-    return _build_dataset(generate_calls(settings))
+def _load_synthetic(settings: SyntheticCalls, standardize: bool) -> Dataset:
+    return _build_dataset(generate_calls(settings), standardize)
 
 
 @lru_cache(maxsize=2)
-def _load_archive(path: Path, file_identity: tuple[int, ...]) -> Dataset:
+def _load_archive(path: Path, file_identity: tuple[int, ...], standardize: bool) -> Dataset:
     """`file_identity` is part of the cache key only."""
     try:
-        return _build_dataset(_read_arrays(path))
+        return _build_dataset(_read_arrays(path), standardize)
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
 
@@ -130,7 +132,7 @@ def _read_array(archive: zipfile.ZipFile, member: zipfile.ZipInfo, name: str) ->
     return array
 
 
-def _build_dataset(arrays: Arrays) -> Dataset:
+def _build_dataset(arrays: Arrays, standardize: bool) -> Dataset:
     train_images, test_images = (_convert_images(arrays, split) for split in ("train", "test"))
     if train_images.shape[1:] != test_images.shape[1:]:
         raise InputError(
@@ -148,8 +150,10 @@ def _build_dataset(arrays: Arrays) -> Dataset:
         )
     mean, deviation = _compute_moments(train_images)
     if deviation == 0:
-        raise InputError(f"every value of train_images is {mean:g}; it cannot be standardised")
+        raise InputError(f"every value of train_images is {mean:g}; nothing can be learned")
     _check_test_scale(test_images, mean, deviation)
+    if not standardize:
+        mean, deviation = 0.0, 1.0
     for name, images in (("train_images", train_images), ("test_images", test_images)):
         with np.errstate(over="ignore", invalid="ignore", divide="ignore"):
             images -= np.float32(mean)

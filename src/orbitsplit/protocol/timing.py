@@ -98,6 +98,17 @@ def compute_step_timeout_us(scenario: Scenario, expected_us: int) -> int:
     return round_up(timeout_us, scenario.links.slot_ms * 1000)
 
 
+def describe_round_limit(scenario: Scenario, timing: Timing) -> str | None:
+    """Return a message if rounds are shorter than `round.duration_s`."""
+    if timing.round_us >= to_microseconds(scenario.round.duration_s):
+        return None
+    return (
+        f"round.duration_s = {scenario.round.duration_s:g} is shortened to "
+        f"{timing.round_us / SECOND_US:g} s, so that a version commits within three pass windows "
+        f"of {timing.pass_window_us / SECOND_US:.0f} s even after two takeovers"
+    )
+
+
 def get_max_latency_us(scenario: Scenario, tier: str) -> int:
     latencies_s = [entry.latency_s for entry in scenario.links.impairments if entry.tier == tier]
     return to_microseconds(max(latencies_s, default=0.0))

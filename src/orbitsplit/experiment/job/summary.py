@@ -12,6 +12,7 @@ import numpy as np
 from orbitsplit.backends.fleet import format_ranges
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.experiment.job.results import Results
+from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import FORMAT_VERSION
@@ -53,6 +54,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "relay_longitudes_deg": relays.longitude_deg.tolist(),
         "class_names": list(world.dataset.class_names),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
+        "round_duration_s": to_seconds(world.timing.round_us),
         "buffer_names": list(learner.buffer_names),
         "model": learner.describe_model(),
         "training_duration_s": to_seconds(world.timing.training_us),
@@ -115,6 +117,8 @@ def summarize_job(
         "max_commit_gap_s": to_seconds(
             max(later - earlier for earlier, later in itertools.pairwise(times_us))
         ),
+        "round_duration_s": to_seconds(world.timing.round_us),
+        "round_duration_note": describe_round_limit(world.scenario, world.timing),
         "handoff_count": causes.count("handoff"),
         "takeover_count": causes.count("takeover"),
         "cold_start_count": len(cold_starts),

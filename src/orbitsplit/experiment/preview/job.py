@@ -17,6 +17,7 @@ from orbitsplit.experiment.preview.contacts import (
 )
 from orbitsplit.experiment.preview.costs import estimate_costs, estimate_traffic
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
+from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.world import World, build_world
 from orbitsplit.units import to_seconds
@@ -154,6 +155,8 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
     warnings = []
     if world.scenario.training.scheme == "central":
         warnings.append('training.scheme = "central" uses no link, so contacts do not affect it')
+    if message := describe_round_limit(world.scenario, world.timing):
+        warnings.append(message)
     if unserved := preview["waits"]["unserved_relays"]:
         warnings.append(
             f"{len(unserved)} relays, first {unserved[0]}, cannot fetch a version and upload a "

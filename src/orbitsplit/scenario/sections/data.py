@@ -125,6 +125,13 @@ class Data(Section):
     replacement: Annotated[
         bool, Meta(description="`false`: no training clip is held twice in the whole fleet.")
     ] = True
+    standardize: Annotated[
+        bool,
+        Meta(
+            description="Subtract the training values' mean and divide by their standard "
+            "deviation. `false`: the model gets the values as they are stored."
+        ),
+    ] = True
     synthetic: Annotated[
         SyntheticCalls, Meta(description="The built-in spectrograms, used when `path` is absent.")
     ] = SyntheticCalls()

@@ -1,0 +1,82 @@
+"""What a run's files and messages say about its settings, and the settings of format 1."""
+
+import json
+import tomllib
+
+import pytest
+import tomli_w
+
+from orbitsplit import plan_job, run_job
+from orbitsplit.cli.formatting import describe_outcome
+from orbitsplit.errors import InputError
+from orbitsplit.scenario import load_scenario
+from orbitsplit.scenario.migration import apply_format_1_defaults
+from orbitsplit.verify import verify_run
+
+FORMAT_2_KEYS = {
+    "training": ("fixed_point_bits", "sensor_mflop_s", "relay_mflop_s"),
+    "strategy": ("logit_smoothing", "staleness_scales_step"),
+}
+
+
+@pytest.fixture
+def tiny_path(repository_directory):
+    return repository_directory / "tests/scenarios/tiny.toml"
+
+
+def test_shortened_round_and_server_optimizer_are_reported(tiny_path, tmp_path):
+    overrides = {"round.duration_s": 7200, "stop.max_versions": 2}
+    result = run_job(tiny_path, tmp_path / "run", overrides=overrides, process_limit=1)
+    duration_s = result.summary["round_duration_s"]
+    assert duration_s < 3 * result.summary["pass_window_s"] < 7200
+    message = f"round.duration_s = 7200 is shortened to {duration_s:g} s"
+    assert message in describe_outcome(result.summary)
+    preview = plan_job(tiny_path, overrides=overrides)
+    assert any(message in warning for warning in preview["warnings"])
+    assert "adaptive; normalises its step" in preview["model"]["server_optimizer"]
+    assert "adaptive; normalises its step" in result.report_path.read_text()
+
+
+def convert_to_format_1(directory):
+    settings = tomllib.loads((directory / "scenario.toml").read_text())
+    inputs = json.loads((directory / "inputs.json").read_text())
+    for table, names in FORMAT_2_KEYS.items():
+        for name in names:
+            del settings[table][name], inputs[f"{table}.{name}"]
+    settings["data"]["dirichlet_alpha"] = 0.1  # no effect
+    inputs["data.dirichlet_alpha"] = "0.1"
+    (directory / "scenario.toml").write_text(tomli_w.dumps(settings))
+    (directory / "inputs.json").write_text(json.dumps(inputs))
+    facts = json.loads((directory / "run.json").read_text())
+    (directory / "run.json").write_text(json.dumps(facts | {"format_version": 1}))
+
+
+def test_run_of_format_1_is_verified_and_resumed_with_its_own_arithmetic(tiny_path, tmp_path):
+    overrides = {
+        "training.learning_rate": 1e-3,
+        "strategy.optimizer": "fedavg",
+        "strategy.staleness_exponent": 2,
+        "round.duration_s": 30,
+        "sensors.step_time_sigma": 1.5,
+        "stop.max_versions": 8,
+    }
+    scenario, directory = (
+        apply_format_1_defaults(load_scenario(tiny_path, overrides)),
+        tmp_path / "run",
+    )
+    run = run_job(scenario, directory, process_limit=1, report=False)
+    assert any(row["mean_staleness"] for row in run.metrics)
+    convert_to_format_1(directory)
+    assert verify_run(directory).passed
+
+    (directory / "summary.json").unlink()
+    with pytest.raises(InputError, match=r"strategy.logit_adjustment was 1.0 and is now 0.5"):
+        run_job(
+            tiny_path,
+            directory,
+            overrides=overrides | {"strategy.logit_adjustment": 0.5},
+            resume=True,
+        )
+    resumed = run_job(tiny_path, directory, overrides=overrides, process_limit=1, resume=True)
+    assert resumed.verdict.passed
+    assert load_scenario(directory / "scenario.toml") == scenario
