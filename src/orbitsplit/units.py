@@ -20,3 +20,10 @@ def compute_transmission_us(byte_count: float, kbit_s: float) -> int:
 def round_up(time_us: int, slot_us: int) -> int:
     """Return the first slot boundary at or after `time_us`."""
     return -(-time_us // slot_us) * slot_us
+
+
+def format_bytes(byte_count: float) -> str:
+    for unit, size in (("TB", 1e12), ("GB", 1e9), ("MB", 1e6), ("kB", 1e3)):
+        if byte_count >= size:
+            return f"{byte_count / size:,.1f} {unit}"
+    return f"{byte_count:.0f} B"

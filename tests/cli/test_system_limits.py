@@ -1,6 +1,10 @@
 """Jobs at the limits of the kernel, SQLite and PyTorch."""
 
 import json
+import os
+import shutil
+
+import pytest
 
 THREADED_MODEL_SOURCE = """
 import torch
@@ -58,3 +62,67 @@ def test_failed_write_in_one_process_is_reported(start_command, tiny_scenario_pa
         shell_prefix="ulimit -f 2000 && exec",
     ).expect_exit(1)
     assert "disk I/O error" in (tmp_path / "run/summary.json").read_text(), command.stderr
+
+
+@pytest.fixture
+def run_with_startup_code(start_command, tiny_scenario_path, tmp_path):
+    """Return a function that starts a job whose interpreters all execute `source` first."""
+
+    def start_job(source):
+        (tmp_path / "sitecustomize.py").write_text(source)
+        module_path = os.pathsep.join([str(tmp_path), os.environ.get("PYTHONPATH", str(tmp_path))])
+        return start_command(
+            *("run", tiny_scenario_path, "--output", tmp_path / "run", "--processes=3"),
+            "--no-report",
+            environment={"PYTHONPATH": module_path},
+        )
+
+    return start_job
+
+
+def test_interpreter_without_memfd_create(run_with_startup_code):
+    run_with_startup_code("import os\nvars(os).pop('memfd_create', None)\n").expect_exit(0)
+
+
+def test_exception_outside_a_task_reaches_the_user(run_with_startup_code):
+    command = run_with_startup_code(
+        "from orbitsplit.backends import assignment\ndel assignment.create_memory_file\n"
+    ).expect_exit(1)
+    assert "NameError: name 'create_memory_file'" in command.stdout
+    assert "Traceback" in command.stderr
+
+
+def test_sockets_are_outside_the_output_and_are_removed(
+    start_command, tiny_scenario_path, tmp_path
+):
+    temporary_directory = tmp_path / ("t" * 150)
+    temporary_directory.mkdir()
+    arguments = ["run", tiny_scenario_path, "--processes=3", "--no-report", "--output"]
+    options = {"environment": {"TMPDIR": str(temporary_directory)}}
+    command = start_command(
+        *arguments, tmp_path / "long", "--set=stop.max_versions=5000", **options
+    )
+    command.wait_for_version(tmp_path / "long", 1)
+    start_command(*arguments, tmp_path / "short", **options).expect_exit(0)
+    (socket_directory,) = temporary_directory.iterdir()
+    assert socket_directory.stat().st_mode & 0o777 == 0o700
+    assert [path.is_socket() for path in socket_directory.iterdir()] == [True] * 3
+    assert not any(path.is_socket() for path in (tmp_path / "long").rglob("*"))
+    command.process.terminate()
+    command.expect_exit(130)
+    assert not list(temporary_directory.iterdir())
+
+
+def test_paths_in_latin_1(start_command, reference_run, tiny_scenario_path, tmp_path):
+    directory = tmp_path / os.fsdecode("étude".encode("latin-1"))
+    shutil.copytree(reference_run[0], directory / "moved")
+    (directory / "moves.csv").write_text("time_s,sensor,relay\n10,0,1\n")
+    for arguments in (
+        ("run", tiny_scenario_path, "--output", directory / "run"),
+        ("sweep", tiny_scenario_path, "--output", directory / "sweep"),
+        ("plan", tiny_scenario_path, "--set=mobility.trace_path=moves.csv"),
+    ):
+        command = start_command(*arguments, directory=directory).expect_exit(2)
+        assert "is not valid UTF-8" in command.stderr
+    for name in ("verify", "status", "report"):
+        start_command(name, directory / "moved").expect_exit(0)

@@ -265,3 +265,22 @@ def test_remote_job_shows_its_progress(cluster, scenario_path, tmp_path):
     assert status["state"] == "running"
     assert status["version"] >= 1
     wait_until((job / "metrics.csv").exists)
+
+
+@pytest.mark.parametrize("launch", [orbitsplit.run_job, orbitsplit.run_sweep])
+def test_adaptive_cluster_without_workers_starts_one(scenario_path, tmp_path, launch):
+    with distributed.LocalCluster(
+        n_workers=0,
+        host="127.0.0.1",
+        dashboard_address="127.0.0.1:0",
+        threads_per_worker=1,
+        local_directory=tmp_path / "workers",
+    ) as adaptive_cluster:
+        adaptive_cluster.adapt(minimum=0, maximum=1, interval="100ms")
+        address = adaptive_cluster.scheduler_address
+        result = launch(scenario_path, tmp_path / "out", cluster=address, report=False)
+        wait_until(lambda: not adaptive_cluster.scheduler.workers)
+    summary = read_json(next((tmp_path / "out").glob("**/summary.json")))
+    assert summary["status"] == "finished"
+    assert summary["unplanned_faults"] == []
+    assert result.verdict.passed

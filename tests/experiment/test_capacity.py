@@ -2,17 +2,27 @@
 
 import pytest
 
+from orbitsplit import InputError, plan_job, run_job, run_sweep
+from orbitsplit.experiment import capacity
 from orbitsplit.experiment.capacity import (
     Resources,
     can_fit,
+    check_memory,
+    estimate_job_resources,
     estimate_resources,
+    fit_process_count,
     limit_process_count,
-    read_available_memory,
 )
 from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.system_limits import Allowance
 
 GIB = 1 << 30
 LAB_SIZE = JobSize(80, 200, 216_900, 312, 16_384, 80)
+
+
+@pytest.fixture
+def tiny_path(repository_directory):
+    return repository_directory / "tests/scenarios/tiny.toml"
 
 
 def create_task(process_limit=None):
@@ -60,32 +70,85 @@ def test_process_limit_includes_launcher_server_coordinator_and_evaluator():
     assert limit_process_count(1000) == 996
 
 
+@pytest.mark.parametrize("machine", [Resources(998, 32, 2 * GIB), Resources(20, 32, 100 * GIB)])
+def test_job_uses_the_most_processes_that_fit(machine):
+    process_count = fit_process_count(LAB_SIZE, None, machine)
+    assert 1 < process_count < LAB_SIZE.default_process_count
+    assert can_fit([estimate_resources(create_task(), machine)], machine)
+    assert not can_fit([estimate_job_resources(LAB_SIZE, process_count + 1, machine)], machine)
+
+
+def test_job_that_fits_keeps_its_processes():
+    machine = Resources(998, 32, 100 * GIB)
+    assert [fit_process_count(LAB_SIZE, limit, machine) for limit in (None, 1, 7)] == [312, 1, 7]
+
+
+def test_lab_fleet_with_a_huge_model_is_refused_with_the_figures():
+    size = JobSize(80, 200, 84_500_000, 312, 16_384, 80)
+    with pytest.raises(InputError, match=r"needs about 284\.\d GB .* allows 100\.0 GB"):
+        check_memory(size, Resources(998, 32, 85 * 10**9))
+
+
+def test_too_few_processes_for_any_job_names_the_limit(monkeypatch):
+    monkeypatch.setattr(capacity, "read_process_allowance", lambda: Allowance(3, "ulimit -u 5"))
+    with pytest.raises(InputError, match="ulimit -u 5 leaves 3"):
+        capacity.measure_machine()
+
+
 @pytest.mark.parametrize(
-    ("files", "expected_byte_count"),
+    ("function_name", "allowance"),
     [
-        ({}, 1024_000),
-        (
-            {
-                "proc/self/cgroup": "0::/slurm/job",
-                "sys/fs/cgroup/slurm/job/memory.max": "max",
-                "sys/fs/cgroup/slurm/memory.max": "5000",
-                "sys/fs/cgroup/slurm/memory.current": "3000",
-                "sys/fs/cgroup/slurm/memory.stat": "anon 2500\ninactive_file 500",
-            },
-            2500,
-        ),
-        (
-            {
-                "proc/self/cgroup": "3:cpu:/other\n2:memory:/container",
-                "sys/fs/cgroup/memory/memory.limit_in_bytes": "4000",
-                "sys/fs/cgroup/memory/memory.usage_in_bytes": "1000",
-            },
-            3000,
-        ),
+        ("read_process_allowance", Allowance(28, "ulimit -u 30")),
+        ("read_memory_allowance", Allowance(480 << 20, "the cgroup's memory.high")),
     ],
 )
-def test_available_memory_respects_cgroups(tmp_path, files, expected_byte_count):
-    for name, text in {"proc/meminfo": "MemTotal: 9 kB\nMemAvailable: 1000 kB", **files}.items():
-        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / name).write_text(text)
-    assert read_available_memory(tmp_path) == expected_byte_count
+def test_job_and_plan_fit_a_limit(monkeypatch, tiny_path, tmp_path, function_name, allowance):
+    monkeypatch.setattr(capacity, function_name, lambda: allowance)
+    run = run_job(tiny_path, tmp_path / "run", report=False)
+    assert run.summary["status"] == "finished"
+    assert 1 < run.summary["process_count"] <= 16
+    assert f"will run in {run.summary['process_count']} proc" in plan_job(tiny_path)["warnings"][0]
+
+
+@pytest.mark.parametrize("launch", [run_job, run_sweep])
+def test_job_beyond_the_memory_is_refused(monkeypatch, tiny_path, tmp_path, launch):
+    allowance = Allowance(400 * 10**6, "the cgroup's memory.max")
+    monkeypatch.setattr(capacity, "read_memory_allowance", lambda: allowance)
+    with pytest.raises(InputError, match=r"needs about .* GB of memory .* allows 400\.0 MB"):
+        launch(tiny_path, tmp_path / "out", overrides={"model.hidden_units": [1024, 1024]})
+    assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize("launch", [run_job, run_sweep])
+def test_job_beyond_the_disk_is_refused(tiny_path, tmp_path, launch):
+    overrides = {
+        "model.hidden_units": [512, 512],
+        "record.payloads": True,
+        "stop.max_versions": 999_999,
+    }
+    with pytest.raises(InputError, match=r"need about .* TB of disk, but .* free"):
+        launch(tiny_path, tmp_path / "out", overrides=overrides)
+    assert not (tmp_path / "out").exists()
+
+
+def test_plan_estimates_the_requested_processes(tiny_path):
+    default_costs, costs = (plan_job(tiny_path, process_limit=n)["costs"] for n in (None, 4))
+    assert costs["process_count"] == 4 + 2 + 1
+    assert costs["memory_byte_count"] < default_costs["memory_byte_count"]
+
+
+@pytest.mark.parametrize(
+    ("overrides", "message"),
+    [
+        ({"fleet.regions[0].relay_count": 100_000}, "20,?000"),
+        ({"constellation.satellite_count": 50_000}, "10,?000"),
+        ({"constellation.satellite_count": 10_000}, r"pairs .* limit is 15,000,000.*grid"),
+        ({"links.sensor_kbit_s": 1e-300}, r"links\.sensor_kbit_s"),
+        ({"links.sensor_kbit_s": 1e-6}, r"100 simulated days; raise links\.sensor_kbit_s"),
+    ],
+)
+def test_input_beyond_a_limit_is_refused(tiny_path, tmp_path, overrides, message):
+    with pytest.raises(InputError, match=message):
+        plan_job(tiny_path, overrides=overrides)
+    with pytest.raises(InputError, match=message):
+        run_job(tiny_path, tmp_path / "run", overrides=overrides)

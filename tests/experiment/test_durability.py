@@ -43,7 +43,7 @@ os.fsync, Path.replace = trace_fsync, trace_replace
 durability.MIN_SYNC_INTERVAL_S = durability.SYNC_INTERVAL_FACTOR = 0
 execute_job(
     load_scenario(sys.argv[1], ["record.payloads=true"]), directory,
-    process_limit=1, resume=False, cache_directory=None, pool=HostPool(),
+    choose_process_limit=lambda world: 1, resume=False, cache_directory=None, pool=HostPool(),
 )
 """
 

@@ -38,7 +38,7 @@ class JobRunner:
         self._job_count += 1
         directory = self._directory / str(self._job_count)
         directory.mkdir()
-        initialize_run_directory(directory, load_scenario(overrides))
+        initialize_run_directory(directory, load_scenario(overrides), {})
         task = Task(
             kind="job",
             directory=str(directory),

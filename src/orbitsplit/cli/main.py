@@ -1,5 +1,6 @@
 """The commands and their exit statuses. Each imports what it needs, so that `--help` is fast."""
 
+import io
 import json
 import os
 import signal
@@ -85,9 +86,11 @@ def print_plan(
     job_name: Annotated[
         str | None, typer.Option("--job", metavar="NAME", help="Only this job of a sweep.")
     ] = None,
+    process_limit: ProcessLimit = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Estimate coverage, skew and costs without training."""
+    from orbitsplit.cli.progress import show_elapsed_time
     from orbitsplit.experiment.launcher import plan_job
     from orbitsplit.experiment.preview.sweep import (
         format_sweep_preview,
@@ -98,12 +101,15 @@ def print_plan(
     from orbitsplit.scenario import is_sweep_file
 
     format_text = format_preview
-    if job_name is not None:
-        preview = plan_job(load_job_scenario(path, job_name, overrides or ()))
-    elif is_sweep_file(path):
-        preview, format_text = plan_sweep(path, overrides=overrides or ()), format_sweep_preview
-    else:
-        preview = plan_job(path, overrides=overrides or ())
+    with show_elapsed_time("Computing the contact plan and the estimates"):
+        if job_name is not None:
+            scenario = load_job_scenario(path, job_name, overrides or ())
+            preview = plan_job(scenario, process_limit=process_limit)
+        elif is_sweep_file(path):
+            preview = plan_sweep(path, overrides=overrides or (), process_limit=process_limit)
+            format_text = format_sweep_preview
+        else:
+            preview = plan_job(path, overrides=overrides or (), process_limit=process_limit)
     print(_format_json(preview) if as_json else format_text(preview))
 
 
@@ -269,6 +275,10 @@ def _exit_with_error(error: Exception, exit_status: ExitStatus) -> NoReturn:
 def main() -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM):  # Pre-emption cleans up like Ctrl-C.
         signal.signal(signal_number, signal.default_int_handler)
+    # OpenBLAS would start a thread for each core at import, and abort under a process limit.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="surrogateescape")  # A path is printed as its own bytes.
     sys.path.append(os.getcwd())  # For "module:function" factories; last, so it shadows nothing.
     try:
         app(prog_name="orbitsplit")

@@ -1,6 +1,8 @@
 """Live progress: a redrawn table on a terminal, and plain lines elsewhere."""
 
 import contextlib
+import sys
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -58,6 +60,23 @@ def show_file_progress() -> Iterator[Callable[[int, int], None]]:
 
     with progress if console.is_terminal else contextlib.nullcontext():
         yield update_progress
+
+
+@contextlib.contextmanager
+def show_elapsed_time(activity: str) -> Iterator[None]:
+    """Write a line to standard error at intervals, for as long as the body runs."""
+    is_finished, start_time_s = threading.Event(), time.monotonic()
+
+    def print_lines() -> None:
+        while not is_finished.wait(MAX_LINE_INTERVAL_S):
+            print(f"{activity}: {time.monotonic() - start_time_s:.0f} s", file=sys.stderr)
+
+    with contextlib.suppress(RuntimeError):  # The body then reports the process limit.
+        threading.Thread(target=print_lines, daemon=True).start()
+    try:
+        yield
+    finally:
+        is_finished.set()
 
 
 class _Progress:

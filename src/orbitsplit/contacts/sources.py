@@ -40,6 +40,7 @@ DELAY_RESOLUTION_US = 100
 # How far beyond a requested range a source looks, so that the contacts in the range are whole.
 LOOKAROUND_S = 1800
 MAX_PASS_LOOKAROUND_S = 4 * 3600
+MAX_PAIR_COUNT = 15_000_000  # of nodes whose geometry is searched; minutes of `plan`
 FILLER_DELAY_US = 10_000
 FILLER_PERIOD_RANGE_US = (60 * SECOND_US, 1200 * SECOND_US)
 
@@ -83,6 +84,7 @@ class OrbitSource:
             self._pairs = list_grid_pairs(settings)
         self._orbits = orbits = build_orbits(settings)
         self.satellite_count = orbits.satellite_count
+        _check_pair_count(orbits.satellite_count, relays.count, self._pairs is None)
         self.plane_index = orbits.plane_index
         period_s = DAY_S / np.array([element.revolutions_per_day for element in orbits.elements])
         angle = compute_horizon_angle(orbits.apogee_radius_km, settings.min_elevation_deg)
@@ -129,6 +131,16 @@ class OrbitSource:
                 relays.uplink_kbit_s[passes.first],
                 relays.downlink_kbit_s[passes.first],
             )
+        )
+
+
+def _check_pair_count(satellite_count: int, relay_count: int, links_all_pairs: bool) -> None:
+    pair_count = satellite_count * relay_count + links_all_pairs * math.comb(satellite_count, 2)
+    if pair_count > MAX_PAIR_COUNT:
+        raise InputError(
+            f"{satellite_count:,} satellites and {relay_count:,} relays form {pair_count:,} pairs "
+            f"that can have contacts; the limit is {MAX_PAIR_COUNT:,}"
+            + ('. links.crosslink_topology = "grid" forms fewer' if links_all_pairs else "")
         )
 
 

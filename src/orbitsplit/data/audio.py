@@ -19,6 +19,7 @@ from orbitsplit.data.recordings import Recording, find_recordings
 from orbitsplit.data.spectrogram import compute_spectrogram, extract_clips
 from orbitsplit.data.splits import Decoded, Skip, assign_splits
 from orbitsplit.errors import InputError
+from orbitsplit.system_limits import count_workers
 
 ProgressCallback = Callable[[int, int], None]
 
@@ -149,7 +150,7 @@ def _decode_all(
     for recording in recordings:
         by_path[recording.path].append(recording)
     results: list[Decoded | Skip] = []
-    pool = ThreadPoolExecutor(worker_count or len(os.sched_getaffinity(0)))
+    pool = ThreadPoolExecutor(worker_count or count_workers())
     with threadpool_limits(1), contextlib.ExitStack() as stack:
         stack.callback(pool.shutdown, cancel_futures=True)
         files = pool.map(lambda rows: _decode_file(rows, settings), by_path.values())

@@ -1,18 +1,30 @@
 """How many tasks fit on this machine at once: processes, cores and memory."""
 
-import os
+import bisect
+import functools
+import shutil
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.backends.forking import count_forkers
-from orbitsplit.experiment.executor import Task
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.scenario import Scenario
+from orbitsplit.system_limits import (
+    MAX_PROCESS_COUNT,
+    count_cores,
+    read_memory_allowance,
+    read_process_allowance,
+)
+from orbitsplit.units import format_bytes
 
-MAX_PROCESS_COUNT = 1000
 LAUNCHER_PROCESS_COUNT = 2  # The launcher and the fork server.
 JOB_SERVICE_PROCESS_COUNT = 2  # A job's coordinator and evaluator.
 MAX_NODE_PROCESS_COUNT = MAX_PROCESS_COUNT - LAUNCHER_PROCESS_COUNT - JOB_SERVICE_PROCESS_COUNT
+# Under a kernel's limit, for the fork server and the threads of the launcher and of verifications.
+SPARE_THREAD_COUNT = 8
+MIN_PROCESS_COUNT = 6
 
 # A job alternates between parallel training and serial protocol phases, so this many jobs share
 # each core, and one job's training fills the others' serial phases.
@@ -26,10 +38,6 @@ ACTIVATION_COPIES_PER_STEP = 3
 PYTORCH_ACTIVATION_COPIES_PER_STEP = 8
 MODEL_COPIES_PER_NODE = 12
 USABLE_MEMORY_FRACTION = 0.85
-
-# Mount point, limit file, usage file and the reclaimable part's key in memory.stat.
-_CGROUP_V2 = ("", "memory.max", "memory.current", "inactive_file")
-_CGROUP_V1 = ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file")
 
 
 class Resources(NamedTuple):
@@ -55,8 +63,14 @@ def estimate_resources(task: Task, machine: Resources, is_finishing: bool = Fals
         return machine
     if is_finishing:
         return Resources(JOB_SERVICE_PROCESS_COUNT, 0.0, TASK_BYTE_COUNT)
-    size = task.size
-    process_count = min(limit_process_count(task.process_limit), size.default_process_count)
+    process_count = fit_process_count(task.size, task.process_limit, machine)
+    return estimate_job_resources(task.size, process_count, machine)
+
+
+def estimate_job_resources(size: JobSize, process_count: int, machine: Resources) -> Resources:
+    """Return what a job occupies with its nodes in `process_count` processes."""
+    if size.is_central:
+        return Resources(JOB_SERVICE_PROCESS_COUNT, 1.0, TASK_BYTE_COUNT)
     model_count = MODEL_COPIES_PER_NODE * (size.satellite_count + size.relay_count)
     copy_count = (
         PYTORCH_ACTIVATION_COPIES_PER_STEP if size.uses_pytorch else ACTIVATION_COPIES_PER_STEP
@@ -74,41 +88,62 @@ def estimate_resources(task: Task, machine: Resources, is_finishing: bool = Fals
     )
 
 
+@functools.lru_cache(maxsize=256)
+def fit_process_count(size: JobSize, process_limit: int | None, machine: Resources) -> int:
+    """Return the most node processes, at least 1, with which a job fits `machine` by itself."""
+    counts = range(2, min(limit_process_count(process_limit), size.default_process_count) + 1)
+    return 1 + bisect.bisect_left(
+        counts,
+        True,
+        key=lambda count: not can_fit([estimate_job_resources(size, count, machine)], machine),
+    )
+
+
 def can_fit(demands: Iterable[Resources], machine: Resources) -> bool:
     totals = [sum(column) for column in zip(*demands, strict=True)]
     return all(total <= limit + 1e-6 for total, limit in zip(totals, machine, strict=True))
 
 
+def check_memory(size: JobSize, machine: Resources) -> None:
+    """Raise InputError if a job exceeds all of the available memory even in one process."""
+    byte_count = estimate_job_resources(size, 1, machine).memory_byte_count
+    available_byte_count = machine.memory_byte_count / USABLE_MEMORY_FRACTION
+    if byte_count > available_byte_count:
+        raise InputError(
+            f"the job needs about {format_bytes(byte_count)} of memory even in one process, for "
+            f"{size.satellite_count + size.relay_count:,} satellites and relays with a model of "
+            f"{format_bytes(size.version_byte_count)}, but {read_memory_allowance().limit_name} "
+            f"allows {format_bytes(available_byte_count)}; use a smaller model, batch or fleet"
+        )
+
+
+def check_disk_space(directory: Path, byte_count: int, subject: str) -> None:
+    """Raise InputError unless `byte_count` bytes are free in `directory`."""
+    usage = shutil.disk_usage(directory)
+    if usage.total and byte_count > usage.free:  # Some network file systems report no size.
+        raise InputError(
+            f"{subject} need about {format_bytes(byte_count)} of disk, but {directory} has "
+            f"{format_bytes(usage.free)} free; choose another output directory, lower "
+            "stop.max_versions or use a smaller model"
+        )
+
+
 def measure_machine() -> Resources:
-    """Return the resources that the launcher's tasks may use in total."""
-    return Resources(
-        MAX_PROCESS_COUNT - LAUNCHER_PROCESS_COUNT,
-        len(os.sched_getaffinity(0)),
-        int(USABLE_MEMORY_FRACTION * read_available_memory()),
+    """Return the resources that the launcher's tasks may use in total.
+
+    Raises InputError if too few processes can start for any job.
+    """
+    process_count, limit_name = read_process_allowance()
+    if process_count < MIN_PROCESS_COUNT:
+        raise InputError(
+            f"a job needs {MIN_PROCESS_COUNT} processes or threads, but {limit_name} leaves "
+            f"{max(process_count, 0)}"
+        )
+    spare_count = (
+        LAUNCHER_PROCESS_COUNT if process_count == MAX_PROCESS_COUNT else SPARE_THREAD_COUNT
     )
-
-
-def read_available_memory(root: Path = Path("/")) -> int:
-    """Return the bytes available on the machine and in every cgroup that contains this process."""
-    byte_counts = [_read_counter(root / "proc/meminfo", "MemAvailable:") * 1024]
-    membership_path = root / "proc/self/cgroup"
-    for line in membership_path.read_text().splitlines() if membership_path.exists() else ():
-        _, controllers, group_name = line.split(":", 2)
-        if controllers and "memory" not in controllers.split(","):
-            continue
-        mount_name, limit_name, usage_name, cache_key = _CGROUP_V1 if controllers else _CGROUP_V2
-        group = Path(group_name.lstrip("/"))
-        for ancestor in (group, *group.parents):
-            directory = root / "sys/fs/cgroup" / mount_name / ancestor
-            try:
-                limit = int((directory / limit_name).read_text())
-                usage = int((directory / usage_name).read_text())
-            except (OSError, ValueError):  # Not mounted here, or the limit is "max".
-                continue
-            byte_counts.append(limit - usage + _read_counter(directory / "memory.stat", cache_key))
-    return min(byte_counts)
-
-
-def _read_counter(path: Path, key: str) -> int:
-    lines = path.read_text().splitlines() if path.exists() else []
-    return next((int(fields[1]) for fields in map(str.split, lines) if fields[0] == key), 0)
+    return Resources(
+        max(process_count - spare_count, 1),
+        count_cores(),
+        int(USABLE_MEMORY_FRACTION * read_memory_allowance().amount),
+    )

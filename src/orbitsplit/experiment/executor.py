@@ -18,6 +18,7 @@ class JobSize(msgspec.Struct, frozen=True):
     activation_byte_count: int = 0  # of one clip at the cut, in float32
     step_clip_count: int = 0  # in one step of a relay
     uses_pytorch: bool = False
+    is_central: bool = False
 
 
 class Task(msgspec.Struct, frozen=True, kw_only=True):
@@ -25,7 +26,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
 
     | Kind | Reads in `directory` | Output |
     |---|---|---|
-    | `check` | scenario.toml | `TaskResult.size` |
+    | `check` | scenario.toml | `TaskResult.size` and `.disk_byte_count` |
     | `plan` | scenario.toml | plan.json |
     | `job` | scenario.toml | the run directory, with a live status.json |
     | `verify` | a run | verdict.json |
@@ -51,6 +52,7 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     outcome: TaskOutcome
     reason: str = ""
     size: JobSize | None = None
+    disk_byte_count: int = 0  # For a check: the least that the job's run directory will hold.
     report_path: str | None = None
 
 

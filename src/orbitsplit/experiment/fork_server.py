@@ -1,9 +1,10 @@
 """The process that imports the simulator once and forks one child for each task.
 
 The launcher may have threads, or may have used PyTorch's thread pool, so it cannot fork safely.
-It starts this module in a fresh interpreter instead, with the arguments SOCKET_DESCRIPTOR and
-LAUNCHER_PID. Each child leads its own process group, which the server kills and reaps before it
-reports the child's result: a resumed job never meets a process of the previous attempt.
+It starts this module in a fresh interpreter instead, with the arguments SOCKET_DESCRIPTOR,
+LAUNCHER_PID and the machine's `Resources` as JSON. Each child leads its own process group, which
+the server kills and reaps before it reports the child's result: a resumed job never meets a process
+of the previous attempt.
 
 The exception is a job that completes and leaves its hosts idle. Its child takes the next job if
 that has the same size, unless the launcher first sends `KillIdle`.
@@ -16,12 +17,15 @@ import select
 import signal
 import socket
 import sys
+import traceback
 from dataclasses import dataclass
 from typing import NoReturn
 
 import msgspec
 
 from orbitsplit.backends.processes import become_subreaper, die_with_parent
+from orbitsplit.errors import format_user_error
+from orbitsplit.experiment.capacity import Resources
 from orbitsplit.experiment.executor import Task, TaskResult
 
 MAX_MESSAGE_BYTE_COUNT = 65536
@@ -57,12 +61,13 @@ class _Child:
 class ForkServer:
     """Serves tasks from a `SOCK_SEQPACKET` connection until the launcher closes it."""
 
-    def __init__(self, connection: socket.socket) -> None:
+    def __init__(self, connection: socket.socket, machine: Resources) -> None:
         gc.disable()
         from orbitsplit.experiment import tasks
 
         gc.enable()
         self._tasks = tasks
+        self._machine = machine
         self._connection = connection
         self._children: dict[int, _Child] = {}  # By pid.
         self._wakeup_reader, self._wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
@@ -130,7 +135,8 @@ class ForkServer:
                 pid = os.fork()
             except OSError as error:
                 channel.close()
-                result = TaskResult(task=task, outcome="failed", reason=f"fork: {error}")
+                reason = f"fork: {error}; check ulimit -u, the cgroup's pids.max and free memory"
+                result = self._tasks.create_failure(task, reason)
                 self._send(TaskEnded(result))
                 return
             if pid == 0:
@@ -143,6 +149,11 @@ class ForkServer:
         self._send(TaskStarted(task, pid))
 
     def _run_child(self, task: Task, server_pid: int, channel: socket.socket) -> NoReturn:
+        def receive_task() -> Task:
+            nonlocal task
+            task = msgspec.msgpack.decode(channel.recv(MAX_MESSAGE_BYTE_COUNT), type=Task)
+            return task
+
         try:
             die_with_parent(server_pid)
             os.setpgid(0, 0)
@@ -153,9 +164,13 @@ class ForkServer:
             os.close(self._wakeup_writer)
             for child in self._children.values():
                 child.channel.close()
-            for result, is_idle in self._tasks.execute_tasks(task, lambda: _receive_task(channel)):
+            for result, is_idle in self._tasks.execute_tasks(task, self._machine, receive_task):
                 sys.stdout.flush()
                 channel.send(msgspec.msgpack.encode(TaskEnded(result, is_idle)))
+        except BaseException as error:
+            traceback.print_exc()
+            result = self._tasks.create_failure(task, format_user_error(error))
+            channel.send(msgspec.msgpack.encode(TaskEnded(result)))
         finally:
             os._exit(0)
 
@@ -204,10 +219,6 @@ class ForkServer:
         self._connection.send(msgspec.msgpack.encode(message))
 
 
-def _receive_task(channel: socket.socket) -> Task:
-    return msgspec.msgpack.decode(channel.recv(MAX_MESSAGE_BYTE_COUNT), type=Task)
-
-
 def _report_loss(task: Task, pid: int, wait_status: int) -> TaskResult:
     exit_code = os.waitstatus_to_exitcode(wait_status)
     cause = f"signal {-exit_code}" if exit_code < 0 else f"exit status {exit_code}"
@@ -226,10 +237,12 @@ def _reap_process_group(group_id: int) -> None:
 
 
 def main() -> NoReturn:
-    descriptor, launcher_pid = map(int, sys.argv[1:])
+    descriptor, launcher_pid = map(int, sys.argv[1:3])
     die_with_parent(launcher_pid)
     become_subreaper()
-    server = ForkServer(socket.socket(fileno=descriptor))
+    server = ForkServer(
+        socket.socket(fileno=descriptor), msgspec.json.decode(sys.argv[3], type=Resources)
+    )
     sys.path.append(os.getcwd())  # For "module:function" factories; last, so it shadows nothing.
     server.serve_tasks()
     sys.stdout.flush()

@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.capacity import MAX_PROCESS_COUNT
 from orbitsplit.experiment.executor import Executor, Task
 from orbitsplit.experiment.inputs import is_format_1_run, migrate_inputs, require_same_inputs
 from orbitsplit.experiment.local_executor import LocalExecutor
@@ -31,6 +30,7 @@ from orbitsplit.experiment.scheduler import (
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Overrides, Scenario, apply_overrides, load_scenario
 from orbitsplit.scenario.migration import apply_format_1_defaults
+from orbitsplit.system_limits import MAX_PROCESS_COUNT
 
 if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
@@ -100,13 +100,18 @@ def run_job(
     return RunResult(directory, job.verdict, report_path)
 
 
-def plan_job(scenario: Scenario | PathLike, *, overrides: Overrides = ()) -> dict[str, Any]:
+def plan_job(
+    scenario: Scenario | PathLike, *, overrides: Overrides = (), process_limit: int | None = None
+) -> dict[str, Any]:
     """Return the dry run of `orbitsplit plan --json`: passes, gaps, skew, bytes and memory."""
-    return plan_scenarios({"": _resolve_scenario(scenario, overrides)})[""]
+    return plan_scenarios({"": _resolve_scenario(scenario, overrides)}, process_limit)[""]
 
 
-def plan_scenarios(scenarios: Mapping[str, Scenario]) -> dict[str, dict[str, Any]]:
+def plan_scenarios(
+    scenarios: Mapping[str, Scenario], process_limit: int | None
+) -> dict[str, dict[str, Any]]:
     """Return the dry runs by job name, computed in parallel. An error gives a non-empty name."""
+    check_process_limit(process_limit)
     with (
         contextlib.closing(LocalExecutor()) as executor,
         tempfile.TemporaryDirectory(prefix="orbitsplit-plan-") as cache_directory,
@@ -121,6 +126,7 @@ def plan_scenarios(scenarios: Mapping[str, Scenario]) -> dict[str, dict[str, Any
                 directory=str(directory),
                 cache_directory=cache_directory,
                 hang_timeout_s=scenario.runtime.hang_timeout_s,
+                process_limit=process_limit,
             )
         results = run_tasks(executor, tasks.values())
         for name, task in tasks.items():

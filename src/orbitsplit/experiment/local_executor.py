@@ -1,6 +1,7 @@
 """Runs tasks on this machine through a fork server, and kills those that hang."""
 
 import contextlib
+import json
 import os
 import selectors
 import signal
@@ -65,8 +66,8 @@ class LocalExecutor:
         # Ended jobs whose processes wait for the next job, until the next `wait_for_results`.
         self._idle_tasks: list[Task] = []
         self._selector = selectors.DefaultSelector()
-        self._start_server()
         self._machine = machine or measure_machine()
+        self._start_server()
         self._poll_time_s = time.monotonic()
 
     def has_capacity(self, task: Task) -> bool:
@@ -142,7 +143,7 @@ class LocalExecutor:
 
     def _start_server(self) -> None:
         self._connection, server_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        arguments = [str(server_end.fileno()), str(os.getpid())]
+        arguments = [str(server_end.fileno()), str(os.getpid()), json.dumps(self._machine)]
         module_path = os.pathsep.join(os.path.abspath(entry) for entry in sys.path)
         with server_end:
             self._server = subprocess.Popen(

@@ -16,6 +16,7 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.scenario import Scenario, format_scenario
+from orbitsplit.scenario.files import is_utf8_text
 
 SCENARIO_FILE_NAME = "scenario.toml"
 INPUTS_FILE_NAME = "inputs.json"
@@ -77,6 +78,10 @@ def open_output_directory(directory: Path, marker_name: str | None, hint: str) -
             require_empty_directory(directory, hint)
         return is_reopened
 
+    if not is_utf8_text(str(directory)):
+        raise InputError(
+            f"output directory {os.fsencode(directory)!r}: the path is not valid UTF-8"
+        )
     with contextlib.ExitStack() as stack:
         try:
             check_content()

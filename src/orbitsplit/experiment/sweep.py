@@ -9,7 +9,12 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.capacity import count_step_clips
+from orbitsplit.experiment.capacity import (
+    check_disk_space,
+    check_memory,
+    count_step_clips,
+    measure_machine,
+)
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.inputs import is_format_1_run, migrate_inputs, require_same_inputs
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
@@ -117,7 +122,7 @@ def run_sweep(
         )
         if (directory / SWEEP_FILE_NAME).exists():
             _require_compatible_sweep(directory, record, jobs)
-        _check_jobs(scheduler, [job for job in jobs if job.state == "pending"])
+        _check_jobs(scheduler, [job for job in jobs if job.state == "pending"], cluster is None)
         write_json(directory / SWEEP_FILE_NAME, msgspec.to_builtins(record))
         scheduler.run_jobs()
         report_path = scheduler.write_report(directory) if report else None
@@ -205,10 +210,11 @@ def _require_compatible_sweep(
             )
 
 
-def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob]) -> None:
+def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bool) -> None:
     """Build a few jobs' worlds in parallel, and set every job's `size` from them.
 
-    Raises InputError for the first invalid world. The contact plans stay in the cache.
+    Raises InputError for the first invalid world, or if the jobs cannot fit the disk or, with
+    `is_local`, the memory. The contact plans stay in the cache.
     """
     checked_jobs: dict[Task, ScheduledJob] = {}
     for index, job in enumerate(select_checked_jobs(jobs)):
@@ -216,6 +222,7 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob]) -> None:
         directory.mkdir()
         write_scenario(directory, job.scenario)
         checked_jobs[scheduler.create_task("check", directory, job)] = job
+    machine = measure_machine()
     results = run_tasks(scheduler.executor, checked_jobs)
     sizes: dict[bytes, JobSize] = {}
     for task, job in checked_jobs.items():
@@ -234,7 +241,16 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob]) -> None:
                 activation_byte_count=model_size.activation_byte_count,
                 step_clip_count=count_step_clips(job.scenario),
                 uses_pytorch=model_size.uses_pytorch,
+                is_central=job.scenario.training.scheme == "central",
             )
+            try:
+                if is_local:
+                    check_memory(job.size, machine)
+            except InputError as error:
+                raise InputError(f"job {job.name}: {error}") from error
+    # Only a sample is known, so this is a lower bound. Each job checks its own need as it starts.
+    byte_count = len(jobs) * min((result.disk_byte_count for result in results.values()), default=0)
+    check_disk_space(scheduler.cache_directory.parent, byte_count, f"{len(jobs):,} jobs")
 
 
 def _encode_tables(job: ScheduledJob, table_names: tuple[str, ...]) -> bytes:

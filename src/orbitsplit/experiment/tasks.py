@@ -3,7 +3,6 @@
 import contextlib
 import gc
 import importlib
-import traceback
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -13,11 +12,16 @@ from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.host_pool import HostPool
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.experiment.capacity import limit_process_count
-from orbitsplit.experiment.executor import Task, TaskResult
+from orbitsplit.experiment.capacity import Resources
+from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.job.coordinator import execute_job
+from orbitsplit.experiment.job_limits import check_training_duration, fit_job
 from orbitsplit.experiment.output_directory import PLAN_FILE_NAME, SCENARIO_FILE_NAME, write_json
-from orbitsplit.experiment.preview.costs import measure_job_size
+from orbitsplit.experiment.preview.costs import (
+    count_certain_versions,
+    estimate_disk_bytes,
+    measure_job_size,
+)
 from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.learning import kernels
 from orbitsplit.scenario import Scenario, load_scenario
@@ -38,12 +42,12 @@ def preload_inputs(task: Task) -> None:
 
 
 def execute_tasks(
-    task: Task, receive_task: Callable[[], Task]
+    task: Task, machine: Resources, receive_task: Callable[[], Task]
 ) -> Iterator[tuple[TaskResult, bool]]:
     """Yield each task's result, and whether it left idle hosts. If so, receive another task."""
     pool = HostPool()
     while True:
-        result = _execute_task(task, pool)
+        result = _execute_task(task, pool, machine)
         is_idle = result.outcome == "completed" and bool(pool.idle_streams)
         if is_idle:
             gc.collect()  # The job's objects form cycles, which hold its memory and descriptors.
@@ -53,34 +57,39 @@ def execute_tasks(
         task = receive_task()
 
 
-def _execute_task(task: Task, pool: HostPool) -> TaskResult:
-    """Run `task` in this process, and convert any exception into a result."""
+def _execute_task(task: Task, pool: HostPool, machine: Resources) -> TaskResult:
+    """Run `task` in this process, and convert an expected exception into a result."""
     try:
-        return _dispatch_task(task, pool)
+        return _dispatch_task(task, pool, machine)
     except InputError as error:
-        return TaskResult(task=task, outcome="invalid_input", reason=str(error)[:MAX_REASON_LENGTH])
+        return create_failure(task, str(error), "invalid_input")
     except (JobError, OSError) as error:
-        return TaskResult(task=task, outcome="failed", reason=str(error)[:MAX_REASON_LENGTH])
-    except (Exception, SystemExit) as error:
-        traceback.print_exc()
-        reason = f"{type(error).__name__}: {error}"
-        return TaskResult(task=task, outcome="failed", reason=reason[:MAX_REASON_LENGTH])
+        return create_failure(task, str(error))
 
 
-def _dispatch_task(task: Task, pool: HostPool) -> TaskResult:
+def create_failure(task: Task, reason: str, outcome: TaskOutcome = "failed") -> TaskResult:
+    reason = reason[:MAX_REASON_LENGTH].encode(errors="backslashreplace").decode()
+    return TaskResult(task=task, outcome=outcome, reason=reason)
+
+
+def _dispatch_task(task: Task, pool: HostPool, machine: Resources) -> TaskResult:
     directory = Path(task.directory)
     size = report_path = None
+    disk_byte_count = 0
     # Jobs do not need the checker or Matplotlib, so only their own tasks import them.
     match task.kind:
         case "check":
             world = build_world(_load_task_scenario(task), Path(task.cache_directory))
+            check_training_duration(world)
             size = measure_job_size(world)
+            disk_byte_count = estimate_disk_bytes(world, size, count_certain_versions(world))[0]
         case "plan":
             from orbitsplit.experiment.preview.job import preview_scenario
 
-            write_json(directory / PLAN_FILE_NAME, preview_scenario(_load_task_scenario(task)))
+            preview = preview_scenario(_load_task_scenario(task), task.process_limit, machine)
+            write_json(directory / PLAN_FILE_NAME, preview)
         case "job":
-            _execute_job_task(task, pool)
+            _execute_job_task(task, pool, machine)
         case "verify":
             save_verdict(directory)
         case "report":
@@ -89,18 +98,24 @@ def _dispatch_task(task: Task, pool: HostPool) -> TaskResult:
             report_path = str(
                 write_report(directory, has_current_verdicts=task.has_current_verdicts)
             )
-    return TaskResult(task=task, outcome="completed", size=size, report_path=report_path)
+    return TaskResult(
+        task=task,
+        outcome="completed",
+        size=size,
+        disk_byte_count=disk_byte_count,
+        report_path=report_path,
+    )
 
 
 def _load_task_scenario(task: Task) -> Scenario:
     return load_scenario(Path(task.directory) / SCENARIO_FILE_NAME)
 
 
-def _execute_job_task(task: Task, pool: HostPool) -> None:
+def _execute_job_task(task: Task, pool: HostPool, machine: Resources) -> None:
     execute_job(
         _load_task_scenario(task),
         Path(task.directory),
-        process_limit=limit_process_count(task.process_limit),
+        choose_process_limit=lambda world: fit_job(world, task, machine),
         resume=task.resume,
         pool=pool,
         agents=msgspec.msgpack.decode(task.encoded_agents, type=AgentGroup)

@@ -44,11 +44,18 @@ def check_files(table: dict[str, Any]) -> None:
         file = _get_file(key, value)
         if file is None:
             continue
+        if not is_utf8_text(file):
+            raise create_value_error(key, value, "the path is not valid UTF-8")
         if not os.path.isfile(file):
             cause = "not a regular file" if os.path.exists(file) else "no such file"
             raise create_value_error(key, value, cause)
         if not os.access(file, os.R_OK):
             raise create_value_error(key, value, "permission denied")
+
+
+def is_utf8_text(text: str) -> bool:
+    """Return False for a path with undecodable bytes, which TOML and JSON cannot record."""
+    return text.encode(errors="replace").decode() == text
 
 
 def list_input_files(scenario: Scenario) -> dict[str, Path]:

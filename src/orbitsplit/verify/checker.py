@@ -8,6 +8,7 @@ from pathlib import Path
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.run import is_sweep_directory, list_job_directories, load_run
+from orbitsplit.system_limits import count_workers, read_memory_allowance
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.budgets import check_budgets
 from orbitsplit.verify.copies import check_copies
@@ -117,5 +118,5 @@ def _count_default_workers(directories: list[Path]) -> int:
         sum(path.stat().st_size for path in directory.glob("*/*.log")) for directory in directories
     )
     worker_byte_count = _WORKER_BASE_BYTE_COUNT + _MEMORY_PER_LOG_BYTE * log_byte_count
-    memory_byte_count = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return max(1, min(len(os.sched_getaffinity(0)), memory_byte_count // 2 // worker_byte_count))
+    memory_byte_count = read_memory_allowance().amount
+    return max(1, min(count_workers(), memory_byte_count // 2 // worker_byte_count))

@@ -1,6 +1,5 @@
 """P3: every version has intact copies on three satellites' disks, so any two can be lost."""
 
-import os
 import shutil
 import sqlite3
 import tempfile
@@ -10,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+from orbitsplit.system_limits import count_workers
 from orbitsplit.verify.run_records import RunRecords, compute_digest
 from orbitsplit.verify.verdict import Check
 
@@ -78,7 +78,7 @@ def _find_holders(
         for satellite in satellites
     ]
     damaged_satellites = []
-    with ThreadPoolExecutor(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))) as executor:
+    with ThreadPoolExecutor(min(_MAX_THREAD_COUNT, count_workers())) as executor:
         results = executor.map(lambda path: _read_disk(path, digests), paths)
         for satellite, (intact_digests, is_damaged) in zip(satellites, results, strict=True):
             for digest in intact_digests:

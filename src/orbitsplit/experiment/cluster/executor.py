@@ -204,9 +204,12 @@ class ClusterExecutor:
         if not id_path.exists():
             write_atomically(id_path, uuid.uuid4().hex.encode(), sync=True)
         arguments = (tasks.start_agent, id_path.read_text(), uuid.uuid4().hex, secret)
+        workers = self._workers.wait_for_workers()
+        for worker in workers:
+            self._workers.hold_worker(worker)
         futures = [
             self._pool.submit(self._call_worker, _Attempt(task, worker), *arguments)
-            for worker in self._workers.wait_for_workers()
+            for worker in workers
         ]
         while wait(futures, RESULT_POLL_INTERVAL_S).not_done:
             self._workers.update_workers()

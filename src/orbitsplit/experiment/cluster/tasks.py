@@ -50,6 +50,13 @@ def measure_worker() -> tuple[str, tuple[float, ...]]:
     return SOURCE_DIGEST, tuple(measure_machine())
 
 
+def hold_worker() -> None:
+    """Run until the launcher cancels it. An adaptive cluster retires only workers without a task."""
+    distributed.secede()
+    while not _is_cancelled():
+        time.sleep(POLL_INTERVAL_S)
+
+
 def read_tls_settings(security: Any, role: str, address: str) -> TlsSettings | None:
     """Return the settings with which `role` connects to the scheduler at `address`, if it uses TLS."""
     if not address.startswith(("tls://", "wss://")):
@@ -131,14 +138,12 @@ def start_agent(
 
 def _run_task(session: Session, task: Task, publish_progress: Callable[[], None]) -> TaskResult:
     """Run `task`, unless the launcher cancels it first."""
-    worker, published_s = distributed.get_worker(), time.monotonic()
-    key = worker.get_current_task()
+    published_s = time.monotonic()
     with contextlib.ExitStack() as stack:
         executor = stack.enter_context(contextlib.closing(session.take_executor(task.kind)))
         executor.start_task(task)
         while not (results := executor.wait_for_results(POLL_INTERVAL_S)):
-            state = worker.state.tasks.get(key)
-            if state is None or state.state == "cancelled":
+            if _is_cancelled():
                 return TaskResult(task=task, outcome="lost", reason="the launcher has gone")
             if time.monotonic() - published_s > PROGRESS_INTERVAL_S:
                 published_s = time.monotonic()
@@ -147,6 +152,12 @@ def _run_task(session: Session, task: Task, publish_progress: Callable[[], None]
             stack.pop_all()
             session.return_executor(task.kind, executor)
     return results[0]
+
+
+def _is_cancelled() -> bool:
+    worker = distributed.get_worker()
+    state = worker.state.tasks.get(worker.get_current_task())
+    return state is None or state.state == "cancelled" or worker.status.name.startswith("clos")
 
 
 def _publish_progress(attempt_id: str, directory: Path, is_computed: bool) -> None:

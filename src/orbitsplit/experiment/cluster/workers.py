@@ -22,6 +22,7 @@ class WorkerTable:
         self._client = client
         self.machines: dict[str, Resources] = {}  # by worker address
         self._probes: dict[str, Any] = {}  # the future of each worker that has yet to answer
+        self._holders: dict[str | None, Any] = {}  # the future of `hold_worker`, by its worker
         self._polled_s = 0.0
 
     def update_workers(self, interval_s: float = POLL_INTERVAL_S) -> None:
@@ -52,12 +53,21 @@ class WorkerTable:
         """Give `worker` no job until it has answered again."""
         self.machines = {other: size for other, size in self.machines.items() if other != worker}
 
+    def hold_worker(self, worker: str | None) -> None:
+        """Keep an adaptive cluster from retiring `worker`. With None, make it keep or start one."""
+        if worker not in self._holders or self._holders[worker].done():
+            self._holders[worker] = self._client.submit(
+                tasks.hold_worker, workers=worker and [worker], pure=False
+            )
+
     def wait_for_workers(self) -> list[str]:
         deadline_s = time.monotonic() + WORKER_TIMEOUT_S
         self.update_workers(0)
         while (self._probes or not self.machines) and time.monotonic() < deadline_s:
             if self.machines:
                 deadline_s = min(deadline_s, time.monotonic() + STRAGGLER_TIMEOUT_S)
+            elif not self._probes:
+                self.hold_worker(None)
             time.sleep(START_POLL_INTERVAL_S if self._probes else POLL_INTERVAL_S)
             self.update_workers(0)
         if not self.machines:

@@ -2,7 +2,7 @@
 
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -43,7 +43,7 @@ def execute_job(
     scenario: Scenario,
     run_directory: Path,
     *,
-    process_limit: int,
+    choose_process_limit: Callable[[World], int],
     resume: bool,
     cache_directory: Path | None,
     pool: HostPool,
@@ -55,6 +55,7 @@ def execute_job(
     """
     started = (time.monotonic(), pool.children.measure_cpu_time())
     world = build_world(scenario, cache_directory)
+    process_limit = choose_process_limit(world)
     return Job(world, run_directory.absolute(), pool, started, resume).run(process_limit, agents)
 
 

@@ -10,18 +10,20 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.backends.storage import CHECKPOINT_PAGE_COUNT, PAGE_BYTES
+from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import (
-    JOB_SERVICE_PROCESS_COUNT,
-    TASK_BYTE_COUNT,
+    Resources,
+    check_memory,
     count_step_clips,
-    estimate_resources,
-    measure_machine,
+    estimate_job_resources,
+    fit_process_count,
+    limit_process_count,
 )
-from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.executor import JobSize
 from orbitsplit.protocol.timing import LABEL_BYTES, STEP_HEADER_BYTES
 from orbitsplit.simulation.placement import count_default_processes
 from orbitsplit.simulation.world import World
-from orbitsplit.units import to_seconds
+from orbitsplit.units import format_bytes, to_seconds
 
 # Dense FLOPs of training per core-second.
 NATIVE_FLOPS_PER_S = 220e9
@@ -72,32 +74,37 @@ def measure_job_size(world: World) -> JobSize:
         activation_byte_count=4 * math.prod(model["activation_shape"]),
         step_clip_count=count_step_clips(world.scenario),
         uses_pytorch="torch" in model["front_stages"] + model["back_stages"],
+        is_central=world.scenario.training.scheme == "central",
     )
 
 
-def estimate_costs(world: World) -> dict[str, Any]:
+def count_versions(world: World) -> int:
+    """Return the versions of a job that runs to its limit."""
+    stop = world.scenario.stop
+    if stop.max_time_s is None:
+        return stop.max_versions
+    return min(stop.max_versions, math.ceil(stop.max_time_s / to_seconds(world.timing.round_us)))
+
+
+def count_certain_versions(world: World) -> int:
+    """Return the versions that a job commits even if it reaches its target at once."""
+    return (
+        min(count_versions(world), 2)
+        if world.scenario.stop.target_macro_recall
+        else count_versions(world)
+    )
+
+
+def estimate_costs(world: World, process_limit: int | None, machine: Resources) -> dict[str, Any]:
     """Return the costs of a job that runs to its limit, with every relay in every version."""
-    scenario, size, machine = world.scenario, measure_job_size(world), measure_machine()
-    version_count = scenario.stop.max_versions
-    if scenario.stop.max_time_s is not None:
-        round_count = math.ceil(scenario.stop.max_time_s / to_seconds(world.timing.round_us))
-        version_count = min(version_count, round_count)
+    size, version_count = measure_job_size(world), count_versions(world)
     arithmetic_s, protocol_s = _estimate_version_cpu_s(world, size)
-    if scenario.training.scheme == "central":
-        process_count, memory_bytes = JOB_SERVICE_PROCESS_COUNT, TASK_BYTE_COUNT
+    host_count = fit_process_count(size, process_limit, machine)
+    process_count, _, memory_bytes = estimate_job_resources(size, host_count, machine)
+    core_count = min(int(machine.core_count), size.relay_count, host_count)
+    if size.is_central:
         core_count, protocol_s = 1, 0.0
-        disk_bytes = peak_disk_bytes = (version_count + 1) * size.version_byte_count
-    else:
-        task = Task(
-            kind="job",
-            directory="",
-            cache_directory="",
-            hang_timeout_s=scenario.runtime.hang_timeout_s,
-            size=size,
-        )
-        process_count, _, memory_bytes = estimate_resources(task, machine)
-        core_count = min(int(machine.core_count), size.relay_count)
-        disk_bytes, peak_disk_bytes = _estimate_disk_bytes(world, size, version_count)
+    disk_bytes, peak_disk_bytes = estimate_disk_bytes(world, size, version_count)
     memory_bytes += world.dataset.train_images.nbytes + world.dataset.test_images.nbytes
     cpu_s, serial_s = arithmetic_s + protocol_s, SERIAL_FRACTION * protocol_s
     version_s = serial_s + (cpu_s - serial_s) / core_count
@@ -115,6 +122,28 @@ def estimate_costs(world: World) -> dict[str, Any]:
     }
 
 
+def list_capacity_warnings(
+    world: World, process_limit: int | None, machine: Resources
+) -> list[str]:
+    """Return how `run` would depart from its defaults on this machine."""
+    size = measure_job_size(world)
+    try:
+        check_memory(size, machine)
+    except InputError as error:
+        return [f"`run` refuses it on this machine: {error}"]
+    requested_count = min(limit_process_count(process_limit), size.default_process_count)
+    host_count = fit_process_count(size, process_limit, machine)
+    if host_count == requested_count:
+        return []
+    demand = estimate_job_resources(size, requested_count, machine)
+    return [
+        f"the nodes will run in {host_count} processes: {requested_count} would need "
+        f"{format_bytes(demand.memory_byte_count)} of memory and {demand.process_count} processes "
+        f"in all, and this machine has {format_bytes(machine.memory_byte_count)} and "
+        f"{machine.process_count}"
+    ]
+
+
 def _estimate_version_cpu_s(world: World, size: JobSize) -> tuple[float, float]:
     """Return the core-seconds of one version's arithmetic, and those of its protocol."""
     model, step_count = world.learner.describe_model(), _count_steps(world)
@@ -130,9 +159,11 @@ def _estimate_version_cpu_s(world: World, size: JobSize) -> tuple[float, float]:
     )
 
 
-def _estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tuple[int, int]:
+def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tuple[int, int]:
     """Return the size of the run directory at the job's end, and its peak before that."""
     model_bytes, node_count = size.version_byte_count, size.satellite_count + size.relay_count
+    if size.is_central:
+        return (version_count + 1) * model_bytes, (version_count + 1) * model_bytes
     payload_bytes = 4 * model_bytes if world.scenario.record.payloads else 0  # float64, twice
     version_bytes = (
         STORED_COPIES_PER_VERSION * model_bytes

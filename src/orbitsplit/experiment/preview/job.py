@@ -6,6 +6,8 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.data.skew import summarize_skew
+from orbitsplit.experiment.capacity import Resources, measure_machine
+from orbitsplit.experiment.job_limits import check_training_duration
 from orbitsplit.experiment.preview.contacts import (
     RelayCycles,
     choose_horizon_us,
@@ -15,7 +17,11 @@ from orbitsplit.experiment.preview.contacts import (
     summarize_crosslinks,
     summarize_passes,
 )
-from orbitsplit.experiment.preview.costs import estimate_costs, estimate_traffic
+from orbitsplit.experiment.preview.costs import (
+    estimate_costs,
+    estimate_traffic,
+    list_capacity_warnings,
+)
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
 from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.scenario import Scenario
@@ -23,9 +29,13 @@ from orbitsplit.simulation.world import World, build_world
 from orbitsplit.units import to_seconds
 
 
-def preview_scenario(scenario: Scenario) -> dict[str, Any]:
+def preview_scenario(
+    scenario: Scenario, process_limit: int | None = None, machine: Resources | None = None
+) -> dict[str, Any]:
     """Return the JSON values of `orbitsplit plan --json`. docs/reports.md describes them."""
+    machine = machine or measure_machine()
     world = build_world(scenario)
+    check_training_duration(world)
     horizon_us = choose_horizon_us(world)
     contacts = load_contacts(world.plan, horizon_us)
     cycles = estimate_cycles(contacts, world, horizon_us)
@@ -45,10 +55,11 @@ def preview_scenario(scenario: Scenario) -> dict[str, Any]:
         "model": world.learner.describe_model(),
         "bytes": estimate_traffic(world),
         "waits": _summarize_waits(world, cycles),
-        "costs": estimate_costs(world),
+        "costs": estimate_costs(world, process_limit, machine),
         "three_window_promise": _assess_promise(world, cycles, crosslinks),
     }
-    return preview | {"warnings": _list_warnings(world, preview)}
+    capacity_warnings = list_capacity_warnings(world, process_limit, machine)
+    return preview | {"warnings": capacity_warnings + _list_warnings(world, preview)}
 
 
 def _summarize_regions(world: World, cycles: RelayCycles) -> list[dict[str, Any]]:

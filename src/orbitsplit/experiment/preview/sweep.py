@@ -6,12 +6,15 @@ from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.launcher import PathLike, plan_scenarios
-from orbitsplit.experiment.preview.text import format_bytes, format_duration
+from orbitsplit.experiment.preview.text import format_duration
 from orbitsplit.scenario import SEED_KEYS, Overrides, Scenario, SweepJob, load_sweep
 from orbitsplit.scenario.keys import format_suggestion
+from orbitsplit.units import format_bytes
 
 
-def plan_sweep(path: PathLike, *, overrides: Overrides = ()) -> dict[str, Any]:
+def plan_sweep(
+    path: PathLike, *, overrides: Overrides = (), process_limit: int | None = None
+) -> dict[str, Any]:
     """Return the dry run of the first job in each group of jobs that differ only in their seeds."""
     jobs = load_sweep(Path(path), overrides).jobs
     groups: dict[str, list[SweepJob]] = defaultdict(list)
@@ -19,7 +22,9 @@ def plan_sweep(path: PathLike, *, overrides: Overrides = ()) -> dict[str, Any]:
         groups[repr([item for item in job.settings.items() if item[0] not in SEED_KEYS])].append(
             job
         )
-    plans = plan_scenarios({group[0].name: group[0].scenario for group in groups.values()})
+    plans = plan_scenarios(
+        {group[0].name: group[0].scenario for group in groups.values()}, process_limit
+    )
     settings: list[dict[str, Any]] = [
         {"jobs": [job.name for job in group], "plan": plans[group[0].name]}
         for group in groups.values()

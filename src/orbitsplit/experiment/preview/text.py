@@ -4,6 +4,8 @@ import itertools
 import textwrap
 from typing import Any
 
+from orbitsplit.units import format_bytes
+
 LINE_WIDTH = 100
 LABEL_WIDTH = 20
 MAX_LISTED_REGION_COUNT = 20
@@ -47,13 +49,6 @@ def format_duration(duration_s: float | None) -> str:
     if duration_s < 120:
         return f"{duration_s:.3g} s"
     return f"{duration_s / 60:.1f} min" if duration_s < 7200 else f"{duration_s / 3600:,.1f} h"
-
-
-def format_bytes(byte_count: float) -> str:
-    for unit, size in (("TB", 1e12), ("GB", 1e9), ("MB", 1e6), ("kB", 1e3)):
-        if byte_count >= size:
-            return f"{byte_count / size:,.1f} {unit}"
-    return f"{byte_count:.0f} B"
 
 
 def _list_contacts(preview: dict[str, Any]) -> _Lines:

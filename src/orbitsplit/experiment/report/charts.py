@@ -20,6 +20,7 @@ from matplotlib.figure import Figure
 from matplotlib.typing import LineStyleType
 
 from orbitsplit.records.files import write_atomically
+from orbitsplit.system_limits import count_workers
 from orbitsplit.tables.writer import write_table
 
 FIGURE_DIRECTORY = "figures"
@@ -129,7 +130,7 @@ def _save_in_parallel(charts: list[Chart], directory: Path) -> list[Chart]:
 
     Return the charts that were not saved. The caller saves them, and so raises any error itself.
     """
-    process_count = min(len(charts), len(os.sched_getaffinity(0)))
+    process_count = min(len(charts), count_workers())
     if process_count < 2 or threading.active_count() > 1:  # Another thread may hold a lock.
         return charts
     importlib.import_module("matplotlib.backends.backend_pdf")  # once, instead of in each child

@@ -1,6 +1,5 @@
 """The verdict on each promise, for one job or for all jobs of a sweep."""
 
-import os
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,6 +9,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.output_directory import VERDICT_FILE_NAME, read_json
 from orbitsplit.experiment.report.page import MISSING_TEXT, Cell, Table, format_number
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.system_limits import count_workers
 from orbitsplit.verify import verify_run
 
 MAX_SHOWN_COUNT = 3
@@ -33,7 +33,7 @@ def obtain_verdicts(run_directories: list[Path], are_current: bool) -> dict[str,
             directory.name: read_json(directory / VERDICT_FILE_NAME, dict[str, Any])
             for directory in run_directories
         }
-    with ThreadPoolExecutor(min(MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))) as executor:
+    with ThreadPoolExecutor(min(MAX_THREAD_COUNT, count_workers())) as executor:
         saved_verdicts = list(executor.map(load_saved_verdict, run_directories))
     return {
         directory.name: verdict or obtain_verdict(directory)

@@ -6,6 +6,8 @@ from msgspec import Meta
 
 from orbitsplit.scenario.sections.base import Fraction, LossFraction, PositiveFloat, Section
 
+MIN_KBIT_S = 1e-6  # Transmission times must fit 64-bit microseconds.
+
 
 class Impairment(Section):
     """Loss, duplication and delay of one tier's links. The last matching entry applies."""
@@ -45,22 +47,24 @@ class Links(Section):
     slot_ms: Annotated[
         int, Meta(ge=1, le=10000, description="Messages arrive at multiples of this time.")
     ] = 500
-    sensor_kbit_s: Annotated[float, Meta(gt=0, description="Each sensor, each way.")] = 100.0
-    relay_uplink_kbit_s: Annotated[float, Meta(gt=0, description="One relay to one satellite.")] = (
-        256.0
+    sensor_kbit_s: Annotated[float, Meta(ge=MIN_KBIT_S, description="Each sensor, each way.")] = (
+        100.0
     )
+    relay_uplink_kbit_s: Annotated[
+        float, Meta(ge=MIN_KBIT_S, description="One relay to one satellite.")
+    ] = 256.0
     relay_downlink_kbit_s: Annotated[
-        float, Meta(gt=0, description="One satellite to one relay.")
+        float, Meta(ge=MIN_KBIT_S, description="One satellite to one relay.")
     ] = 1000.0
     satellite_uplink_kbit_s: Annotated[
-        float, Meta(gt=0, description="Shared by all relays that send to one satellite.")
+        float, Meta(ge=MIN_KBIT_S, description="Shared by all relays that send to one satellite.")
     ] = 768.0
     satellite_downlink_kbit_s: Annotated[
-        float, Meta(gt=0, description="Shared by all relays that one satellite sends to.")
+        float, Meta(ge=MIN_KBIT_S, description="Shared by all relays that one satellite sends to.")
     ] = 2000.0
-    crosslink_kbit_s: Annotated[float, Meta(gt=0, description="Each crosslink, each way.")] = (
-        10000.0
-    )
+    crosslink_kbit_s: Annotated[
+        float, Meta(ge=MIN_KBIT_S, description="Each crosslink, each way.")
+    ] = 10000.0
     crosslink_range_km: Annotated[
         float,
         Meta(gt=0, description="Longest crosslink. The line must also clear the ground by 80 km."),

@@ -9,8 +9,8 @@ from msgspec import Meta
 from orbitsplit.scenario.sections.base import Section
 from orbitsplit.tables.names import normalize_name
 
-MAX_RELAY_COUNT = 100_000
-MAX_SATELLITE_COUNT = 50_000
+MAX_RELAY_COUNT = 20_000
+MAX_SATELLITE_COUNT = 10_000
 MAX_SENSORS_PER_RELAY = 100_000
 MAX_RELAY_ALTITUDE_M = 50_000
 REPLICA_COUNT = 5

@@ -1,0 +1,51 @@
+"""Fits a job to this machine's processes, memory and disk, or refuses it before a node starts."""
+
+from pathlib import Path
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.capacity import (
+    Resources,
+    check_disk_space,
+    check_memory,
+    fit_process_count,
+    limit_process_count,
+)
+from orbitsplit.experiment.executor import Task
+from orbitsplit.experiment.preview.costs import (
+    count_certain_versions,
+    estimate_disk_bytes,
+    measure_job_size,
+)
+from orbitsplit.simulation.world import World
+from orbitsplit.units import SECOND_US
+
+MAX_TRAINING_DAY_COUNT = 100  # Sensors' moves are computed this far ahead.
+
+
+def check_training_duration(world: World) -> None:
+    if world.timing.max_training_us > MAX_TRAINING_DAY_COUNT * 86400 * SECOND_US:
+        raise InputError(
+            f"a relay's training can last longer than the limit of {MAX_TRAINING_DAY_COUNT} "
+            f"simulated days; raise links.sensor_kbit_s (the slowest sensor has "
+            f"{world.sensors.kbit_s.min():g}), or lower round.step_timeout_s, "
+            "training.steps_per_round or the step times"
+        )
+
+
+def fit_job(world: World, task: Task, machine: Resources) -> int:
+    """Return how many node processes the job may start. Raise InputError if it cannot fit."""
+    check_training_duration(world)
+    if task.encoded_agents:  # The nodes are on the cluster's machines.
+        return limit_process_count(task.process_limit)
+    directory, size = Path(task.directory), measure_job_size(world)
+    check_memory(size, machine)
+    version_count = count_certain_versions(world)
+    byte_count = estimate_disk_bytes(world, size, version_count)[1]
+    if task.resume:
+        byte_count -= sum(path.stat().st_size for path in directory.rglob("*"))
+    check_disk_space(
+        directory,
+        byte_count,
+        f"the job's first {version_count:,} versions",
+    )
+    return fit_process_count(size, task.process_limit, machine)

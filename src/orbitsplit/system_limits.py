@@ -1,0 +1,104 @@
+"""The cores, memory and processes that the kernel allows this process, cgroups included.
+
+`root` is the directory that holds `proc` and `sys`.
+"""
+
+import contextlib
+import math
+import os
+import resource
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+ROOT = Path("/")
+MAX_PROCESS_COUNT = 1000
+
+# The limit files, the usage file and the reclaimable part's key in memory.stat, in cgroup v2 and v1.
+_MEMORY_FILES = (
+    ("memory.max", "memory.current", "inactive_file"),
+    ("memory.high", "memory.current", "inactive_file"),  # Above it, the kernel throttles.
+    ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file"),
+)
+
+
+class Allowance(NamedTuple):
+    """How much more of a resource may be used, and the limit that determines it."""
+
+    amount: int
+    limit_name: str
+
+
+def count_cores(root: Path = ROOT) -> int:
+    """Return the size of the CPU affinity, or a cgroup's CPU quota if that is smaller."""
+    core_counts = [len(os.sched_getaffinity(0))]
+    for directory in _list_cgroups(root, "cpu"):
+        for names in (["cpu.max"], ["cpu.cfs_quota_us", "cpu.cfs_period_us"]):
+            if (values := _read_integers(directory, *names)) and values[0] > 0:
+                core_counts.append(math.ceil(values[0] / values[1]))
+    return min(core_counts)
+
+
+def count_workers() -> int:
+    """Return how many threads or processes a parallel computation should start."""
+    return max(1, min(count_cores(), read_process_allowance().amount // 2))
+
+
+def read_memory_allowance(root: Path = ROOT) -> Allowance:
+    """Return the bytes available on the machine and in every cgroup that contains this process."""
+    available_byte_count = _read_counter(root / "proc/meminfo", "MemAvailable:") * 1024
+    allowances = [Allowance(available_byte_count, "this machine's free memory")]
+    for directory in _list_cgroups(root, "memory"):
+        for limit_name, usage_name, cache_key in _MEMORY_FILES:
+            if values := _read_integers(directory, limit_name, usage_name):
+                cache_byte_count = _read_counter(directory / "memory.stat", cache_key)
+                byte_count = max(values[0] - values[1] + cache_byte_count, 0)
+                allowances.append(Allowance(byte_count, f"the cgroup's {limit_name}"))
+    return min(allowances)
+
+
+def read_process_allowance(root: Path = ROOT) -> Allowance:
+    """Return how many more processes and threads can start, up to `MAX_PROCESS_COUNT`."""
+    allowances = [Allowance(MAX_PROCESS_COUNT, f"the limit of {MAX_PROCESS_COUNT:,} processes")]
+    for directory in _list_cgroups(root, "pids"):
+        if values := _read_integers(directory, "pids.max", "pids.current"):
+            allowances.append(Allowance(values[0] - values[1], f"pids.max = {values[0]}"))
+    limit = resource.getrlimit(resource.RLIMIT_NPROC)[0]
+    if limit != resource.RLIM_INFINITY and os.getuid() != 0:  # It does not apply to root.
+        machine_thread_count = int((root / "proc/loadavg").read_text().split()[3].split("/")[1])
+        if limit - machine_thread_count < MAX_PROCESS_COUNT:
+            allowances.append(Allowance(limit - _count_user_threads(root), f"ulimit -u {limit}"))
+    return min(allowances)
+
+
+def _count_user_threads(root: Path) -> int:
+    thread_count = 0
+    for path in (root / "proc").glob("[0-9]*/status"):
+        with contextlib.suppress(OSError):  # The process has exited.
+            if _read_counter(path, "Uid:") == os.getuid():
+                thread_count += _read_counter(path, "Threads:")
+    return thread_count
+
+
+def _list_cgroups(root: Path, controller: str) -> Iterator[Path]:
+    """Yield the directories of this process's cgroup and its ancestors, which need not exist."""
+    membership_path = root / "proc/self/cgroup"
+    for line in membership_path.read_text().splitlines() if membership_path.exists() else ():
+        _, controllers, group_name = line.split(":", 2)
+        if not controllers or controller in controllers.split(","):
+            group = Path(group_name.lstrip("/"))
+            for ancestor in (group, *group.parents):
+                yield root / "sys/fs/cgroup" / (controller if controllers else "") / ancestor
+
+
+def _read_integers(directory: Path, *names: str) -> list[int]:
+    """Return the files' numbers, or none if a file is absent or its limit is "max"."""
+    try:
+        return [int(word) for name in names for word in (directory / name).read_text().split()]
+    except (OSError, ValueError):
+        return []
+
+
+def _read_counter(path: Path, key: str) -> int:
+    lines = path.read_text(errors="replace").splitlines() if path.exists() else []
+    return next((int(fields[1]) for fields in map(str.split, lines) if fields[:1] == [key]), 0)
