@@ -1,19 +1,21 @@
-"""When a round closes, so that its version reaches a relay as the three-window promise requires.
+"""When a round closes, so that versions commit as the three-window promise (P4) requires.
 
-The promise counts from one first reception of a version to the next, and a version that closes in
-a coverage gap is received only after it. So a close is chosen from the contact plan, as near to
-`round.duration_s` as two conditions allow:
+Every close leaves a reserve for two takeovers and the commit before its deadline. Within that
+limit it is chosen from the contact plan, as near to `round.duration_s` as these conditions allow,
+in order of importance:
 
-1. A relay can fetch the version before the first eligible interval since the last one ends.
-2. The next round can do the same. Eligibility ignores the protocol's own round trips, so a version
-   must not arrive when a pass has just enough time left for a cycle without them.
+1. The next round can commit in time. A version must not arrive when a pass has just enough time
+   left for a relay's cycle without the protocol's own round trips.
+2. Relays can fetch the version before a coverage gap, and so train during it.
 
-Every choice is a pure function of the plan and its arguments, so a new aggregator repeats it.
+Each should also hold if a takeover delays the commit. Every choice is a pure function of the plan
+and its arguments, so a new aggregator repeats it.
 """
 
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from orbitsplit.contacts.capacity import GroundLinks
 from orbitsplit.contacts.rows import Rows, select_rows
@@ -34,13 +36,16 @@ class Forecast:
     """What follows a close at each of `close_s`. Infinite: not within the sampled range."""
 
     close_s: FloatArray
-    deadline_s: FloatArray  # by which a relay must receive the next version
+    deadline_s: FloatArray  # the end of the first eligible interval, which needs another commit
     merge_s: FloatArray  # the first contribution that is based on this version
-    reception_s: FloatArray  # of the next version, if its round closes at `merge_s`
-    delayed_reception_s: FloatArray  # if every relay first finishes its work on an older version
     # Of this version, by relays that have contributed since the first of `close_s`. Row i is
     # the time of the (i + 1)th of them.
     delivery_s: FloatArray
+
+    def delay_samples(self, delay_us: int) -> NDArray[np.intp]:
+        """Return the index of the close that is `delay_us` later than each one, or the last."""
+        indices = np.searchsorted(self.close_s, self.close_s + to_seconds(delay_us))
+        return np.minimum(indices, len(self.close_s) - 1)
 
 
 class RoundSchedule:
@@ -82,7 +87,11 @@ def schedule_close(environment: Environment, closed_us: int) -> int:
     end_us = close_us + timing.round_us + timing.expected_training_us
     if _is_coverage_continuous(environment, closed_us, end_us):
         return close_us
-    return _choose_close(environment, closed_us, closed_us, close_us)
+    latest_us = min(close_us + timing.round_us // 2, closed_us + timing.max_round_us)
+    forecast = _forecast_closes(environment, closed_us, latest_us)
+    # A round that has just opened cannot close before its first contribution.
+    earliest_us = to_microseconds(min(forecast.merge_s[0], to_seconds(close_us)))
+    return choose_close(environment, forecast, earliest_us, close_us, latest_us)
 
 
 def schedule_late_close(environment: Environment, closed_us: int, merge_us: int) -> int:
@@ -90,8 +99,23 @@ def schedule_late_close(environment: Environment, closed_us: int, merge_us: int)
     timing = environment.timing
     # After an outage, uploads arrive in a burst. One of them alone makes a poor version.
     close_us = merge_us + BURST_TICK_COUNT * timing.tick_us
-    start_us = max(closed_us, merge_us - 4 * timing.pass_window_us)
-    return _choose_close(environment, start_us, merge_us, close_us)
+    window_us = timing.pass_window_us
+    reserve_us = 3 * window_us - timing.max_round_us
+    deadline_us = max(closed_us + 3 * window_us, merge_us + window_us)  # an open round's
+    latest_us = min(close_us + timing.round_us // 2, deadline_us - reserve_us)
+    if latest_us <= merge_us:
+        return merge_us
+    forecast = _forecast_closes(environment, max(closed_us, merge_us - 4 * window_us), latest_us)
+    # A deadline long past means that a fault has made the plan's intervals ineligible.
+    if to_seconds(merge_us - window_us // 2) <= forecast.deadline_s[0] < np.inf:
+        latest_us = min(latest_us, to_microseconds(forecast.deadline_s[0]) - reserve_us)
+    return choose_close(environment, forecast, merge_us, close_us, latest_us)
+
+
+def _forecast_closes(environment: Environment, start_us: int, latest_us: int) -> Forecast:
+    return compute_forecast(
+        environment, start_us, latest_us + 2 * environment.timing.pass_window_us
+    )
 
 
 def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Forecast:
@@ -116,15 +140,12 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
     submission_s = to_seconds(timing.poll_us + timing.round_trip_us // 2)
 
     covered_counts, has_cycle = np.zeros(len(times_s)), np.zeros(len(times_s), dtype=bool)
-    earliest_s = np.full((4, len(times_s)), np.inf)
+    first_merge_s = np.full(len(times_s), np.inf)
     delivery_s = np.full((RECEIVER_COUNT + 1, len(times_s)), np.inf)
     for relay in range(relay_count):
         uplink, downlink = (links.build_capacity(relay) for links in ideal_links)
-        ideal_fetch_s = downlink.compute_end_s(times_s, version_bytes)
-        trained_s = ideal_fetch_s + to_seconds(timing.training_us)
-        cycle_s = downlink.compute_end_s(
-            uplink.compute_end_s(trained_s, update_bytes), version_bytes
-        )
+        trained_s = downlink.compute_end_s(times_s, version_bytes) + to_seconds(timing.training_us)
+        cycle_s = uplink.compute_end_s(trained_s, update_bytes)
         # The first eligible start may lie anywhere before the next sample.
         step_s = to_seconds(step_us)
         is_covered = uplink.compute_end_s(times_s, 1) <= times_s + step_s + window_s
@@ -135,46 +156,50 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
         fetch_s = downlink.compute_end_s(times_s + publication_s, version_bytes / RATE_MARGIN)
         merge_s = uplink.compute_end_s(fetch_s + training_s, update_bytes / RATE_MARGIN)
         merge_s += submission_s
-        reception_s = downlink.compute_end_s(merge_s + publication_s, version_bytes / RATE_MARGIN)
-        delayed_s = np.append(reception_s, np.inf)[np.searchsorted(times_s, merge_s)]
-        earliest_s = np.minimum(earliest_s, (ideal_fetch_s, merge_s, reception_s, delayed_s))
-        delivery_s[-1] = np.maximum(fetch_s, reception_s[0])
+        first_merge_s = np.minimum(first_merge_s, merge_s)
+        next_fetch_s = downlink.compute_end_s(
+            merge_s[:1] + publication_s, version_bytes / RATE_MARGIN
+        )
+        delivery_s[-1] = np.maximum(fetch_s, next_fetch_s)
         delivery_s.sort(axis=0)
 
-    if start_us == 0:
-        earliest_s[0, 0] = 0  # the reception of version 0 is not a commit
     eligible_starts_s = np.append(times_s[has_cycle & (2 * covered_counts >= relay_count)], np.inf)
-    deadline_s = eligible_starts_s[np.searchsorted(eligible_starts_s, earliest_s[0])] + 3 * window_s
-    return Forecast(
-        times_s, deadline_s, earliest_s[1], earliest_s[2], earliest_s[3], delivery_s[:-1]
-    )
+    deadline_s = eligible_starts_s[np.searchsorted(eligible_starts_s, times_s)] + 3 * window_s
+    return Forecast(times_s, deadline_s, first_merge_s, delivery_s[:-1])
 
 
-def _choose_close(
-    environment: Environment, start_us: int, earliest_us: int, preferred_us: int
+def choose_close(
+    environment: Environment,
+    forecast: Forecast,
+    earliest_us: int,
+    preferred_us: int,
+    latest_us: int,
 ) -> int:
-    """Return the close from `earliest_us` on, of a round that has been open since `start_us`."""
-    timing = environment.timing
-    window_us = timing.pass_window_us
-    forecast = compute_forecast(environment, start_us, preferred_us + 2 * window_us)
-    close_s, deadline_s = forecast.close_s, forecast.deadline_s[0]
-    if deadline_s < to_seconds(earliest_us - window_us // 2):
-        return preferred_us  # a fault has delayed this round, so the plan does not describe it
-    latest_s = to_seconds(preferred_us + timing.round_us // 2)
-    # A round that has just opened cannot close before its first contribution.
-    first_s = min(forecast.merge_s[0], to_seconds(preferred_us)) if earliest_us == start_us else 0
-    if forecast.delayed_reception_s[0] > deadline_s:
-        preferred_us = earliest_us  # the relays' progress is too uncertain to wait for more of them
-    is_timely = (forecast.delivery_s[::-1] <= deadline_s) & (close_s >= to_seconds(earliest_us))
-    is_timely &= close_s <= latest_s
-    is_safe = is_timely & (forecast.reception_s <= forecast.deadline_s) & (close_s >= first_s)
+    """Return the close in the range that meets the most important conditions, near `preferred_us`."""
+    timing, close_s = environment.timing, forecast.close_s
+    preferred_us = max(min(preferred_us, latest_us), earliest_us)
     distances_s = np.abs(close_s - to_seconds(preferred_us))
-    for is_candidate in (*is_safe, *is_timely):
-        if is_candidate[distances_s.argmin()]:
-            return preferred_us
-        if is_candidate.any():
-            return to_microseconds(float(close_s[is_candidate][distances_s[is_candidate].argmin()]))
-    return earliest_us
+    nearest = distances_s.argmin()
+    is_candidate = (close_s >= to_seconds(earliest_us)) & (close_s <= to_seconds(latest_us))
+    is_candidate[nearest] = True
+
+    after_takeover = forecast.delay_samples(timing.takeover_us)
+    next_commit_s = forecast.merge_s + to_seconds(timing.write_us)
+    is_safe = next_commit_s <= forecast.deadline_s
+    conditions = [is_safe]
+    if environment.scenario.round.max_staleness_versions == 0:
+        # A relay first finishes its training on the older version, and that work is refused.
+        after_training = forecast.delay_samples(timing.expected_training_us)
+        conditions.append(next_commit_s[after_training] <= forecast.deadline_s)
+    conditions.append(is_safe[after_takeover])
+    is_delivered = forecast.delivery_s <= forecast.deadline_s[0]
+    conditions += [*is_delivered, *is_delivered[:, after_takeover]]
+    for condition in conditions:
+        if (is_candidate & condition).any():
+            is_candidate &= condition
+    if is_candidate[nearest]:
+        return preferred_us
+    return to_microseconds(float(close_s[is_candidate][distances_s[is_candidate].argmin()]))
 
 
 def _is_coverage_continuous(environment: Environment, start_us: int, end_us: int) -> bool:
