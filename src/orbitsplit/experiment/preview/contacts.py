@@ -14,7 +14,6 @@ from orbitsplit.contacts.graph import find_components
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.rows import Rows, concatenate_contacts, select_rows
 from orbitsplit.fleet.geodesy import FloatArray
-from orbitsplit.protocol.aggregation.closing import compute_forecast
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US, to_seconds
 
@@ -23,8 +22,6 @@ MAX_CONTACT_COUNT = 1_500_000  # shortens the horizon of a large fleet
 MIN_HORIZON_WINDOW_COUNT = 12
 CROSSLINK_SAMPLE_COUNT = 48
 START_SAMPLE_COUNT = 1500
-MAX_FORECAST_RELAY_WINDOW_COUNT = 20_000  # relays times pass windows; about 1 s of CPU
-MAX_AVOIDED_WINDOW_FRACTION = 0.25
 
 
 @dataclass(frozen=True)
@@ -46,40 +43,6 @@ def choose_horizon_us(world: World) -> int:
     if stop.max_time_s is not None:
         horizon_us = min(horizon_us, int(stop.max_time_s * SECOND_US))
     return _limit_horizon_us(plan, horizon_us)
-
-
-def find_tight_period(world: World) -> tuple[float, float] | None:
-    """Return the first period in which no close leaves the next round enough time, in seconds.
-
-    A close can be moved out of a period that is shorter than `MAX_AVOIDED_WINDOW_FRACTION` of W.
-    """
-    timing, stop = world.timing, world.scenario.stop
-    window_us = timing.pass_window_us
-    horizon_us = min(
-        int(stop.max_time_s * SECOND_US) if stop.max_time_s else MAX_HORIZON_US,
-        window_us * MAX_FORECAST_RELAY_WINDOW_COUNT // world.relays.count,
-    )
-    horizon_us = _limit_horizon_us(world.plan, horizon_us)
-    forecast = compute_forecast(world, 0, horizon_us + 4 * window_us)
-    # Rounds wait for coverage, so the job can last much longer than `choose_horizon_us` assumes.
-    end_s = 0.0
-    for _ in range(stop.max_versions):
-        index = np.searchsorted(forecast.close_s, end_s)
-        if index == len(forecast.close_s):
-            break
-        end_s = max(end_s + to_seconds(timing.round_us), forecast.merge_s[index])
-    # Work on an older version can close the next round, unless it is refused as stale.
-    accepts_stale = world.scenario.round.max_staleness_versions > 0
-    reception_s = forecast.reception_s if accepts_stale else forecast.delayed_reception_s
-    is_tight = reception_s > forecast.deadline_s
-    is_tight &= forecast.close_s < min(end_s, to_seconds(horizon_us))
-    edges_s = forecast.close_s[np.flatnonzero(np.diff(is_tight, prepend=False))].tolist()
-    # Without handoffs, the aggregator's setting forces a close.
-    avoided_fraction = MAX_AVOIDED_WINDOW_FRACTION if world.scenario.round.handoff else 0
-    for first_s, last_s in zip(edges_s[::2], edges_s[1::2], strict=True):
-        if first_s == 0 or last_s - first_s > avoided_fraction * to_seconds(window_us):
-            return first_s, last_s
-    return None
 
 
 def _limit_horizon_us(plan: ContactPlan, horizon_us: int) -> int:

@@ -12,7 +12,6 @@ from orbitsplit.experiment.preview.contacts import (
     RelayCycles,
     choose_horizon_us,
     estimate_cycles,
-    find_tight_period,
     load_contacts,
     summarize_crosslinks,
     summarize_passes,
@@ -99,7 +98,7 @@ def _assess_promise(
     """Judge P4. It is infeasible if it can be missed, or if its conditions never hold."""
     timing = world.timing
     window_s, shortest_s = to_seconds(timing.pass_window_us), cycles.shortest_cycle_s.min()
-    takeover_us = timing.failure_timeout_us + 2 * timing.rank_delay_us + timing.round_trip_us
+    takeover_us = timing.takeover_us + timing.write_us
     reasons = []
     if reason := _explain_crosslinks(world, crosslinks):
         reasons.append(reason)
@@ -121,13 +120,6 @@ def _assess_promise(
             f"fetch again within 3W = {3 * window_s:,.0f} s while half of the relays have contact "
             f"(the fastest needs {fastest}); raise the rates in [links], lower "
             "training.steps_per_round or use a smaller model"
-        )
-    elif period_s := find_tight_period(world):
-        reasons.append(
-            f"if a round closes between {period_s[0]:,.0f} s and {period_s[1]:,.0f} s, the next "
-            f"version can be late: fetch, training, upload and fetch fit 3W = {3 * window_s:,.0f} s, "
-            "but leave no time for requests, the commit or stale work; add satellites, lower "
-            "constellation.min_elevation_deg, raise the rates in [links] or shorten the training"
         )
     return {
         "feasible": not reasons,
