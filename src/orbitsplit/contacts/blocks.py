@@ -70,6 +70,10 @@ class Block:
                 contacts.setdefault(contact.destination, []).append(contact)
         return contacts
 
+    def release_contacts(self) -> None:
+        """Free the rows' Python objects, which are several times larger than the rows."""
+        self._by_source, self._by_destination = {}, {}
+
     def list_region_passes(self) -> list[RegionPass]:
         if self._region_passes is None:
             self._region_passes = [RegionPass(*row) for row in self.region_pass_rows.tolist()]

@@ -191,6 +191,8 @@ class ContactPlan:
     def _get_block(self, time_us: int) -> Block:
         index = time_us // BLOCK_US
         if index != self._block_index:
+            if index > self._block_index:
+                self._block.release_contacts()
             self._block_index, self._block = index, self.blocks.get_block(index)
         return self._block
 

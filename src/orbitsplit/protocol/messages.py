@@ -63,6 +63,13 @@ class UploadPart(Message, frozen=True):
     data: bytes
 
 
+class CancelUpload(Message, frozen=True):
+    """The contribution has its outcome, so `assembler` can drop the parts that it has."""
+
+    header: ContributionHeader
+    assembler: int
+
+
 # Relay to aggregator, through a gateway.
 
 
@@ -286,7 +293,7 @@ class DetachedBody(Message, frozen=True):
 
 
 SatelliteMessage = (
-    UploadPart | Submission | BootQuery | Replies | VersionQuery | VersionReply
+    UploadPart | CancelUpload | Submission | BootQuery | Replies | VersionQuery | VersionReply
     | Announcement | AggregatorQuery
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
     | BlobPart | BlobQuery | LinkTest | LinkTestReply | Resignation | Handoff
@@ -316,7 +323,8 @@ class Packet(Message, frozen=True):
 
 
 RelayMessage = (
-    DownloadRequest | UploadRequest | CancelRequest | UploadPart | Submission | BootQuery
+    DownloadRequest | UploadRequest | CancelRequest | UploadPart | CancelUpload
+    | Submission | BootQuery
 )  # fmt: skip
 GatewayMessage = VersionPart | UploadGrant | OutcomeReply | BootReply
 LinkMessage = RelayMessage | GatewayMessage | Packet

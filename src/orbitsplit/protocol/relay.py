@@ -75,7 +75,7 @@ class Relay:
             case m.UploadGrant():
                 self._upload_part(sender, message)
             case m.OutcomeReply():
-                self._receive_outcome(message)
+                self._receive_outcome(sender, message)
             case m.BootReply() if not self._is_confirmed and message.nonce == self._confirmed_us:
                 self._is_confirmed = True
                 self._minimum_version = max(
@@ -84,7 +84,7 @@ class Relay:
                 self._continue_work(0)
 
     def handle_undelivered(self, destination: int, message: m.LinkMessage) -> None:
-        if isinstance(message, m.CancelRequest):
+        if isinstance(message, m.CancelRequest | m.CancelUpload):
             return
         self._selector.record_undelivered(destination)
         if isinstance(message, m.DownloadRequest) and message.is_prefetch:
@@ -319,7 +319,7 @@ class Relay:
             grant.finish_us + (context.timing.outcome_timeout_us if is_last_part else 0)
         )
 
-    def _receive_outcome(self, reply: m.OutcomeReply) -> None:
+    def _receive_outcome(self, satellite: int, reply: m.OutcomeReply) -> None:
         context, contribution, outcome = self._context, self.contribution, reply.outcome
         if contribution is None or not self._is_sent_recorded:
             if outcome.version is not None and context.incarnation:
@@ -346,6 +346,8 @@ class Relay:
         else:
             context.count_branch(f"refused_{outcome.reason}")
             context.append_history(events.ContributionRefused(*key, str(outcome.reason)))
+        if self._assembler is not None and outcome.version is None:
+            context.send(satellite, m.CancelUpload(header, self._assembler))
         self.contribution, self._payload = None, b""
         delete_contribution(context)
         self._minimum_version = max(

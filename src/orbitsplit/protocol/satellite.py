@@ -93,6 +93,8 @@ class Satellite:
                 self._gateway.handle_version(message)
             case m.UploadPart():
                 self._submitter.assemble_part(message)
+            case m.CancelUpload():
+                self._submitter.cancel_upload(message)
             case _ if isinstance(message, m.HolderMessage):
                 self._holder.handle_message(source, message)
             case _:

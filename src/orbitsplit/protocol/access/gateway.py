@@ -51,6 +51,7 @@ class Gateway:
 
     def handle_message(self, node: int, message: m.RelayMessage) -> None:
         context = self._context
+        self._postpone_eviction()
         if isinstance(message, m.DownloadRequest):
             self._prefetches.pop(node, None)
             if message.is_prefetch:
@@ -68,6 +69,8 @@ class Gateway:
                 self._submitter.assemble_part(message)
             case m.UploadPart():
                 self._network.send(message.assembler, message, "upload")
+            case m.CancelUpload():
+                self._network.send(message.assembler, message)
             case m.Submission():
                 self._submitter.submit_request(message.header.relay, message)
             case m.BootQuery():
@@ -98,6 +101,7 @@ class Gateway:
             "two different versions were announced under one number",
         )
         self._is_query_unanswered = False
+        self._postpone_eviction()
         if reply.file is not None and number > self._latest_version:
             self._latest_version, self._current_until_us, self._next_query_us = number, 0, 0
             self._versions[number] = (reply.info, reply.file)
@@ -112,6 +116,16 @@ class Gateway:
         self._next_query_us, self._is_query_unanswered = 0, False
         if self._downlink.waiting or self._uplink.waiting or self._prefetches:
             self._context.set_timer(self._serve_relays, self._context.now_us)
+
+    def _postpone_eviction(self) -> None:
+        context = self._context
+        context.set_timer(self._evict_versions, context.now_us + context.timing.pass_window_us)
+
+    def _evict_versions(self) -> None:
+        """Free the memory of a satellite that has left its relays. It may not return for hours."""
+        self._versions, self._latest_version, self._current_until_us = {}, -1, 0
+        self._downloads.clear()
+        self._expected_uploads_us.clear()
 
     def _add_request(
         self,

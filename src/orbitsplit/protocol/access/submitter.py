@@ -5,11 +5,13 @@ from dataclasses import dataclass
 from orbitsplit.protocol.aggregation.ledger import UNKNOWN
 from orbitsplit.protocol.consensus.record import NO_TERM
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
     AggregatorQuery,
     Announcement,
     BootQuery,
     BootReply,
+    CancelUpload,
     OutcomeReply,
     Submission,
     UploadPart,
@@ -119,6 +121,9 @@ class Submitter:
     def assemble_part(self, part: UploadPart) -> None:
         """Collect the parts of an upload, which may come through several gateways."""
         header = part.header
+        check_invariant(
+            part.offset + len(part.data) <= header.byte_count, "a part ends after its upload"
+        )
         digest, parts = self._assemblies.get(header.relay, (b"", {}))
         if digest != header.payload_digest:
             parts = {}
@@ -135,6 +140,11 @@ class Submitter:
                 self._context.count_branch("upload_assembled_from_parts")
             del self._assemblies[header.relay]
             self.submit_request(header.relay, Submission(header, b"".join(pieces)))
+
+    def cancel_upload(self, message: CancelUpload) -> None:
+        header = message.header
+        if self._assemblies.get(header.relay, (b"",))[0] == header.payload_digest:
+            del self._assemblies[header.relay]
 
     def _send_request(self, request: PendingRequest) -> None:
         context = self._context
