@@ -13,7 +13,7 @@ MAX_STRIPE_LENGTH = 32  # a job with fewer versions involves only three holders
 def compute_hop_us(environment: Environment) -> int:
     """Return the time that one version takes to cross one crosslink."""
     byte_count = len(environment.learner.initial_version)
-    return max(compute_transmission_us(byte_count, environment.scenario.links.crosslink_kbit_s), 1)
+    return max(compute_transmission_us(byte_count, environment.timing.crosslink_kbit_s), 1)
 
 
 def create_archive(environment: Environment) -> Archive:

@@ -1,0 +1,85 @@
+"""Small worlds on a ring of satellites, for tests of single roles and of whole jobs."""
+
+import math
+from types import SimpleNamespace
+
+from tests.seeded import contact_plans
+from tests.seeded.scenarios import COMMON_SETTINGS, TrialSpecification
+from tests.seeded.trial import Trial
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.consensus.record import compute_digest
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.scenario import apply_overrides, load_scenario
+from orbitsplit.units import SECOND_US
+
+WINDOW_S = 120
+
+
+def create_ring_scenario(
+    directory, satellite_count=12, relay_count=3, crosslink_kbit_s=2000, end_s=6000, overrides=()
+):
+    """Satellite i is over every relay from i * WINDOW_S on, modulo `satellite_count`."""
+    rows = contact_plans.format_ring(satellite_count, end_s, crosslink_kbit_s)
+    for index, start_s in enumerate(range(0, end_s, WINDOW_S)):
+        for relay in range(relay_count):
+            names = (f"satellite-{index % satellite_count}", f"relay-{relay}")
+            rows += contact_plans.format_contact(*names, start_s, start_s + WINDOW_S, 64)
+    contact_plans.write_contact_plan(directory / "plan.csv", rows)
+    region = {"name": "r0", "latitude_deg": 0, "longitude_deg": 0, "relay_count": relay_count}
+    settings = COMMON_SETTINGS | {
+        "fleet.regions": [region],
+        "constellation.kind": "contact_plan",
+        "constellation.format": "csv",
+        "constellation.path": str(directory / "plan.csv"),
+        "links.crosslink_kbit_s": crosslink_kbit_s,
+        "model.conv_channels": [4, 6],
+        "mobility.mobile_fraction": 0,
+        "round.duration_s": WINDOW_S,
+    }
+    return apply_overrides(load_scenario(None, settings), dict(overrides))
+
+
+def run_job(scenario, duration_s, profile="scheduled"):
+    """Run until `duration_s`, commit two more versions, drain, and judge every promise."""
+    specification = TrialSpecification(
+        profile, scenario, duration_s, 0, 0, 0, math.inf, True, killable_relay_count=0
+    )
+    trial = Trial(scenario.seed, lambda *_: specification)
+    trial.run()
+    return trial
+
+
+def create_context(world, node, boot_us=0, disk=None, backlog=None):
+    disk, backlog = ({} if value is None else value for value in (disk, backlog))
+    device = SimpleNamespace(read=disk.get, get_link_backlog=lambda: backlog)
+    return NodeContext(world, node, boot_us, device)
+
+
+def advance_time(context, seconds):
+    """Run the timers of the next `seconds`, each at its own time."""
+    end_us = context.now_us + round(seconds * SECOND_US)
+    while (timer_us := context.get_next_timer_us()) <= end_us:
+        context.now_us = max(context.now_us, timer_us)
+        context.run_timers()
+    context.now_us = end_us
+
+
+def create_header(relay, payload, base_version=0):
+    return m.ContributionHeader(relay, base_version, compute_digest(payload), len(payload), 8, None)
+
+
+class RecordingNetwork:
+    def __init__(self):
+        self._sent = []
+
+    def send(self, destination, body, kind="control"):
+        self._sent.append((destination, body))
+
+    def multicast(self, destinations, body, kind="control"):
+        self._sent += [(destination, body) for destination in sorted(destinations)]
+
+    def take_sent(self, message_type=object):
+        """Return the destinations and bodies of `message_type` since the last call."""
+        sent, self._sent = self._sent, []
+        return [entry for entry in sent if isinstance(entry[1], message_type)]

@@ -1,0 +1,182 @@
+"""Shards, their repair, and the records of format 1."""
+
+import itertools
+from collections import Counter
+
+import pytest
+from msgspec.structs import astuple, replace
+from tests.protocol.harness import (
+    WINDOW_S,
+    RecordingNetwork,
+    advance_time,
+    create_context,
+    create_ring_scenario,
+    run_job,
+)
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.archive.holder import ArchiveHolder
+from orbitsplit.protocol.archive.index import ArchiveIndex
+from orbitsplit.protocol.archive.layout import get_shard_index, iterate_shard_versions
+from orbitsplit.protocol.consensus.peers import PeerMonitor
+from orbitsplit.protocol.consensus.record import (
+    Archive,
+    Holder,
+    Shard,
+    VersionInfo,
+    compute_digest,
+    decode_record,
+    encode,
+    get_domain,
+)
+from orbitsplit.protocol.invariants import InvariantError
+from orbitsplit.protocol.stored import StoredVersion, format_blob_key
+from orbitsplit.records.events import FaultFired
+from orbitsplit.simulation.cold_start import create_first_write
+from orbitsplit.simulation.world import build_world
+
+AGGREGATOR = 9
+VERSION_COUNT = 200
+
+
+@pytest.fixture(scope="module")
+def world(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("ring")
+    return build_world(create_ring_scenario(directory, satellite_count=80))
+
+
+def create_version(number, file=None):
+    file, manifest = file or b"weights %d" % number, encode([])
+    info = VersionInfo(number, compute_digest(file), b"", compute_digest(manifest), 0)
+    return StoredVersion(info, file, manifest)
+
+
+def create_poll(version_count, latest=None, source_count=VERSION_COUNT):
+    """Satellite 0 is a new holder of the only shard, beside 1 and 2."""
+    holders = (Holder(1, 0, source_count), Holder(2, 0, source_count), Holder(0, -1, 0))
+    return m.ArchivePoll(
+        Archive(32, 1, (Shard(holders, ()),)), version_count, VERSION_COUNT, latest
+    )
+
+
+def create_holder(world):
+    context, network = create_context(world, 0), RecordingNetwork()
+    return ArchiveHolder(context, network, lambda number: None), context, network
+
+
+def answer_queries(holder, network, sources):
+    """Answer as the satellites `sources` until no query is left. Return what each was asked."""
+    requested = Counter()
+    while queries := network.take_sent(m.ArchiveQuery):
+        for source, query in queries:
+            for number in query.numbers if source in sources else ():
+                requested[source, number] += 1
+                holder.handle_message(source, m.ArchiveCopy(create_version(number)))
+    return requested
+
+
+def get_version_count(holder, network, version_count=VERSION_COUNT):
+    holder.handle_message(AGGREGATOR, create_poll(version_count))
+    return network.take_sent(m.ArchiveStatus)[-1][1].version_counts[0][1]
+
+
+def test_every_version_is_in_exactly_one_shard():
+    archive = Archive(7, 5, ())
+    shards = [list(itertools.islice(iterate_shard_versions(archive, i), 21)) for i in range(5)]
+    assert sorted(itertools.chain(*shards)) == list(range(105))
+    assert all(get_shard_index(archive, n) == i for i, shard in enumerate(shards) for n in shard)
+
+
+@pytest.mark.parametrize("version_count", [1000, 100_000])
+def test_a_long_job_is_spread_over_the_constellation_in_a_small_record(world, version_count):
+    context, network = create_context(world, 0), RecordingNetwork()
+    record = create_first_write(world).record
+    index = ArchiveIndex(context, network, PeerMonitor(context, network), record)
+    index.add_shards(version_count - 1)
+    shards = [[holder.satellite for holder in shard.holders] for shard in index.archive.shards]
+    assert all(len(set(map(get_domain, shard))) == 3 for shard in shards)
+    loads = Counter(
+        satellite
+        for number in range(version_count)
+        for satellite in shards[get_shard_index(index.archive, number)]
+    )
+    assert max(loads.values()) < version_count / 10
+    assert len(encode(index.archive)) < 1000
+
+
+def test_a_repair_draws_each_version_once_from_both_holders(world):
+    holder, _, network = create_holder(world)
+    holder.handle_message(AGGREGATOR, create_poll(VERSION_COUNT))
+    requested = answer_queries(holder, network, sources=(1, 2))
+    assert sorted(number for _, number in requested.elements()) == list(range(VERSION_COUNT))
+    assert min(Counter(source for source, _ in requested).values()) > VERSION_COUNT / 4
+    assert get_version_count(holder, network) == VERSION_COUNT
+
+
+def test_a_repair_continues_without_a_silent_source(world):
+    holder, context, network = create_holder(world)
+    holder.handle_message(AGGREGATOR, create_poll(VERSION_COUNT))
+    for _ in range(WINDOW_S // 2):
+        answer_queries(holder, network, sources=(2,))
+        advance_time(context, 1)
+    assert get_version_count(holder, network) == VERSION_COUNT
+
+
+def test_a_version_is_found_on_a_satellite_that_the_record_does_not_name(world):
+    holder, _, network = create_holder(world)
+    for _ in range(20):
+        holder.handle_message(AGGREGATOR, create_poll(1, source_count=0))
+        while queries := network.take_sent(m.ArchiveQuery):
+            for source, query in queries:
+                copy = m.ArchiveCopy(create_version(0))
+                holder.handle_message(
+                    source, copy if source == 57 else m.ArchiveMiss(query.numbers)
+                )
+    assert get_version_count(holder, network, 1) == 1
+
+
+def test_a_corrupt_copy_is_reported_as_missing(world):
+    holder, context, network = create_holder(world)
+    version = create_version(0)
+    holder.handle_message(AGGREGATOR, create_poll(1, version))
+    assert get_version_count(holder, network, 1) == 1
+    context.store_value(format_blob_key(version.info.digest), b"corrupt")
+    assert get_version_count(holder, network, 1) == 0
+
+
+def test_two_versions_under_one_number_violate_an_invariant(world):
+    holder, _, _ = create_holder(world)
+    holder.handle_message(AGGREGATOR, create_poll(1, create_version(0)))
+    with pytest.raises(InvariantError, match="one number"):
+        holder.handle_message(1, m.ArchiveCopy(create_version(0, b"other weights")))
+
+
+def test_the_holders_in_a_record_of_format_1_become_shard_0(world):
+    record = create_first_write(world).record
+    holders = (Holder(1, 0, 90), Holder(2, 0, 90), Holder(3, 500, 12))
+    decoded = decode_record(encode([*astuple(record)[:6], holders, (4,)]))
+    assert decoded == replace(record, archive=Archive(0, 0, (Shard(holders, (4,)),)))
+
+
+def test_repair_outruns_the_loss_of_two_holders_in_every_three_windows(tmp_path):
+    """A copy of the whole archive would take over 3W on these crosslinks."""
+    fault = {
+        "at_s": 3600,
+        "every_s": 3.2 * WINDOW_S,
+        "targets": ["archive", "archive"],
+        "disk": "empty",
+        "duration_s": WINDOW_S,
+    }
+    overrides = {"faults": [fault], "round.duration_s": 40, "model.conv_channels": [16, 64]}
+    scenario = create_ring_scenario(
+        tmp_path,
+        satellite_count=24,
+        relay_count=2,
+        crosslink_kbit_s=80,
+        end_s=9000,
+        overrides=overrides,
+    )
+    trial = run_job(scenario, 5600)
+    archive_s = sum(len(entry.version.file) for entry in trial.versions) * 8 / 80_000
+    assert archive_s > 3 * WINDOW_S
+    assert sum(isinstance(row, FaultFired) for row in trial.events) >= 5

@@ -1,0 +1,124 @@
+"""Store-and-forward delivery on a ring whose satellites each link to the next two."""
+
+import pytest
+from tests.protocol.harness import create_context, create_ring_scenario, run_job
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.invariants import InvariantError
+from orbitsplit.protocol.network import Network
+from orbitsplit.simulation.world import build_world
+from orbitsplit.units import SECOND_US
+
+SATELLITE_COUNT = 24
+BODY = m.AggregatorQuery()
+
+
+@pytest.fixture(scope="module")
+def world(tmp_path_factory):
+    return build_world(create_ring_scenario(tmp_path_factory.mktemp("ring"), SATELLITE_COUNT))
+
+
+class Ring:
+    def __init__(self, world):
+        self.backlogs = [{} for _ in range(SATELLITE_COUNT)]
+        self.contexts = [
+            create_context(world, node, backlog=backlog)
+            for node, backlog in enumerate(self.backlogs)
+        ]
+        self.networks = list(map(Network, self.contexts))
+
+    def deliver_packets(self, copy_count=1, down=()):
+        """Return the links that were used, and the satellites that delivered the body."""
+        links, receivers = [], []
+        while sends := [
+            (context.node, *send)
+            for context in self.contexts
+            for send in context.take_effects().sends
+        ]:
+            for source, destination, packet, _ in sends:
+                links.append((source, destination))
+                if destination in down:
+                    self.networks[source].handle_undelivered(packet)
+                    continue
+                for _ in range(copy_count):
+                    if self.networks[destination].receive_packet(source, packet):
+                        receivers.append(destination)
+        return links, sorted(receivers)
+
+
+def test_a_multicast_enters_each_satellite_once(world):
+    ring = Ring(world)
+    ring.networks[0].multicast(range(SATELLITE_COUNT), BODY)
+    links, receivers = ring.deliver_packets()
+    assert receivers == sorted(link[1] for link in links) == list(range(1, SATELLITE_COUNT))
+    assert list(ring.networks[0].loopback) == [BODY]
+
+
+def test_duplicates_on_every_hop_add_no_transmission(world):
+    ring = Ring(world)
+    ring.networks[0].send(10, BODY)
+    assert ring.deliver_packets(copy_count=2) == ([(0, 2), (2, 4), (4, 6), (6, 8), (8, 10)], [10])
+
+
+def test_equal_messages_are_not_duplicates_even_after_a_restart(world):
+    ring = Ring(world)
+    for boot_us in (0, SECOND_US):
+        ring.contexts[0] = create_context(world, 0, boot_us)
+        ring.networks[0] = Network(ring.contexts[0])
+        ring.networks[0].send(1, BODY)
+        ring.networks[0].send(1, BODY)
+        assert ring.deliver_packets()[1] == [1, 1]
+
+
+def test_a_duplicate_is_dropped_after_the_longest_delay_of_a_link(tmp_path):
+    impairment = {"tier": "crosslink", "late_fraction": 0.5, "late_delay_s": 200}
+    overrides = {"links.impairments": [impairment]}
+    ring = Ring(build_world(create_ring_scenario(tmp_path, SATELLITE_COUNT, overrides=overrides)))
+    for _ in range(20):
+        ring.networks[0].send(1, BODY)
+    packets = [packet for _, packet, _ in ring.contexts[0].take_effects().sends]
+    for index, packet in enumerate(packets):
+        ring.contexts[1].now_us = index * 50 * SECOND_US
+        assert ring.networks[1].receive_packet(0, packet)
+        assert not ring.networks[1].receive_packet(0, packets[max(index - 4, 0)])
+
+
+def test_a_packet_goes_around_two_silent_satellites(world):
+    ring = Ring(world)
+    ring.networks[0].send(10, BODY)
+    links, receivers = ring.deliver_packets(down=(4, 8))
+    assert receivers == [10]
+    assert links.count((2, 4)) == 2  # one retry
+
+
+def test_a_packet_for_a_silent_satellite_is_dropped(world):
+    ring = Ring(world)
+    ring.networks[0].multicast((4, 6), BODY)
+    links, receivers = ring.deliver_packets(down=(4,))
+    assert receivers == [6]
+    assert len(links) < 12
+
+
+@pytest.mark.parametrize(("kind", "is_bypassed"), [("record", True), ("control", False)])
+def test_bulk_goes_around_a_link_that_is_slower_than_planned(world, kind, is_bypassed):
+    ring = Ring(world)
+    ring.backlogs[2][4] = 1000 * SECOND_US
+    ring.networks[0].send(10, BODY, kind)
+    links, receivers = ring.deliver_packets()
+    assert receivers == [10]
+    assert all(4 not in link for link in links) == is_bypassed
+
+
+def test_a_packet_at_the_wrong_satellite_violates_an_invariant(world):
+    ring = Ring(world)
+    ring.networks[0].send(2, BODY)
+    ((_, packet, _),) = ring.contexts[0].take_effects().sends
+    with pytest.raises(InvariantError, match="another satellite"):
+        ring.networks[1].receive_packet(0, packet)
+
+
+def test_duplicates_on_long_routes_at_most_double_the_traffic_of_a_job(tmp_path):
+    overrides = {"links.duplicate_fraction": 0.5, "links.loss_fraction": 0.02}
+    scenario = create_ring_scenario(tmp_path, satellite_count=48, overrides=overrides)
+    trial = run_job(scenario, 500, profile="long_routes")  # it compares with no duplicates
+    assert trial.world.branch_counts["duplicate_packet_dropped"] > 100

@@ -1,0 +1,79 @@
+"""A relay's outcomes after a rollback of its disk, and the versions that it adopts."""
+
+from collections import Counter, defaultdict
+
+import pytest
+from msgspec.structs import replace
+from tests.protocol.harness import WINDOW_S, create_header, create_ring_scenario, run_job
+from tests.seeded.promises import select_rows
+
+from orbitsplit.protocol.aggregation.ledger import Ledger
+from orbitsplit.protocol.consensus.record import Outcome
+from orbitsplit.records import events
+from orbitsplit.simulation.cold_start import create_first_write
+from orbitsplit.simulation.world import build_world
+from orbitsplit.units import SECOND_US
+
+
+def test_a_rolled_back_relay_learns_its_acknowledgement_again(tmp_path):
+    fault = {"at_s": 900, "every_s": 200, "targets": ["relay-0"], "disk": "old", "duration_s": 5}
+    trial = run_job(create_ring_scenario(tmp_path, overrides={"faults": [fault]}), 3000)
+    history, versions = trial.read_history(), defaultdict(list)
+    for row in select_rows(history, events.ContributionAcknowledged):
+        versions[row.relay, row.base_version].append(row.version)
+    assert trial.world.branch_counts["outcome_from_archive"] >= 3
+    assert sum(len(numbers) > 1 for numbers in versions.values()) >= 3
+    assert all(len(set(numbers)) == 1 for numbers in versions.values())
+    assert not select_rows(history, events.ContributionSuperseded)
+
+
+@pytest.mark.parametrize(
+    ("merged_payload", "defect", "base_version", "has_lost_version", "expected"),
+    [
+        (b"payload", None, 0, False, (7, None)),
+        (b"another", None, 0, False, (None, "duplicate")),
+        (None, "non_finite", 0, False, (None, "non_finite")),
+        (None, None, 0, False, (None, "stale")),
+        (None, None, 0, True, (None, "superseded")),
+        (None, None, 8, False, (None, "superseded")),
+    ],
+)
+def test_the_outcome_of_a_replaced_base_follows_from_the_manifests(
+    tmp_path, merged_payload, defect, base_version, has_lost_version, expected
+):
+    world = build_world(create_ring_scenario(tmp_path))
+    first = create_first_write(world)
+    state = first.record.round
+    state = replace(state, versions=(replace(state.versions[0], number=10),))
+    ledger = Ledger(state, first.blobs, world.learner.merger, max_staleness=4)
+    header = replace(create_header(0, b"payload", base_version), defect=defect)
+    merged = merged_payload and Outcome(
+        0, 0, create_header(0, merged_payload).payload_digest, 7, None
+    )
+    outcome = ledger.derive_outcome(header, merged, has_lost_version)
+    assert (outcome.version, outcome.reason) == expected
+    assert ledger.list_archived_merges(header) == range(base_version + 1, min(base_version + 6, 10))
+
+
+def test_a_relay_trains_again_on_the_version_that_it_holds(tmp_path):
+    fault = {"kind": "link_outage", "at_s": 0, "targets": ["sensors"], "duration_s": 2 * WINDOW_S}
+    history = run_job(
+        create_ring_scenario(tmp_path, overrides={"faults": [fault]}), 400
+    ).read_history()
+    starts = select_rows(history, events.TrainingStarted)
+    assert sum(row.relay == row.base_version == 0 for row in starts) >= 3
+    adoptions = Counter(
+        (row.relay, row.version) for row in select_rows(history, events.RelayAdopted)
+    )
+    assert set(adoptions.values()) == {1}
+
+
+def test_every_version_reaches_a_relay_while_all_of_them_train(tmp_path):
+    overrides = {"training.sensor_step_s": 0.8 * WINDOW_S}
+    trial = run_job(create_ring_scenario(tmp_path, overrides=overrides), 1200)
+    adoptions = select_rows(trial.read_history(), events.RelayAdopted)
+    assert trial.world.branch_counts["version_prefetched"]
+    for published in trial.versions[:-1]:
+        number = published.version.info.number
+        first_us = min(row.time_us for row in adoptions if row.version >= number)
+        assert first_us - published.time_us < WINDOW_S * SECOND_US
