@@ -132,7 +132,7 @@ def test_invalid_trajectory_names_the_line(tmp_path, rows, expected):
         build_from_file(tmp_path, "fleet.trajectory_path", f"{TRAJECTORY_HEADER}\n{rows}\n")
 
 
-@pytest.mark.parametrize("name", ["North Ridge", "NORTH_RIDGE", "northridge", "north - ridge"])
+@pytest.mark.parametrize("name", ["North Ridge", "NORTH_RIDGE", "northridge.", "north - ridge"])
 def test_region_matches_whatever_its_case_or_spacing(tmp_path, name):
     text = f"{RELAY_HEADER}\nRelay 1,{name},5,0\nRELAY_0,North ridge,6,0\n"
     regions = [{"name": "north ridge", "sensors_per_relay": 2}]

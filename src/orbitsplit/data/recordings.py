@@ -126,6 +126,9 @@ def _read_segments(table: Table) -> list[tuple[float, float] | None]:
         return [None] * table.row_count
     starts_s, ends_s = table["start_s"], table["end_s"]
     is_whole = np.isnan(starts_s) & np.isnan(ends_s)
+    for column in ("start_s", "end_s"):
+        is_valid = is_whole | ~np.isnan(table[column])
+        check_column(table, column, is_valid, "is blank, but the segment's other time is not")
     check_column(table, "start_s", is_whole | (starts_s >= 0), "must be 0 or more")
     is_valid = is_whole | ((ends_s > starts_s) & (ends_s <= 1e9))
     check_column(table, "end_s", is_valid, "must be after start_s, and at most 1e9")

@@ -5,14 +5,14 @@ import re
 from collections.abc import Iterable, Mapping
 from unicodedata import normalize
 
-_SEPARATORS = re.compile(r"[\s_\-\u200b-\u2015\ufeff]+")
+_SEPARATORS = re.compile(r"[\s_\-\xad\u200b-\u2015\u2060\ufeff]+")
 _SEPARATOR_OUTSIDE_NUMBER = re.compile(r"(?<!\d) | (?!\d)")
 _IGNORED_COLUMN_PREFIXES = ("note", "comment")
 
 
 def normalize_name(name: str) -> str:
     """Return one key for "North Ridge", "north_ridge" and "NorthRidge". "1-12" is not "11-2"."""
-    words = _SEPARATORS.sub(" ", normalize("NFKC", name).casefold())
+    words = _SEPARATORS.sub(" ", normalize("NFKC", name).casefold().rstrip(". "))
     return _SEPARATOR_OUTSIDE_NUMBER.sub("", words) or name
 
 
