@@ -278,7 +278,9 @@ def main() -> None:
     # OpenBLAS would start a thread for each core at import, and abort under a process limit.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(errors="surrogateescape")  # A path is printed as its own bytes.
+        # In UTF-8, a path is printed as its own bytes. Another encoding may lack a name's letters.
+        is_utf8 = sys.stdout.encoding.lower() == "utf-8"
+        sys.stdout.reconfigure(errors="surrogateescape" if is_utf8 else "backslashreplace")
     sys.path.append(os.getcwd())  # For "module:function" factories; last, so it shadows nothing.
     try:
         app(prog_name="orbitsplit")
