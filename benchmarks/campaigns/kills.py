@@ -202,7 +202,7 @@ def run_job(campaign: Campaign, seed: int, arguments: Any) -> collections.Counte
                 missed_signal_count=len(missed),
                 listed_fault_count=len(summary["unplanned_faults"]),
                 **{key: summary[key] for key in ("takeover_count", "cold_start_count")},
-                **{key: progress[key] for key in ("max_eligible_gap_s", "excused_gap_count")},
+                **{key: progress[key] for key in ("max_eligible_gap_s", "exempt_gap_count")},
                 final_macro_recall=summary["final_macro_recall"],
             )
         return injector.counts

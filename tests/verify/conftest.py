@@ -3,7 +3,8 @@
 Six satellites, two relays and four sensors commit three versions, with W = 100 s. In round `n`
 (from 0), which starts at 200 n s, each relay adopts version `n` at +10 s, trains one step with
 its two sensors, uploads at +50 s and is acknowledged at +60 s. The round closes at +200 s.
-Satellite 0 hands off to satellite 1 at 280 s and sets at 300 s.
+Satellite 0 hands off to satellite 1 at 280 s and sets at 300 s. Satellites 0 to 4 are the replicas,
+and satellites 1 to 3 store each version as it commits.
 """
 
 import hashlib
@@ -37,11 +38,16 @@ def compute_digest(data):
 class RunBuilder:
     """The content of a run directory as mutable attributes; `write_files` stores it."""
 
-    def __init__(self, directory, round_starts_s=(0, 200, 400, 600), settings=None):
+    def __init__(
+        self, directory, round_starts_s=(0, 200, 400, 600), settings=None, upload_times_s=None
+    ):
+        """`upload_times_s` overrides the time of the uploads, by base version."""
+        self._upload_times_s = upload_times_s or {}
         self.directory = directory
         self.settings = settings or {}
         self.status = "finished"
         self.history, self.transmissions, self.sums, self.manifests = [], [], {}, []
+        self.disk_rows = []
         self.version_files = [safetensors.numpy.save({"weight": np.ones(50, np.float32)})]
         self.facts = {
             "format_version": FORMAT_VERSION,
@@ -68,6 +74,7 @@ class RunBuilder:
             events.HandoffStarted(to_microseconds(270), 0, 1, to_microseconds(300), 2),
             events.TermStarted(to_microseconds(280), 1, "handoff", 0, to_microseconds(END_S)),
             events.TrainingStopped(to_microseconds(round_starts_s[-1]), "max_versions"),
+            events.ReplicasChanged(0, [0, 1, 2, 3, 4]),
         ]
         self.add_transmission(0, 1, 271, 272, 5000, "handoff")
         self._add_manifest(None, 0, [])
@@ -119,7 +126,9 @@ class RunBuilder:
             file = safetensors.numpy.save({"sum": merged_sum})
             (directory / f"audit/{number:06d}.safetensors").write_bytes(file)
         (directory / "history/clients.log").write_bytes(encode_frame(self.history))
-        (directory / "links/links.log").write_bytes(encode_frame(self.transmissions))
+        (directory / "links/links.log").write_bytes(
+            encode_frame(self.transmissions + self.disk_rows)
+        )
         (directory / "events.log").write_bytes(encode_frame(self.events))
         if self.contacts is not None:
             lines = [",".join(map(str, contact)) + "\n" for contact in self.contacts]
@@ -168,6 +177,10 @@ class RunBuilder:
             }
         )
         self.history.append(events.ReaderAdopted(to_microseconds(time_s), version, digest))
+        self.disk_rows += [
+            events.DiskChanged(to_microseconds(time_s), satellite, [digest], [])
+            for satellite in (1, 2, 3)
+        ]
 
     def _add_round(self, start_s, close_s):
         def get_time(offset_s):
@@ -175,6 +188,7 @@ class RunBuilder:
 
         merger, base = self._merger, len(self.manifests) - 1
         digest = compute_digest(self.version_files[base])
+        upload_s = self._upload_times_s.get(base, start_s + 50)
         merged_sum, entries = merger.create_sum(), []
         for relay in range(RELAY_COUNT):
             sensors = [2 * relay, 2 * relay + 1]
@@ -195,14 +209,14 @@ class RunBuilder:
                 events.ContributionSent(
                     get_time(45), *key, clip_count, satellite, update.checksums
                 ),
-                events.UploadSent(get_time(50), *key, satellite, 0, 200, True),
-                events.ContributionAcknowledged(get_time(60), *key, base + 1),
+                events.UploadSent(to_microseconds(upload_s), *key, satellite, 0, 200, True),
+                events.ContributionAcknowledged(to_microseconds(upload_s + 10), *key, base + 1),
                 events.TrainingFinished(get_time(40), relay, base, clip_count, 900, 900),
             ]
             node = SATELLITE_COUNT + relay
             file_size = self.facts["version_byte_count"]
             self.add_transmission(satellite, node, start_s + 9, start_s + 10, file_size, "version")
-            self.add_transmission(node, satellite, start_s + 50, start_s + 51, 200, "upload")
+            self.add_transmission(node, satellite, upload_s, upload_s + 1, 200, "upload")
             weight = merger.get_weight(clip_count, 0)
             merger.add_payload(merged_sum, update.payload, weight)
             entries.append(

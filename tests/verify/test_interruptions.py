@@ -93,16 +93,15 @@ def test_lost_handoff_transmission_is_an_omission(resumed):
     assert list_unconfirmed_promises(resumed.assert_clean()) == ["F1"]
 
 
-def test_commit_gap_over_lost_adoptions_is_an_omission_and_not_a_measure(create_builder):
+def test_delivery_over_lost_adoptions_is_an_omission(create_builder):
     builder = create_builder(round_starts_s=(0, 200, 400, 600, 800, 1000))
     remove_rows(builder, events.RelayRow, 0, 799)
-    builder.assert_violation("P4", "no relay received a new version")
+    builder.assert_violation("P4", "no relay had version 1")
     builder = create_builder("resumed", round_starts_s=(0, 200, 400, 600, 800, 1000))
     remove_rows(builder, events.RelayRow, 0, 799)
     builder.events.append(events.LogsInterrupted(799 * SECOND_US, 0, False))
     check = builder.assert_clean().get_check("P4")
-    assert any("no relay received" in finding for finding in check.unconfirmed)
-    assert check.measures["max_eligible_gap_s"] <= check.measures["limit_s"]
+    assert any("no relay had version 1" in finding for finding in check.unconfirmed)
 
 
 def test_lost_term_is_an_omission(resumed):

@@ -27,7 +27,7 @@ def test_f1_no_handoff(builder):
     builder.assert_violation("F1", "no other term began")
 
 
-def test_f1_satellite_fault_excuses_but_relay_fault_does_not(late):
+def test_f1_satellite_fault_exempts_but_relay_fault_does_not(late):
     late.add_fault("pause", [6], 275, 290)
     late.assert_violation("F1", "set at 300 s")
     late.add_fault("pause", [1], 275, 290)
@@ -35,7 +35,7 @@ def test_f1_satellite_fault_excuses_but_relay_fault_does_not(late):
     assert counts == {"a satellite fault intervened": 1}
 
 
-def test_f1_fault_more_than_one_window_before_setting_is_no_excuse(late):
+def test_f1_fault_more_than_one_window_before_setting_exempts_nothing(late):
     late.add_fault("crash", [4], 199)
     late.add_fault("pause", [0], 100, 110)
     late.assert_violation("F1", "set at 300 s")
@@ -43,6 +43,8 @@ def test_f1_fault_more_than_one_window_before_setting_is_no_excuse(late):
 
 def test_f1_aggregator_that_started_too_late(late):
     late.events[0] = replace(late.events[0], time_us=299 * SECOND_US)
+    late.events[1].time_us = 299 * SECOND_US
+    late.add_transmission(0, 1, 300, 301, 5000, "handoff")
     assert "too late" in late.assert_clean().get_check("F1").detail
 
 
@@ -53,27 +55,65 @@ def test_f1_aggregator_over_no_region(late):
     late.assert_violation("F1", "over no region, but it had contact with a relay")
 
 
-@pytest.mark.parametrize("cause", ["loss", "crash"])
-def test_f1_excuse_within_the_promises_lasts_three_windows(create_builder, cause):
+def test_f1_exemption_within_the_promises_lasts_three_windows(create_builder):
     builder = create_builder(round_starts_s=(0, 200, 400, 600, 800))
-    if cause == "loss":
-        builder.settings = {"links": {"loss_fraction": 0.01}}
-    else:
-        builder.add_fault("crash", [4], 290)
+    builder.add_fault("crash", [4], 290)
     builder.events[2].time_us = 600 * SECOND_US
     builder.assert_clean()
     builder.events[2].time_us += 1
     builder.assert_violation("F1", "set at 300 s")
     builder.add_fault("partition", [5], 500, 510)
+    builder.assert_violation("F1", "set at 300 s")
+    builder.add_fault("partition", [1], 500, 510)
     builder.assert_clean()
 
 
-def test_f1_latency_is_no_excuse_if_the_term_allows_for_it(late):
+def test_f1_fault_of_an_uninvolved_satellite_exempts_nothing(late):
+    late.add_fault("crash", [5], 290)
+    late.assert_violation("F1", "set at 300 s")
+
+
+def test_f1_message_loss_exempts_half_a_window(late):
+    late.settings = {"links": {"loss_fraction": 0.01}}
+    late.events[2].time_us = 350 * SECOND_US
+    late.assert_clean()
+    late.events[2].time_us += 1
+    late.assert_violation("F1", "set at 300 s")
+
+
+@pytest.mark.parametrize(("victim", "is_kept"), [(None, False), (5, False), (2, True), (4, True)])
+def test_f1_repeated_handoff_needs_a_fault_of_an_involved_satellite(builder, victim, is_kept):
+    builder.settings = {"links": {"loss_fraction": 0.01}}
+    builder.events.append(events.HandoffStarted(250 * SECOND_US, 0, 2, 300 * SECOND_US, 2))
+    if victim is not None:
+        builder.add_fault("pause", [victim], 251, 260)
+    violations = builder.verify_files().get_check("F1").violations
+    assert ["to satellite-2 was repeated at 270 s" in text for text in violations] == (
+        [] if is_kept else [True]
+    )
+
+
+def test_f1_handoff_that_ends_in_a_takeover(builder):
+    builder.events[2].cause = "takeover"
+    builder.assert_violation("F1", "started no term: satellite-1 began one by takeover")
+
+
+def test_f1_does_not_apply_before_the_first_pass_ends(create_builder):
+    builder = create_builder(round_starts_s=(0, 200))
+    del builder.events[1:3], builder.transmissions[0]
+    verdict = builder.assert_clean()
+    assert verdict.get_check("F1").to_dict()["result"] == "not_applicable"
+    assert verdict.get_check("P1").to_dict()["result"] == "kept"
+    assert "F1 n/a" in verdict.format_text()
+    assert verdict.format_result() == "no violation; did not apply: F1"
+
+
+def test_f1_latency_exempts_nothing_if_the_term_allows_for_it(late):
     late.settings = {"links": {"impairments": [{"tier": "crosslink", "latency_s": 0.1}]}}
     late.assert_violation("F1", "set at 300 s")
 
 
-def test_f1_cold_start_excuses_only_if_the_fleet_stopped_before_the_setting(builder):
+def test_f1_cold_start_exempts_only_if_the_fleet_stopped_before_the_setting(builder):
     builder.events[1:3] = [events.TermStarted(400 * SECOND_US, 1, "start", 0, 3000 * SECOND_US)]
     builder.assert_violation("F1", "set at 300 s")
     builder.events.append(events.ColdStarted(399 * SECOND_US, "resume"))
@@ -93,9 +133,9 @@ def test_f1_reported_setting_time_after_the_end_of_the_job(builder):
     builder.assert_violation("F1", "its pass over region 0 ended at 300 s")
 
 
-def test_f1_loss_excuses_lateness_but_not_a_missing_transmission(late):
+def test_f1_loss_exempts_lateness_but_not_a_missing_transmission(late):
     late.settings = {"links": {"loss_fraction": 0.1}}
-    assert "1 late: the crosslinks are unreliable" in late.assert_clean().get_check("F1").detail
+    assert "1 late: the crosslinks lose messages" in late.assert_clean().get_check("F1").detail
     late.transmissions[0] = replace(late.transmissions[0], destination_node=2)
     late.assert_violation("F1", "no handoff transmission had reached it")
 

@@ -86,18 +86,29 @@ def test_repeated_outcome_needs_a_crash(builder):
     builder.assert_clean()
 
 
-def test_superseded_after_rollback(builder):
+@pytest.mark.parametrize(
+    ("row_type", "field", "fragment"),
+    [
+        (events.ContributionAcknowledged, 1, None),
+        (events.ContributionSuperseded, "superseded", "two different outcomes"),
+        (events.ContributionSuperseded, "superseded", "was superseded, but is merged"),
+        (events.ContributionLost, "crash", "two different outcomes"),
+    ],
+)
+def test_only_the_same_outcome_may_follow_a_rollback(builder, row_type, field, fragment):
     first = next(row for row in builder.history if type(row) is events.ContributionAcknowledged)
-    key = astuple(first)[1:-1]
-    builder.history.append(events.ContributionSuperseded(500 * SECOND_US, *key, "superseded"))
+    builder.history.append(row_type(500 * SECOND_US, *astuple(first)[1:-1], field))
     builder.add_fault("crash", [6], 470, 480)
-    builder.assert_clean()
+    if fragment:
+        builder.assert_violation("P5", fragment)
+    else:
+        builder.assert_clean()
 
 
 def test_superseded_needs_a_later_base(builder):
     replace_acknowledgement(builder, events.ContributionSuperseded, "superseded")
     builder.assert_violation("P5", "no contribution with a later base")
-    builder.assert_violation("P5", "only superseded, but is merged")
+    builder.assert_violation("P5", "was superseded, but is merged")
 
 
 def test_step_without_outcome(builder):
@@ -157,9 +168,11 @@ def test_f3_activations_used_twice(builder):
 
 def test_p5_trained_work_that_is_never_sent(builder):
     builder.history += [
+        events.RelayAdopted(610_000_000, 0, 3, bytes.fromhex(builder.manifests[3]["digest"])),
         events.TrainingStarted(610_000_000, 0, 3, 2),
         events.TrainingFinished(640_000_000, 0, 3, 16, 900, 900),
     ]
+    builder.add_transmission(1, 6, 609, 610, builder.facts["version_byte_count"], "version")
     builder.assert_clean()  # no contact begins afterwards
     builder.add_ground_contact(0, 2, 700, 800)
     builder.assert_violation("P5", "relay-0.v3 was trained by 640 s, but was never sent")

@@ -160,7 +160,9 @@ def test_commit_gap_above_three_windows(run):
 
 def test_handoff_without_transmission(run):
     for path in run.glob("links/*.log"):
-        path.write_bytes(encode_frame([row for row in read_rows(path) if row.kind != "handoff"]))
+        path.write_bytes(
+            encode_frame([row for row in read_rows(path) if getattr(row, "kind", "") != "handoff"])
+        )
     assert "F1" in list_violated(run)
 
 

@@ -3,6 +3,7 @@
 import pytest
 
 from orbitsplit.records import events
+from orbitsplit.verify.intervals import add_running_time
 from orbitsplit.verify.measures import compute_inclusion_waits, list_commit_times
 
 RELAY_NODES = [6, 7]
@@ -10,28 +11,44 @@ RELAY_NODES = [6, 7]
 
 @pytest.fixture
 def late(create_builder):
-    """No relay receives a new version between 410 s and 1,210 s."""
-    return create_builder(round_starts_s=(0, 200, 400, 1200, 1400))
+    """Nothing commits between 400 s and 1,200 s, and nothing is acknowledged until 1,195 s."""
+    return create_builder(round_starts_s=(0, 200, 400, 1200, 1400), upload_times_s={2: 1185})
 
 
 def remove_late_contacts(builder, relays):
-    """Remove the relays' contacts between 460 s and 1,200 s."""
+    """Remove the relays' contacts between 460 s and 1,180 s."""
     names = {f"relay-{relay}" for relay in relays}
     builder.contacts = [row for row in builder.contacts if not (names & set(row) and row[2] == 250)]
     for relay in relays:
         builder.add_ground_contact(relay, 1, 250, 460)
-        builder.add_ground_contact(relay, 1, 1200, 3000)
+        builder.add_ground_contact(relay, 1, 1180, 3000)
     builder.events[2].pass_end_us = 460 * 10**6 if len(relays) == 2 else 3000 * 10**6
     builder.facts["training_duration_s"] = 60.0  # too long for the contact that ends at 460 s
 
 
-def test_reports_median_and_worst_gap(builder):
-    measures = builder.assert_clean().get_check("P4").measures
-    assert (measures["median_eligible_gap_s"], measures["max_eligible_gap_s"]) == (200, 210)
+def list_violated_rules(builder):
+    results = builder.verify_files().get_check("P4").measures["rule_results"]
+    return [int(rule) for rule, result in results.items() if result == "violated"]
+
+
+def delay_adoptions(builder, version, time_s):
+    for row in builder.history:
+        if isinstance(row, events.RelayAdopted) and row.version == version:
+            row.time_us = round(time_s * 10**6)
+
+
+def test_reports_median_and_worst_gap(create_builder):
+    check = create_builder(round_starts_s=(0, 200, 400, 610)).assert_clean().get_check("P4")
+    assert (check.measures["median_eligible_gap_s"], check.measures["max_eligible_gap_s"]) == (
+        200,
+        210,
+    )
+    assert set(check.measures["rule_results"].values()) == {"kept"}
 
 
 def test_late_commit(late):
-    late.assert_violation("P4", "no relay received a new version from 410 s to 1210 s")
+    late.assert_violation("P4", "rule 1: no version was committed from 400 s to 1200 s")
+    assert list_violated_rules(late) == [1]
 
 
 @pytest.mark.parametrize(("gap_s", "is_kept"), [(300, True), (300.5, False)])
@@ -40,13 +57,30 @@ def test_limit_is_three_windows(create_builder, gap_s, is_kept):
     assert builder.verify_files().get_check("P4").passed == is_kept
 
 
-def test_gap_until_training_stops(create_builder):
-    create_builder(round_starts_s=(0, 200, 900)).assert_violation("P4", "from 210 s to 900 s")
+def test_late_reception_does_not_hide_a_commit_gap(create_builder):
+    builder = create_builder(round_starts_s=(0, 200, 520, 700))
+    delay_adoptions(builder, 1, 290)
+    builder.assert_violation("P4", "no version was committed from 200 s to 520 s")
+
+
+def test_commit_is_timed_by_the_first_client_and_not_by_the_close(builder):
+    for row in builder.history:
+        if isinstance(row, events.ReaderAdopted) and row.version == 2:
+            row.time_us = 505 * 10**6
+    builder.assert_clean()
+    delay_adoptions(builder, 2, 510)
+    builder.assert_violation("P4", "no version was committed from 200 s to 505 s")
+
+
+@pytest.mark.parametrize("status", ["finished", "failed"])
+def test_gap_until_the_end_counts(builder, status):
+    builder.status, builder.events[3].time_us = status, 1000 * 10**6
+    builder.assert_violation("P4", "no version was committed from 600 s to 1000 s")
 
 
 def test_exactly_half_of_the_relays_is_eligible(late):
     remove_late_contacts(late, [0])
-    late.assert_violation("P4", "from 410 s was eligible")
+    late.assert_violation("P4", "from 400 s was eligible")
 
 
 def test_no_contact_is_not_eligible(late):
@@ -57,20 +91,54 @@ def test_no_contact_is_not_eligible(late):
 def test_one_short_contact_does_not_fit_a_cycle_but_two_do(late):
     remove_late_contacts(late, [0, 1])
     late.add_ground_contact(0, 2, 800, 810)
-    assert late.verify_files().get_check("P4").passed
+    assert list_violated_rules(late) == []
     late.add_ground_contact(0, 3, 900, 910)
     late.assert_violation("P4", "from 700.000001 s was eligible")
+    assert list_violated_rules(late) == [2]
+
+
+@pytest.mark.parametrize(("duration_s", "rules"), [(1.0, []), (1.1, [2])])
+def test_transfer_includes_a_round_trip_and_no_second_fetch_is_needed(late, duration_s, rules):
+    remove_late_contacts(late, [0, 1])
+    late.add_ground_contact(0, 2, 600, 600 + duration_s)
+    assert list_violated_rules(late) == rules
+
+
+@pytest.mark.parametrize(
+    ("training_s", "victims", "rules"),
+    [(296, [], [1]), (297, [], []), (246, [4], [1]), (247, [4], []), (247, [5], [1])],
+)
+def test_cycle_includes_a_quorum_write_and_half_a_window_per_loss(
+    create_builder, training_s, victims, rules
+):
+    builder = create_builder(round_starts_s=(0, 200, 520, 700), upload_times_s={1: 500})
+    builder.facts["training_duration_s"] = training_s
+    builder.add_fault("crash", victims, 400)
+    assert list_violated_rules(builder) == rules
 
 
 def test_contact_with_crashed_satellite_does_not_count(late):
     late.add_fault("crash", [1], 420, 1100)
-    late.assert_clean()
+    assert list_violated_rules(late) == []
 
 
-@pytest.mark.parametrize(("rate_factor", "is_kept"), [(0.0, True), (0.5, False)])
-def test_link_outage_of_all_relays(late, rate_factor, is_kept):
-    late.add_fault("link_outage", RELAY_NODES, 420, 1100, rate_factor)
+@pytest.mark.parametrize(
+    ("end_s", "rate_factor", "is_kept"), [(1100, 0.0, True), (1100, 0.5, False), (421, 0.0, False)]
+)
+def test_link_outage_of_all_relays(late, end_s, rate_factor, is_kept):
+    late.add_fault("link_outage", RELAY_NODES, 420, end_s, rate_factor)
     assert late.verify_files().get_check("P4").passed == is_kept
+
+
+@pytest.mark.parametrize(
+    ("nodes", "end_s", "rules"), [(RELAY_NODES, 450, [2]), (RELAY_NODES, 451, []), ([6], 451, [1])]
+)
+def test_relay_fault_must_leave_fewer_than_half_for_over_a_window(
+    create_builder, nodes, end_s, rules
+):
+    builder = create_builder(round_starts_s=(0, 200, 520, 700), upload_times_s={1: 500})
+    builder.add_fault("link_outage", nodes, 350, end_s)
+    assert list_violated_rules(builder) == rules
 
 
 @pytest.mark.parametrize(
@@ -86,61 +154,122 @@ def test_gap_is_not_eligible_if_every_relay_diverged_on_the_latest_version(
     assert late.verify_files().get_check("P4").passed == is_kept
 
 
-def test_training_longer_than_the_interval_is_never_eligible(late):
+def test_rules_that_never_applied_are_not_reported_as_kept(late):
     late.facts["training_duration_s"] = 300.0
-    assert "no interval was eligible" in late.assert_clean().get_check("P4").detail
+    check = late.assert_clean().get_check("P4")
+    assert "no interval was eligible" in check.detail
+    assert list(check.measures["rule_results"].values()) == ["not_applicable"] * 2 + ["kept"] * 2
 
 
-def test_two_losses_are_no_excuse_but_three_are(late):
-    late.add_fault("crash", [4, 5], 500)
-    late.assert_violation("P4", "was eligible")
-    late.add_fault("crash", [0], 600)
-    assert late.assert_clean().get_check("P4").measures["excused_gap_count"] == 1
+@pytest.mark.parametrize(
+    ("upload_s", "close_s", "rules"),
+    [(450, 700, []), (450, 700.5, [3]), (1180, 1290, []), (1180, 1290.5, [3])],
+)
+def test_open_round_closes_without_coverage(create_builder, upload_s, close_s, rules):
+    builder = create_builder(round_starts_s=(0, 200, 400, close_s), upload_times_s={2: upload_s})
+    remove_late_contacts(builder, [0, 1])
+    assert list_violated_rules(builder) == rules
 
 
-def test_third_loss_after_repair_is_no_excuse(late):
-    late.add_fault("crash", [4, 5], 200)
+def test_open_round_at_the_end_of_a_failed_job(builder):
+    builder.status = "failed"
+    builder.pop_row(events.ReaderAdopted)
+    del builder.manifests[3], builder.sums[3]
+    assert list_violated_rules(builder) == []
+    builder.add_transmission(0, 1, 701, 702, 10)
+    assert list_violated_rules(builder) == [3]
+
+
+@pytest.mark.parametrize(
+    ("adoption_s", "victims", "rules"),
+    [(301, [], []), (302, [], [4]), (351, [4], []), (352, [4], [4]), (302, [5], [4])],
+)
+def test_delivery_within_a_window(builder, adoption_s, victims, rules):
+    delay_adoptions(builder, 1, adoption_s)
+    builder.add_fault("crash", victims, 201)
+    assert list_violated_rules(builder) == rules
+
+
+def test_delivery_is_due_in_the_drain_but_not_without_contact(builder):
+    builder.add_transmission(0, 1, 800, 801, 10)
+    builder.assert_violation("P4", "rule 4: no relay had version 3")
+    remove_late_contacts(builder, [0, 1])
+    assert list_violated_rules(builder) == []
+
+
+@pytest.mark.parametrize(("victim", "exempt_count"), [(0, 1), (5, 0)])
+def test_third_loss_exempts_only_if_it_is_involved(create_builder, victim, exempt_count):
+    builder = create_builder(round_starts_s=(0, 200, 400, 1000), upload_times_s={2: 985})
+    builder.add_fault("crash", [3, 4], 500)
+    builder.assert_violation("P4", "was eligible")
+    builder.add_fault("crash", [victim], 600)
+    check = builder.verify_files().get_check("P4")
+    assert (check.passed, check.measures["exempt_gap_count"]) == (victim == 0, exempt_count)
+
+
+def test_third_loss_exempts_at_most_three_and_a_half_windows(late):
+    late.add_fault("crash", [0, 3, 4], 420, 425)
+    late.events.append(events.ReplicasChanged(430 * 10**6, [0, 1, 2, 3, 4]))
+    late.assert_violation("P4", "the deadline was 1050 s")
+
+
+def test_third_loss_after_repair_exempts_nothing(late):
+    late.add_fault("crash", [3, 4], 200, 210)
     late.add_fault("crash", [0], 500)
     late.assert_violation("P4", "was eligible")
 
 
-@pytest.mark.parametrize(("end_s", "is_kept"), [(1000, True), (800, False)])
-def test_partition_excuses_only_the_intervals_that_it_overlaps(late, end_s, is_kept):
-    late.add_fault("partition", [4, 5], 500, end_s)
+@pytest.mark.parametrize(
+    ("nodes", "end_s", "is_kept"),
+    [
+        ([1], 950, True),  # the only gateway
+        ([1], 940, False),
+        ([0, 2, 3], 950, True),  # the quorum
+        ([4, 5], 1100, False),  # a minority that serves no relay
+        ([0, 1, 2, 3, 4, 5], 1100, False),
+    ],
+)
+def test_partition_stops_the_clock_if_it_separates_the_quorum(late, nodes, end_s, is_kept):
+    late.add_fault("partition", nodes, 500, end_s)
     assert late.verify_files().get_check("P4").passed == is_kept
 
 
-def test_partition_in_the_contact_plan_excuses(late):
-    late.contacts = [row for row in late.contacts if "satellite-5" not in row]
-    late.assert_clean()
+@pytest.mark.parametrize(("satellite", "is_kept"), [(1, True), (5, False)])
+def test_partition_in_the_contact_plan(late, satellite, is_kept):
+    late.contacts = [
+        row for row in late.contacts if row[4] != 10000 or f"satellite-{satellite}" not in row
+    ]
+    assert late.verify_files().get_check("P4").passed == is_kept
+
+
+def test_slow_aggregator_exempts_nothing(late):
+    late.add_fault("link_outage", [1], 401, 1190, 0.001)
+    late.add_fault("partition", [5], 700, 701)
+    late.add_fault("link_outage", RELAY_NODES, 800, 801)
+    assert list_violated_rules(late) == [1]
 
 
 @pytest.mark.parametrize(("reason", "is_kept"), [("resume", True), ("quorum_lost", False)])
-def test_cold_start_excuses_only_after_a_fault_beyond_the_promises(late, reason, is_kept):
-    late.add_fault("crash", [4, 5], 690, 695)
-    late.events += [events.ColdStarted(time_s * 10**6, reason) for time_s in (700, 950)]
+def test_cold_start_exempts_only_if_the_job_was_resumed(late, reason, is_kept):
+    late.events.append(events.ColdStarted(700 * 10**6, reason))
     assert late.verify_files().get_check("P4").passed == is_kept
 
 
-def test_cold_start_after_a_third_loss_excuses(late):
-    late.add_fault("crash", [0, 4, 5], 700, 705)
-    late.assert_violation("P4", "from 705.000001 s was eligible")
-    late.events.append(events.ColdStarted(950 * 10**6, "quorum_lost"))
-    late.assert_clean()
-
-
 @pytest.mark.parametrize(
-    ("start_s", "end_s", "is_kept"), [(480, 490, False), (600, 601, False), (600, 1000, True)]
+    ("start_s", "end_s", "is_kept"), [(480, 490, False), (600, 601, False), (600, 1100, True)]
 )
 def test_pause_counts_as_a_loss_only_while_it_lasts(late, start_s, end_s, is_kept):
-    late.add_fault("crash", [4, 5], 500)
+    late.add_fault("pause", [3, 4], 500, 1100)
     late.add_fault("pause", [0], start_s, end_s)
     assert late.verify_files().get_check("P4").passed == is_kept
 
 
-def test_partition_with_one_side_is_no_excuse(late):
-    late.add_fault("partition", list(range(6)), 500, 1100)
-    late.assert_violation("P4", "was eligible")
+def test_running_time_skips_the_stopped_periods():
+    stopped = [(10, 20), (30, 40)]
+    ends = [
+        add_running_time(stopped, *item) for item in [(0, 9), (0, 11), (15, 5), (5, 25), (40, 1)]
+    ]
+    assert ends == [9, 21, 25, 50, 41]
 
 
 def test_truncated_upload(builder):

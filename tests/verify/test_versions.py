@@ -115,13 +115,23 @@ def test_p2_merged_without_training(builder):
     builder.assert_violation("P2", "relay-1.v2 is merged, but its relay finished no training")
 
 
-def test_p2_same_payload_under_a_new_id(builder):
+def test_p2_equal_payloads_need_separate_trainings(builder):
     digest = builder.manifests[2]["contributions"][1]["payload_digest"]
     builder.manifests[3]["contributions"][1]["payload_digest"] = digest
-    for row_type in (events.ContributionSent, events.ContributionAcknowledged):
+    for row_type in (events.ContributionSent, events.UploadSent, events.ContributionAcknowledged):
         row = builder.pop_row(row_type)
         builder.history.append(replace(row, payload_digest=bytes.fromhex(digest)))
+    builder.assert_clean()
+    training = builder.pop_row(events.TrainingFinished)
     builder.assert_violation("P2", "relay-1.v2 is merged with the same payload as relay-1.v1")
+    builder.history.append(replace(training, time_us=training.time_us + 100_000_000))
+    builder.assert_violation("P2", "relay-1.v2 is merged with the same payload as relay-1.v1")
+
+
+def test_p2_equal_payload_of_a_lost_training_on_the_same_base(builder):
+    sent = builder.pop_row(events.ContributionSent)
+    builder.history += [replace(sent, time_us=sent.time_us - 1, clip_count=3), sent]
+    assert builder.verify_files().get_check("P2").passed
 
 
 def test_p2_recomputes_on_one_blas_thread(builder, monkeypatch):
@@ -194,6 +204,8 @@ def test_p3_missing_copy_of_old_version(builder):
 
 def test_p3_crashed_holder_counts_as_lost_until_it_returns(builder):
     builder.add_fault("crash", [3], 100, 200)
+    digests = [bytes.fromhex(builder.manifests[0]["digest"])]
+    builder.disk_rows.append(events.DiskListed(200_000_000, 3, digests))
     builder.assert_clean()
     builder.add_fault("crash", [3], 500)
     builder.assert_violation("P3", "version 0 is intact on 2")

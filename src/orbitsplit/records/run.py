@@ -151,6 +151,10 @@ class Run:
         rows = self._read_logs("links/*.log")
         return (row for row in rows if isinstance(row, DiskChanged | DiskListed))
 
+    def read_link_rows(self) -> Iterator[Row]:
+        """Yield the transmissions and the disks' changes in one pass, file by file."""
+        return self._read_logs("links/*.log")
+
     def read_events(self) -> Iterator[Row]:
         """Yield the handoffs, terms, faults, cold starts and the end of training."""
         return self._read_logs("events.log")

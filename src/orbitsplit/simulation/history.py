@@ -26,6 +26,7 @@ def close_contributions(
     The history has no digest of work that was trained but never sent, so that digest is empty.
     """
     open_relays: dict[tuple[int, bytes], int] = {}  # by base version and payload digest
+    decided: set[tuple[int, bytes]] = set()  # a rolled-back disk can send such work again
     for row in files.read_log(name):
         if isinstance(row, events.TrainingFinished) and row.clip_count and reason == "crash":
             open_relays[row.base_version, b""] = row.relay
@@ -34,6 +35,8 @@ def close_contributions(
             open_relays[row.base_version, row.payload_digest] = row.relay
         elif isinstance(row, CONTRIBUTION_OUTCOMES):
             open_relays.pop((row.base_version, row.payload_digest), None)
+            if not isinstance(row, events.ContributionLost):
+                decided.add((row.base_version, row.payload_digest))
     if retained:
         for digest in (retained.payload_digest, b""):
             open_relays.pop((retained.base_version, digest), None)
@@ -42,6 +45,7 @@ def close_contributions(
         [
             events.ContributionLost(time_us, relay, base_version, digest, reason)
             for (base_version, digest), relay in open_relays.items()
+            if (base_version, digest) not in decided
         ],
     )
 

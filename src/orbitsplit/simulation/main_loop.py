@@ -303,6 +303,8 @@ class Simulation:
                 raise
             self._cold_start_us = next_us
             return
+        replicas = [member.satellite for member in write.record.members]
+        self._experimenter.record_event(events.ReplicasChanged(now_us, replicas))
         self.progress.start_epoch(now_us, write.record)
         supervisor.end_due_faults(now_us, [control.InstallRecord(write)])
 

@@ -48,6 +48,7 @@ def verify_run(path: str | os.PathLike[str]) -> Verdict:
     for promise, title, run_check in PROMISES:
         check = Check(promise, title)
         if records.scenario.training.scheme == "central" and promise != "P1":
+            check.applies = False
             check.notes.append("does not apply to training.scheme = 'central', which has no fleet")
         else:
             run_check(records, check)
@@ -67,7 +68,7 @@ def _report_log_gaps(records: RunRecords, checks: list[Check]) -> None:
         for start_us, end_us in merge_intervals(interruptions.periods)
     )
     for check in checks:
-        if check.promise == "P3":  # It reads only synced files.
+        if check.promise == "P3" and not check.unconfirmed_count:  # The disks are synced.
             continue
         omission = f"the unsynced rows that an interruption lost {periods}"
         if check.unconfirmed_count:

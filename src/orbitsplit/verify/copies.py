@@ -10,10 +10,11 @@ from contextlib import closing
 from pathlib import Path
 
 from orbitsplit.system_limits import count_workers
+from orbitsplit.verify.faults import list_third_losses
+from orbitsplit.verify.repairs import REQUIRED_COPY_COUNT, check_repairs
 from orbitsplit.verify.run_records import RunRecords, compute_digest
 from orbitsplit.verify.verdict import Check
 
-REQUIRED_COPY_COUNT = 3
 _MAX_THREAD_COUNT = 8
 
 
@@ -38,7 +39,7 @@ def check_copies(records: RunRecords, check: Check) -> None:
     is_repair_open = not records.is_finished and any(
         fault.time_us > end_us - repair_us for _, fault in crashes
     )
-    repairing_versions = []
+    repairing_versions, violated_versions = [], set()
     for number, manifest in records.manifests.items():
         copies = sorted(holders[manifest.digest])
         if len(copies) >= REQUIRED_COPY_COUNT:
@@ -46,6 +47,7 @@ def check_copies(records: RunRecords, check: Check) -> None:
         if copies and is_repair_open:
             repairing_versions.append(number)
         else:
+            violated_versions.add(number)
             check.add_violation(
                 f"version {number} is intact on {len(copies)} live satellites' disks "
                 f"{[records.names.format(node) for node in copies]}, "
@@ -61,7 +63,8 @@ def check_copies(records: RunRecords, check: Check) -> None:
         check.notes.append(f"{len(damaged_satellites)} disks are damaged")
     if repairing_versions:
         check.notes.append(f"repair after a recent crash is open for versions {repairing_versions}")
-    if not check.passed and records.faults.list_third_losses(repair_us):
+    check_repairs(records, check, violated_versions)
+    if not check.passed and list_third_losses(records.faults.list_losses(), repair_us):
         check.notes.append("three satellites were lost within 3W, which is beyond the promise")
     check.measures["min_copy_count"] = min_copy_count
 

@@ -1,60 +1,143 @@
-"""The faults beyond the promises: a partition between satellites, or a third loss before repair.
+"""The faults beyond the promises, and the periods that they exempt.
 
-Nothing else excuses a late commit. A job that is killed and resumed has lost every satellite.
+They are a third loss within 3W, and a partition that separates the replicas' quorum from the
+satellites that the relays can reach. A job that is killed and resumed has lost every satellite.
 """
 
-import bisect
+import itertools
 from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
 
 from orbitsplit.records import events
-from orbitsplit.units import NEVER_US
-from orbitsplit.verify.intervals import Interval
-from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.faults import Loss, list_third_losses
+from orbitsplit.verify.ground_links import RateLimit
+from orbitsplit.verify.intervals import Interval, merge_intervals
+from orbitsplit.verify.links import Contacts, count_hops
 from orbitsplit.verify.run_records import RunRecords
 
-_CONNECTIVITY_SAMPLES_PER_PASS_WINDOW = 8
+REPLICA_COUNT, QUORUM_SIZE = 5, 3
+# Connectivity is evaluated at each start and end of a fault, and this often in between.
+_SAMPLES_PER_PASS_WINDOW = 16
 
 
-def list_excused_periods(records: RunRecords) -> list[Interval]:
-    """Return the closed periods of the recorded faults that are beyond the promises."""
-    faults, repair_us = records.faults, 3 * records.pass_window_us
-    commit_times_us = records.commit_times_us
-    periods = [
-        (fault.time_us, fault.end_us)
-        for fault in faults.faults
-        if fault.kind == "partition"
-        and 0 < len(faults.list_satellite_victims(fault)) < records.names.satellite_count
-    ]
-    for loss_us, return_us in faults.list_third_losses(repair_us):
-        # A commit at least W after the loss was not already in flight, so it shows recovery.
-        index = bisect.bisect_left(commit_times_us, loss_us + records.pass_window_us)
-        recovery_us = commit_times_us[index] - 1 if index < len(commit_times_us) else NEVER_US
-        periods.append((loss_us, min(return_us, recovery_us)))
-    # Within the promises no quorum is lost, so that cold start is an excuse only if its cause is.
-    return periods + [
-        (row.time_us, row.time_us)
-        for row in records.get_rows(events.ColdStarted)
-        if row.reason == "resume" or has_overlap(periods, row.time_us - repair_us, row.time_us)
-    ]
+class Exemptions(NamedTuple):
+    periods: list[Interval]  # merged; each includes W/2 for recovery
+    partitions: list[RateLimit]  # the live satellites that could not reach the quorum
 
 
-def has_overlap(periods: list[Interval], start_us: int, end_us: int) -> bool:
-    """Return whether one of the closed `periods` overlaps the closed range."""
-    return any(first_us <= end_us and start_us <= last_us for first_us, last_us in periods)
-
-
-def sample_partitions(
+def find_exemptions(
     records: RunRecords, contacts: Contacts, start_us: int, end_us: int
-) -> Iterator[Interval]:
-    """Yield sampled instants at which the crosslinks do not connect the live satellites."""
-    satellite_count = records.names.satellite_count
-    crosslinks = contacts.select_overlapping(start_us, end_us).select_crosslinks(satellite_count)
-    step_us = max(1, records.pass_window_us // _CONNECTIVITY_SAMPLES_PER_PASS_WINDOW)
-    for time_us in range(start_us, end_us, step_us):
-        live = {
-            satellite
-            for satellite in range(satellite_count)
-            if not records.faults.is_silent(satellite, time_us, time_us)
-        }
-        if live and len(crosslinks.count_hops(min(live), time_us, live)) < len(live):
-            yield time_us, time_us
+) -> Exemptions:
+    """Return the exemptions that can affect the range."""
+    recovery_us = records.pass_window_us // 2
+    periods, partitions = list_repair_periods(records, records.involved_losses), []
+    for first_us, last_us, unreachable, is_separated in _sample_partitions(
+        records, contacts, max(start_us - recovery_us, 0), end_us
+    ):
+        if is_separated:
+            periods.append((first_us, last_us + recovery_us))
+        if unreachable:
+            partitions.append(RateLimit(first_us, last_us, unreachable, 0.0))
+    return Exemptions(merge_intervals(periods), partitions)
+
+
+def list_repair_periods(records: RunRecords, losses: list[Loss]) -> list[Interval]:
+    """Return the periods that a resume or a third of `losses` exempts.
+
+    A round that closes afterwards and commits shows that the replicas are repaired.
+    """
+    window_us = records.pass_window_us
+    periods = [
+        (loss_us, min(end_us, records.find_next_close_us(loss_us)))
+        for loss_us, end_us in list_third_losses(losses, 3 * window_us)
+    ]
+    periods += [
+        (
+            records.find_halt_us(row.time_us),
+            min(row.time_us + 3 * window_us, records.find_next_close_us(row.time_us)),
+        )
+        for row in records.get_rows(events.ColdStarted)
+        if row.reason == "resume"
+    ]
+    return [(first_us, last_us + window_us // 2) for first_us, last_us in periods]
+
+
+def _sample_partitions(
+    records: RunRecords, contacts: Contacts, start_us: int, end_us: int
+) -> Iterator[tuple[int, int, list[int], bool]]:
+    """Yield periods, the satellites cut off from the quorum, and whether that is an exemption."""
+    satellite_count, relay_count = records.names.satellite_count, records.names.relay_count
+    contacts = contacts.select_overlapping(start_us, end_us)
+    crosslinks = contacts.select_crosslinks(satellite_count)
+    uplinks = contacts.select_rows(contacts.source >= satellite_count)
+    step_us = max(1, records.pass_window_us // _SAMPLES_PER_PASS_WINDOW)
+    times_us = {*range(start_us, end_us, step_us), end_us}
+    for fault in records.faults.faults:
+        times_us.update(time for time in (fault.time_us, fault.end_us) if start_us < time < end_us)
+    for time_us, next_us in itertools.pairwise(sorted(times_us)):
+        components = list_components(records, crosslinks, time_us)
+        live = set().union(*components)
+        quorum_side = _find_quorum_side(records, components, len(live), time_us)
+        in_view = uplinks.select_overlapping(time_us, time_us)
+        covered_count, served_count = (
+            len(np.unique(in_view.source[np.isin(in_view.destination, list(satellites))]))
+            for satellites in (live, quorum_side)
+        )
+        is_separated = not quorum_side or (
+            served_count < covered_count and 2 * served_count < relay_count
+        )
+        yield time_us, next_us, sorted(live - quorum_side), is_separated
+
+
+def list_components(records: RunRecords, crosslinks: Contacts, time_us: int) -> list[set[int]]:
+    """Return the sets of live satellites that the crosslinks connect at `time_us`."""
+    faults = records.faults
+    remaining = {
+        satellite
+        for satellite in range(records.names.satellite_count)
+        if not faults.is_silent(satellite, time_us, time_us)
+    }
+    for fault in faults.faults:
+        if fault.kind == "partition" and fault.time_us <= time_us < fault.end_us:
+            crosslinks = crosslinks.select_rows(
+                np.isin(crosslinks.source, fault.nodes)
+                == np.isin(crosslinks.destination, fault.nodes)
+            )
+    neighbors, components = crosslinks.list_neighbors(time_us, remaining), []
+    while remaining:
+        components.append(remaining.intersection(count_hops(neighbors, min(remaining))))
+        remaining -= components[-1]
+    return components
+
+
+def _find_quorum_side(
+    records: RunRecords, components: list[set[int]], live_count: int, time_us: int
+) -> set[int]:
+    """Return the component that holds a quorum of the replicas, or the empty set."""
+    components = sorted(
+        (component for component in components if len(component) >= QUORUM_SIZE),
+        key=len,
+        reverse=True,
+    )
+    replica_sets = records.roles.list_replica_sets(time_us)
+    if not replica_sets:
+        aggregator = records.roles.find_aggregator(time_us)
+        components.sort(key=lambda component: aggregator not in component)
+    crashed: set[int] = set()
+    overdue: set[int] = set()
+    for loss in records.involved_losses:
+        # A restarted satellite is no replica until a later set admits it.
+        if replica_sets and loss.is_crash and replica_sets[0].time_us <= loss.time_us <= time_us:
+            # A replica that should have been replaced by now exempts nothing.
+            is_overdue = loss.time_us <= time_us - 3 * records.pass_window_us
+            (overdue if is_overdue and live_count >= REPLICA_COUNT else crashed).add(loss.satellite)
+    # A change of the set needs quorums of the old and of the new members.
+    for component in components:
+        if all(
+            len((component | overdue).intersection(row.satellites) - lost) >= QUORUM_SIZE
+            for row, lost in zip(replica_sets, (crashed, set()), strict=False)
+        ):
+            return component
+    return set()

@@ -1,12 +1,22 @@
 """What the fired faults did to which node, and when."""
 
+import bisect
 from collections import defaultdict
 from collections.abc import Sequence
+from operator import attrgetter
+from typing import NamedTuple
 
 from orbitsplit.records.events import ColdStarted, FaultFired
 from orbitsplit.records.names import NodeNames
 from orbitsplit.units import NEVER_US
-from orbitsplit.verify.intervals import has_time_in_range
+from orbitsplit.verify.intervals import Interval, has_time_in_range
+
+
+class Loss(NamedTuple):
+    time_us: int
+    end_us: int
+    satellite: int
+    is_crash: bool
 
 
 def is_disconnecting(fault: FaultFired) -> bool:
@@ -50,29 +60,30 @@ class FaultTimeline:
             for fault in self.list_node_faults(node)
         )
 
-    def list_third_losses(self, repair_us: int) -> list[tuple[int, int]]:
-        """Return each loss of a satellite within `repair_us` of the losses of two others.
-
-        An item is the time of that loss and the time at which the last of the victims returns.
-        A satellite that was only paused or cut off needs no repair, so it counts only while it is
-        silent; without three crashes, the item ends when fewer than three satellites are lost.
-        """
-        losses = [
-            fault
+    def list_losses(self) -> list[Loss]:
+        """Return each crash, pause or total link outage of a satellite, in time order."""
+        return [
+            Loss(fault.time_us, fault.end_us, satellite, fault.kind == "crash")
             for fault in self.faults
-            if is_disconnecting(fault) and self.list_satellite_victims(fault)
+            if is_disconnecting(fault)
+            for satellite in self.list_satellite_victims(fault)
         ]
-        third_losses, first_index = [], 0
-        for index, fault in enumerate(losses):
-            while first_index < index and losses[first_index].time_us <= fault.time_us - repair_us:
-                first_index += 1
-            recent = losses[first_index : index + 1]
-            ends_us: dict[int, int] = {}  # by satellite, until when it counts as lost
-            for loss in recent:
-                end_us = NEVER_US if loss.kind == "crash" else loss.end_us
-                for node in self.list_satellite_victims(loss):
-                    ends_us[node] = max(end_us, ends_us.get(node, 0))
-            if len(ends_us) >= 3 and (third_end_us := sorted(ends_us.values())[-3]) > fault.time_us:
-                return_us = max(loss.end_us for loss in recent)
-                third_losses.append((fault.time_us, min(third_end_us, return_us)))
-        return third_losses
+
+
+def list_third_losses(losses: list[Loss], repair_us: int) -> list[Interval]:
+    """Return, from each loss that is the third within `repair_us`, the period of its repair.
+
+    A satellite that was only paused or cut off needs no repair, so it counts while it is silent.
+    """
+    periods = []
+    for time_us in sorted({loss.time_us for loss in losses}):
+        crash_count, silence_ends_us = 0, {}
+        for loss in losses[: bisect.bisect_right(losses, time_us, key=attrgetter("time_us"))]:
+            if loss.is_crash:
+                crash_count += loss.time_us > time_us - repair_us
+            elif loss.end_us > time_us:
+                silence_ends_us[loss.satellite] = loss.end_us
+        ends_us = sorted([*silence_ends_us.values(), *[NEVER_US] * crash_count])
+        if len(ends_us) >= 3:
+            periods.append((time_us, min(ends_us[-3], time_us + repair_us)))
+    return periods

@@ -1,20 +1,22 @@
 """F1: the round's state crosses a link to the successor before the aggregator sets.
 
-A term that begins by handoff without a handoff transmission is always a violation. A late or
-missing handoff is a violation unless `_find_excuse` names a cause; then it is only counted.
-A cause within the promises excuses a delay of at most 3W, the time that they allow for repair.
+A term that begins by handoff without a handoff transmission is always a violation. So is a handoff
+that is repeated or starts no term, unless a fault hit a satellite involved. A late or
+missing handoff is a violation unless `_find_exemption` names a cause; then it is only counted.
+A cause within the promises exempts a delay of at most 3W, the time that they allow for repair.
 """
 
 import bisect
 from collections import Counter, defaultdict
+from operator import attrgetter
 
 import numpy as np
 
 from orbitsplit.records import events
 from orbitsplit.units import compute_transmission_us, to_microseconds, to_seconds
-from orbitsplit.verify.exemptions import has_overlap, list_excused_periods, sample_partitions
-from orbitsplit.verify.intervals import merge_intervals
-from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.exemptions import find_exemptions, list_components
+from orbitsplit.verify.intervals import add_running_time, has_time_in_range, merge_intervals
+from orbitsplit.verify.links import Contacts, count_hops
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
@@ -32,10 +34,11 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
             records.interruptions.has_gap(0, 0),
         )
     _check_transmissions(records, check)
+    failed_count = _check_offers(records, check)
     offers = records.get_rows(events.HandoffStarted)
     offer_times_us = np.array([offer.time_us for offer in offers], np.int64)
     margins_us: list[int] = []
-    excuse_counts: Counter[str] = Counter()
+    exemption_counts: Counter[str] = Counter()
     for index, term in enumerate(terms):
         next_term = terms[index + 1] if index + 1 < len(terms) else None
         end_us = next_term.time_us if next_term else records.end_us
@@ -45,18 +48,18 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
         # The row of the next term may have been lost, so the term is certain only until a gap.
         gap_us = records.interruptions.find_event_gap_us(term.time_us, end_us)
         certain_until_us = held_until_us if gap_us is None else min(held_until_us, gap_us)
-        _check_setting_time(records, check, term, certain_until_us)
+        _check_pass_end(records, check, term, certain_until_us)
         if next_term and next_term.cause == "handoff" and end_us <= term.pass_end_us:
             margins_us.append(term.pass_end_us - end_us)
         elif end_us > term.pass_end_us and (term_offers or term.pass_end_us < records.stop_us):
-            if excuse := _find_excuse(records, term, term_offers, held_until_us):
-                excuse_counts[excuse] += 1
+            if exemption := _find_exemption(records, term, term_offers, held_until_us):
+                exemption_counts[exemption] += 1
             else:
                 outcome = f"the next term began at {format_time(end_us)}" if next_term else None
                 check.add_finding(
                     f"satellite-{term.satellite} set at {format_time(term.pass_end_us)} while it "
                     f"held the round; {outcome or 'no other term began'}",
-                    _find_excuse(records, term, term_offers, certain_until_us) is not None,
+                    _find_exemption(records, term, term_offers, certain_until_us) is not None,
                 )
     takeover_count = sum(term.cause == "takeover" for term in terms)
     min_margin_s = to_seconds(min(margins_us)) if margins_us else None
@@ -64,13 +67,50 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
     if margins_us:
         note += f" (least margin {min_margin_s:.1f} s)"
     check.notes.append(f"{note}, {takeover_count} takeovers")
-    check.notes += [f"{count} late: {excuse}" for excuse, count in excuse_counts.items()]
+    check.notes += [f"{count} late: {exemption}" for exemption, count in exemption_counts.items()]
+    if failed_count:
+        check.notes.append(f"{failed_count} handoffs started no term")
+    check.applies = bool(offers or margins_us or exemption_counts)
     check.measures.update(
+        failed_handoff_count=failed_count,
         timely_handoff_count=len(margins_us),
         min_margin_s=min_margin_s,
         takeover_count=takeover_count,
-        late_handoff_counts=dict(excuse_counts),
+        late_handoff_counts=dict(exemption_counts),
     )
+
+
+def _check_offers(records: RunRecords, check: Check) -> int:
+    """Require that each handoff starts its successor's term. Return how many did not."""
+    offers, terms = records.get_rows(events.HandoffStarted), records.get_rows(events.TermStarted)
+    window_us, failed_count = records.pass_window_us, 0
+    for index, offer in enumerate(offers):
+        term_index = bisect.bisect_right(terms, offer.time_us, key=attrgetter("time_us"))
+        term = terms[term_index] if term_index < len(terms) else None
+        repeat = offers[index + 1] if index + 1 < len(offers) else None
+        if repeat and (term is None or repeat.time_us < term.time_us):
+            end_us, outcome = repeat.time_us, "was repeated"
+        elif term and (term.cause, term.satellite) == ("handoff", offer.successor):
+            continue
+        elif term:
+            end_us = term.time_us
+            outcome = f"started no term: satellite-{term.satellite} began one by {term.cause}"
+        elif records.end_us > max(offer.pass_end_us, offer.time_us + window_us):
+            end_us, outcome = records.end_us, "had started no term"
+        else:
+            continue  # It was in progress when the job ended.
+        failed_count += 1
+        if not (
+            _has_fault_intervened(records, [offer], offer.time_us, end_us)
+            or _has_link_intervened(records, offer.time_us, end_us)
+        ):
+            check.add_finding(
+                f"without a fault, the handoff of {format_time(offer.time_us)} from "
+                f"satellite-{offer.satellite} to satellite-{offer.successor} {outcome} "
+                f"at {format_time(end_us)}",
+                records.interruptions.has_gap(offer.time_us, end_us),
+            )
+    return failed_count
 
 
 def _check_transmissions(records: RunRecords, check: Check) -> None:
@@ -111,12 +151,10 @@ def _find_halt_us(records: RunRecords, start_us: int, end_us: int) -> int:
     index = bisect.bisect_right(cold_starts_us, start_us)
     if index == len(cold_starts_us) or cold_starts_us[index] > end_us:
         return end_us
-    # The clock jumps ahead on resuming, so only the transmissions show how far it had advanced.
-    times_us = records.transmissions.start_us
-    return int(times_us[times_us < cold_starts_us[index]].max(initial=start_us))
+    return max(start_us, records.find_halt_us(cold_starts_us[index]))
 
 
-def _check_setting_time(
+def _check_pass_end(
     records: RunRecords, check: Check, term: events.TermStarted, held_until_us: int
 ) -> None:
     """Require that the contacts confirm the anchor and setting time that the aggregator reports."""
@@ -158,7 +196,7 @@ def _check_setting_time(
         )
 
 
-def _find_excuse(
+def _find_exemption(
     records: RunRecords,
     term: events.TermStarted,
     offers: list[events.HandoffStarted],
@@ -178,21 +216,21 @@ def _find_excuse(
         return None
     if term.anchor_region < 0:
         return "the aggregator's term started over no region"
-    if _has_fault_intervened(records, term, offers):
+    if records.faults.has_crashed(
+        term.satellite, term.time_us + 1, term.pass_end_us
+    ) or _has_fault_intervened(records, offers, term.pass_end_us, term.pass_end_us):
         return "a satellite fault intervened"
-    if excuse := _find_geometry_excuse(records, contacts, term):
-        return excuse
-    links = records.scenario.links
-    if (
-        links.loss_fraction
-        or links.contact_failure_fraction
-        or links.contact_early_end_fraction
-        or any(
-            item.tier == "crosslink" and (item.loss_fraction or item.late_fraction)
-            for item in links.impairments
-        )
-    ):
+    if exemption := _find_geometry_exemption(records, contacts, term):
+        return exemption
+    if _has_link_intervened(records, term.pass_end_us, term.pass_end_us):
         return "the crosslinks are unreliable"
+    links = records.scenario.links
+    has_message_loss = links.loss_fraction or any(
+        item.tier == "crosslink" and item.loss_fraction for item in links.impairments
+    )
+    # A lost message is sent again after a timeout, so it explains at most a takeover's time.
+    if has_message_loss and held_until_us - term.pass_end_us <= records.pass_window_us // 2:
+        return "the crosslinks lose messages"
     return None
 
 
@@ -211,42 +249,82 @@ def _is_overdue(
     records: RunRecords, contacts: Contacts, term: events.TermStarted, held_until_us: int
 ) -> bool:
     """Return whether the round was held for 3W after setting, free of faults beyond the promises."""
-    limit_us, periods = 3 * records.pass_window_us, list_excused_periods(records)
-    return any(
-        not has_overlap(periods, start_us, start_us + limit_us)
-        and _has_coming_pass(records, contacts, term.satellite, start_us + limit_us)
-        and not any(sample_partitions(records, contacts, start_us, start_us + limit_us))
-        for start_us in range(term.pass_end_us, held_until_us - limit_us, records.pass_window_us)
+    limit_us = 3 * records.pass_window_us
+    if held_until_us - term.pass_end_us <= limit_us:
+        return False
+    periods = find_exemptions(records, contacts, term.pass_end_us, held_until_us).periods
+    deadline_us = add_running_time(periods, term.pass_end_us, limit_us)
+    return deadline_us < held_until_us and _has_coming_pass(
+        records, contacts, term.satellite, deadline_us
     )
 
 
 def _has_fault_intervened(
-    records: RunRecords, term: events.TermStarted, offers: list[events.HandoffStarted]
+    records: RunRecords, offers: list[events.HandoffStarted], start_us: int, end_us: int
 ) -> bool:
-    faults, pass_end_us = records.faults, term.pass_end_us
-    # A silent replica or successor is replaced within W, so an older loss is no excuse.
-    since_us = pass_end_us - records.pass_window_us
-    involved = {term.satellite, *(offer.successor for offer in offers)}
-    return (
-        faults.has_crashed(term.satellite, term.time_us + 1, pass_end_us)
-        or any(faults.is_silent(node, since_us, pass_end_us) for node in involved)
-        or any(
-            fault.time_us <= pass_end_us
-            and since_us <= (fault.time_us if fault.kind in ("crash", "pause") else fault.end_us)
-            and faults.list_satellite_victims(fault)
-            for fault in faults.faults
-        )
+    """Return whether a fault hit a satellite involved in the range, or within W before it.
+
+    A silent replica or successor is replaced within W, so an older loss exempts nothing.
+    """
+    faults, since_us = records.faults, start_us - records.pass_window_us
+    parties = {node for offer in offers for node in (offer.satellite, offer.successor)}
+    if has_time_in_range(faults.cold_starts_us, start_us, end_us) or any(
+        faults.is_silent(node, since_us, end_us) for node in parties
+    ):
+        return True
+    for fault in faults.faults:
+        last_us = fault.time_us if fault.kind == "crash" else fault.end_us
+        victims = set(faults.list_satellite_victims(fault))
+        if not victims or fault.time_us > end_us or last_us < since_us:
+            continue
+        first_us = max(fault.time_us, since_us)
+        sides = [victims]
+        if fault.kind == "partition":  # It matters only with involved satellites on both sides.
+            sides.append(set(range(records.names.satellite_count)) - victims)
+        if all(
+            side & parties
+            or any(records.roles.is_involved(node, first_us, end_us) for node in side)
+            for side in sides
+        ):
+            return True
+    return False
+
+
+def _has_link_intervened(records: RunRecords, start_us: int, end_us: int) -> bool:
+    """Return whether crosslinks failed unforeseeably, delayed messages, or were disconnected."""
+    links, contacts = records.scenario.links, records.contacts
+    if (
+        contacts is None
+        or links.contact_failure_fraction
+        or links.contact_early_end_fraction
+        or any(item.tier == "crosslink" and item.late_fraction for item in links.impairments)
+    ):
+        return True
+    crosslinks = contacts.select_overlapping(start_us, end_us).select_crosslinks(
+        records.names.satellite_count
     )
+    # Only the end of a contact can disconnect satellites.
+    for time_us in sorted({start_us, *crosslinks.end_us[crosslinks.end_us < end_us].tolist()}):
+        sides = list_components(records, crosslinks, time_us)
+        involved_sides = (
+            any(records.roles.is_involved(node, start_us, end_us) for node in side)
+            for side in sides
+        )
+        if len(sides) > 1 and sum(involved_sides) > 1:
+            return True
+    return False
 
 
-def _find_geometry_excuse(
+def _find_geometry_exemption(
     records: RunRecords, contacts: Contacts, term: events.TermStarted
 ) -> str | None:
     satellite_count = records.names.satellite_count
     crosslinks = contacts.select_crosslinks(satellite_count).select_overlapping(
         min(term.time_us, term.pass_end_us), term.pass_end_us
     )
-    hop_counts = crosslinks.count_hops(term.satellite, term.pass_end_us, range(satellite_count))
+    hop_counts = count_hops(
+        crosslinks.list_neighbors(term.pass_end_us, range(satellite_count)), term.satellite
+    )
     if len(hop_counts) < satellite_count:
         return "the crosslinks did not connect all satellites"
     record_us = compute_transmission_us(

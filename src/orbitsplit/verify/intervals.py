@@ -1,11 +1,13 @@
 """Sets of times, as sorted lists of instants or of half-open intervals."""
 
 import bisect
-import itertools
 from collections.abc import Iterable
 from operator import itemgetter
 
+import numpy as np
+
 from orbitsplit.units import NEVER_US
+from orbitsplit.verify.links import IntArray
 
 Interval = tuple[int, int]
 
@@ -38,17 +40,36 @@ def find_time_outside(intervals: list[Interval], time_us: int) -> int:
     return intervals[index][1] if is_inside else time_us
 
 
-def intersect_majority(interval_sets: list[list[Interval]]) -> list[Interval]:
-    """Return the times that are in at least half of the sets."""
-    edges = sorted(
-        edge
-        for intervals in interval_sets
-        for start_us, end_us in intervals
-        for edge in ((start_us, 1), (end_us, -1))
+def measure_overlap_us(intervals: list[Interval], start_us: int, end_us: int) -> int:
+    """Return how much of the range is in the disjoint `intervals`."""
+    return sum(
+        max(0, min(last_us, end_us) - max(first_us, start_us)) for first_us, last_us in intervals
     )
-    majority, count = [], 0
-    for (time_us, change), (next_us, _) in itertools.pairwise(edges):
-        count += change
-        if 2 * count >= len(interval_sets) and next_us > time_us:
-            majority.append((time_us, next_us))
-    return merge_intervals(majority)
+
+
+def add_running_time(stopped: list[Interval], time_us: int, duration_us: int) -> int:
+    """Return when a clock that stops in the merged intervals has run `duration_us` more."""
+    for first_us, last_us in stopped[bisect.bisect_right(stopped, time_us, key=itemgetter(1)) :]:
+        if time_us + duration_us < first_us:
+            break
+        duration_us -= max(first_us - time_us, 0)
+        time_us = last_us
+    return time_us + duration_us
+
+
+def intersect_majority(
+    owners: IntArray, starts_us: IntArray, ends_us: IntArray, owner_count: int
+) -> list[Interval]:
+    """Return the times at which at least half of the owners are in an interval of their own."""
+    edges_us, changes = np.concatenate((starts_us, ends_us)), np.repeat([1, -1], len(owners))
+    order = np.lexsort((edges_us, np.tile(owners, 2)))  # stable, so starts precede equal ends
+    edges_us, changes = edges_us[order], changes[order]
+    # An owner counts once: from the start of its first open interval to the end of its last.
+    is_outermost = np.cumsum(changes) == (changes > 0)
+    edges_us, changes = edges_us[is_outermost], changes[is_outermost]
+    order = np.argsort(edges_us)
+    edges_us, counts = edges_us[order], np.cumsum(changes[order])
+    indices = np.flatnonzero((2 * counts[:-1] >= owner_count) & (np.diff(edges_us) > 0))
+    return merge_intervals(
+        zip(edges_us[indices].tolist(), edges_us[indices + 1].tolist(), strict=True)
+    )

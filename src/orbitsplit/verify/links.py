@@ -1,6 +1,6 @@
 """`contacts.csv` and the transmission log as arrays."""
 
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass
 from operator import attrgetter
@@ -10,14 +10,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.events import Transmission
 from orbitsplit.records.names import NodeNames
-from orbitsplit.records.run import Run
 from orbitsplit.tables.reader import read_table
 from orbitsplit.units import SECOND_US
 
 IntArray = NDArray[np.int64]
 FloatArray = NDArray[np.float64]
 BoolArray = NDArray[np.bool_]
+Neighbors = dict[int, list[int]]
 
 _CONTACT_COLUMNS = {
     "source": str,
@@ -36,6 +37,7 @@ class Transmissions:
     end_us: IntArray
     byte_count: FloatArray
     is_handoff: BoolArray
+    is_round_traffic: BoolArray  # anything but control messages and archive copies
 
 
 @dataclass(frozen=True)
@@ -62,38 +64,43 @@ class Contacts:
         """Return the contacts that are open at any time in the closed range."""
         return self.select_rows((self.start_us <= end_us) & (start_us < self.end_us))
 
-    def count_hops(self, origin: int, time_us: int, satellites: Collection[int]) -> dict[int, int]:
-        """Return the hops from `origin` to each of `satellites` that it reaches through them."""
+    def list_neighbors(self, time_us: int, nodes: Collection[int]) -> Neighbors:
+        """Return, by source, the destinations of the links among `nodes` that are open."""
         contacts = self.select_overlapping(time_us, time_us)
-        neighbors = defaultdict(list)
+        neighbors: Neighbors = {node: [] for node in nodes}
         for source, destination in zip(
             contacts.source.tolist(), contacts.destination.tolist(), strict=True
         ):
-            if destination in satellites:
+            if source in neighbors and destination in neighbors:
                 neighbors[source].append(destination)
-        hop_counts, queue = {origin: 0}, deque([origin])
-        while queue:
-            node = queue.popleft()
-            for neighbor in neighbors[node]:
-                if neighbor not in hop_counts:
-                    hop_counts[neighbor] = hop_counts[node] + 1
-                    queue.append(neighbor)
-        return hop_counts
+        return neighbors
 
 
-def load_transmissions(run: Run) -> Transmissions:
-    rows = list(run.read_transmissions())
+def count_hops(neighbors: Neighbors, origin: int) -> dict[int, int]:
+    """Return the hops from `origin` to each node that it reaches."""
+    hop_counts, queue = {origin: 0}, deque([origin])
+    while queue:
+        node = queue.popleft()
+        for neighbor in neighbors[node]:
+            if neighbor not in hop_counts:
+                hop_counts[neighbor] = hop_counts[node] + 1
+                queue.append(neighbor)
+    return hop_counts
 
+
+def collect_transmissions(rows: list[Transmission]) -> Transmissions:
     def collect_integers(field: str) -> IntArray:
         return np.fromiter(map(attrgetter(field), rows), np.int64, len(rows))
 
+    kinds = np.array(list(map(attrgetter("kind"), rows)), np.object_)
     return Transmissions(
         source=collect_integers("source_node"),
         destination=collect_integers("destination_node"),
         start_us=collect_integers("time_us"),
         end_us=collect_integers("end_us"),
         byte_count=np.fromiter(map(attrgetter("byte_count"), rows), np.float64, len(rows)),
-        is_handoff=np.fromiter((row.kind == "handoff" for row in rows), np.bool_, len(rows)),
+        is_handoff=kinds == "handoff",
+        is_round_traffic=(kinds != "control") & (kinds != "archive"),
     )
 
 

@@ -2,11 +2,13 @@
 
 from collections.abc import Iterable
 
-from orbitsplit.records.events import RelayAdopted
+from orbitsplit.records.events import ReaderAdopted, RelayAdopted, SensorAdopted
+
+Adoption = RelayAdopted | SensorAdopted | ReaderAdopted
 
 
-def list_commit_times(adoptions: Iterable[RelayAdopted]) -> list[tuple[int, int]]:
-    """Return (time_us, version) for each time that a relay received a version newer than all."""
+def list_commit_times(adoptions: Iterable[Adoption]) -> list[tuple[int, int]]:
+    """Return (time_us, version) for each time that a client saw a version newer than all."""
     commits, latest_version = [], 0
     for time_us, version in sorted((row.time_us, row.version) for row in adoptions):
         if version > latest_version:

@@ -43,6 +43,7 @@ def check_merges(records: RunRecords, check: Check) -> None:
     )
     if open_count:
         check.notes.append(f"{open_count:,} acknowledged for a version that is not stored yet")
+    check.applies = bool(acknowledged_count or versions_by_id)
     check.measures.update(
         acknowledged_count=acknowledged_count,
         merged_count=len(versions_by_id),
@@ -78,24 +79,29 @@ def _audit_versions(
 
 
 def _check_duplicate_work(records: RunRecords, check: Check) -> None:
-    """Require that each merged id has its own training, so that no work is merged under two."""
-    trainings = {
-        (row.relay, row.base_version, row.clip_count)
-        for row in records.get_rows(events.TrainingFinished)
+    """Require that each merged id has its own training, so that no work is merged under two.
+
+    Equal payloads alone show nothing, because separate trainings can round to the same bytes.
+    """
+    finish_times_us = {
+        (row.relay, row.base_version, row.clip_count): row.time_us
+        for row in reversed(records.get_rows(events.TrainingFinished))
     }
     first_ids: dict[tuple[int, bytes], str] = {}
-    for key in records.merged_versions:
-        if (sent := records.sent_contributions.get(key)) is None:
+    for entry in (
+        item for manifest in records.manifests.values() for item in manifest.contributions
+    ):
+        if (sent := records.find_sent_row(entry)) is None:
             continue  # `_check_entries` reports this.
-        if (sent.relay, sent.base_version, sent.clip_count) not in trainings:
+        first_id = first_ids.setdefault((sent.relay, sent.payload_digest), entry.id)
+        finish_us = finish_times_us.get((sent.relay, sent.base_version, sent.clip_count))
+        if finish_us is None or finish_us > sent.time_us:
+            copy = "" if first_id == entry.id else f" with the same payload as {first_id}"
             check.add_finding(
-                f"{key[0]} is merged, but its relay finished no training from base_version "
-                f"{sent.base_version} with clip_count {sent.clip_count}",
+                f"{entry.id} is merged{copy}, but its relay finished no training from base_version "
+                f"{sent.base_version} with clip_count {sent.clip_count} before it sent it",
                 records.has_work_gap(sent.relay, sent.base_version, sent.time_us - 1),
             )
-        first_id = first_ids.setdefault((sent.relay, sent.payload_digest), key[0])
-        if first_id != key[0] and any(sent.checksums):  # Separate trainings can both yield zeros.
-            check.add_violation(f"{key[0]} is merged with the same payload as {first_id}")
 
 
 def _check_entries(
@@ -118,7 +124,7 @@ def _check_entries(
                 f"{subject} has staleness {version - 1 - entry.base_version}, "
                 f"outside 0 to round.max_staleness_versions = {max_staleness}"
             )
-        sent = records.sent_contributions.get((entry.id, entry.payload_digest))
+        sent = records.find_sent_row(entry)
         if sent is None:
             check.add_finding(
                 f"{subject} was never sent with digest {entry.payload_digest}",

@@ -1,12 +1,14 @@
 """P5: every contribution ends in exactly one outcome, and its reason is true.
 
 A relay that restarts cannot know what it has already logged. So after a crash it may repeat an
-outcome, learn `superseded` for finished work, or learn the real outcome of work logged as lost.
+outcome, or learn the real outcome of work logged as lost, but never learn a different one.
 """
 
 import bisect
 import itertools
 from collections import Counter, defaultdict
+
+from msgspec.structs import astuple
 
 from orbitsplit.records import events
 from orbitsplit.records.names import format_contribution_id
@@ -59,6 +61,7 @@ def check_outcomes(records: RunRecords, check: Check) -> None:
         + "".join(f", {count:,} {name}" for name, count in sorted(counts.items()))
     )
     check.measures.update(contribution_counts=dict(counts), refusal_counts=dict(refusal_counts))
+    check.applies = bool(counts)
     check_step_outcomes(records, check)
 
 
@@ -108,10 +111,23 @@ def _check_sequence(
         is_sent = sent is not None and sent.time_us <= row.time_us
         if not is_sent and not isinstance(row, events.ContributionLost):
             check.add_violation(f"{key[0]} was {_describe_outcome(row)}, but had not been sent")
+    # Work that was lost before any aggregator decided on it can return with a rolled-back disk.
+    undecided_types: tuple[type, ...] = (
+        (events.ContributionLost, events.ContributionSuperseded)
+        if events.ContributionLost in row_types
+        else ()
+    )
     for first, second in itertools.pairwise(rows):
         if not records.faults.has_crashed(node, first.time_us, second.time_us):
             check.add_violation(
                 f"{key[0]} has two outcomes without a crash of its relay between them: "
+                f"{_describe_outcome(first)} and {_describe_outcome(second)}"
+            )
+        elif not isinstance(first, undecided_types) and (
+            astuple(first)[1:] != astuple(second)[1:] or type(first) is not type(second)
+        ):
+            check.add_violation(
+                f"{key[0]} has two different outcomes: "
                 f"{_describe_outcome(first)} and {_describe_outcome(second)}"
             )
     version = records.merged_versions.get(key)
@@ -120,11 +136,8 @@ def _check_sequence(
             check.add_violation(f"{key[0]} was refused, but is merged in version {version}")
         elif events.ContributionAcknowledged in row_types:
             check.add_violation(f"{key[0]} was both acknowledged and refused")
-    elif version is not None and row_types == {events.ContributionSuperseded}:
-        check.add_finding(
-            f"{key[0]} was only superseded, but is merged in version {version}",
-            records.has_work_gap(rows[0].relay, rows[0].base_version, rows[0].time_us - 1),
-        )
+    elif version is not None and events.ContributionSuperseded in row_types:
+        check.add_violation(f"{key[0]} was superseded, but is merged in version {version}")
 
 
 class _ReasonChecker:

@@ -1,91 +1,192 @@
-"""P4: some relay first receives a new version in every eligible interval of 3W.
+"""P4: commits in every eligible interval, rounds that close, and versions that are delivered.
 
-A gap is the time between two such receptions. Its eligible part runs from the first start of an
-eligible, unexcused interval to the gap's end, so the promise is that no such part exceeds 3W.
+Each rule is a deadline. It is first computed without exemptions, which is cheap and suffices
+unless it was missed.
 """
 
+import bisect
 import itertools
 import statistics
+from collections.abc import Callable
+from functools import partial
+from operator import itemgetter
 
 import numpy as np
 
-from orbitsplit.units import to_microseconds, to_seconds
-from orbitsplit.verify.eligibility import Eligibility
-from orbitsplit.verify.exemptions import list_excused_periods, sample_partitions
-from orbitsplit.verify.intervals import Interval, merge_intervals
+from orbitsplit.records import events
+from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
+from orbitsplit.verify.deadlines import Deadline, Deadlines
+from orbitsplit.verify.intervals import merge_intervals
 from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.measures import list_commit_times
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
+RULES = (1, 2, 3, 4)
 _MIN_PASS_COUNT = 30  # Each is below the median with probability 1/2.
 
 
 def check_progress(records: RunRecords, check: Check) -> None:
-    _check_uploads(records, check)
-    contacts = records.contacts
-    if contacts is None:
-        report_missing_contacts(records, check, "commit gaps")
-        return
-    _check_pass_window(records, check, contacts)
-    limit_us, stop_us = 3 * records.pass_window_us, records.stop_us
-    commit_times_us, excuses = records.commit_times_us, list_excused_periods(records)
-    eligibility = Eligibility(records, contacts)
-
-    def find_start_us(start_us: int, end_us: int, periods: list[Interval]) -> int | None:
-        starts = merge_intervals((first - limit_us, last + 1) for first, last in periods)
-        return eligibility.find_first_start_us(start_us, end_us, starts)
-
-    def is_late(start_us: int | None, end_us: int) -> bool:
-        return start_us is not None and end_us - start_us > limit_us
-
-    gaps = list(itertools.pairwise([0, *commit_times_us, stop_us]))
-    eligible_gaps_us, excused_count, ineligible_count = [], 0, 0
-    for previous_us, end_us in gaps:
-        start_us = find_start_us(previous_us, end_us, excuses)
-        if is_late(start_us, end_us):
-            partitions = list(sample_partitions(records, contacts, previous_us, end_us))
-            start_us = find_start_us(previous_us, end_us, excuses + partitions)
-        if start_us is not None and is_late(start_us, end_us):
-            message = (
-                f"no relay received a new version from {format_time(previous_us)} to "
-                f"{format_time(end_us)}, although the interval of 3W = {format_time(limit_us)} "
-                f"from {format_time(start_us)} was eligible"
-            )
-            # Only the part of the gap outside the unsynced periods is known to hold no reception.
-            periods = excuses + partitions + records.interruptions.periods
-            start_us = find_start_us(previous_us, end_us, periods)
-            check.add_finding(message, not is_late(start_us, end_us))
-        elif is_late(find_start_us(previous_us, end_us, []), end_us):
-            excused_count += 1
-        elif is_late(previous_us, end_us):
-            ineligible_count += 1
-        if start_us is not None:
-            eligible_gaps_us.append(end_us - start_us)
-
-    median_s = worst_s = None
-    if eligible_gaps_us:
-        median_s = to_seconds(statistics.median(eligible_gaps_us))
-        worst_s = to_seconds(max(eligible_gaps_us))
-        check.notes.append(
-            f"{len(eligible_gaps_us)} eligible gaps: median {median_s:.0f} s, "
-            f"worst {worst_s:.0f} s, limit {to_seconds(limit_us):.0f} s"
-        )
+    if contacts := records.contacts:
+        _check_pass_window(records, check, contacts)
+        rules = _RuleChecker(records, contacts, check)
+        rules.check_commit_gaps()
+        rules.check_open_rounds()
+        rules.check_deliveries()
+        rules.report_results()
     else:
-        check.notes.append("no interval was eligible")
-    if excused_count:
-        check.notes.append(
-            f"{excused_count} longer gaps are excused by a partition, a third loss or a resume"
+        report_missing_contacts(records, check, "commit gaps")
+    _check_uploads(records, check)
+
+
+class _RuleChecker:
+    def __init__(self, records: RunRecords, contacts: Contacts, check: Check) -> None:
+        self._records = records
+        self._check = check
+        self._create_deadlines = partial(Deadlines, records, contacts)
+        self._unexempted = self._create_deadlines(None)
+        self._applied_rules: set[int] = set()
+        self._violated_rules: set[int] = set()
+        self._exempt_count = 0
+
+    def check_commit_gaps(self) -> None:
+        """Rules 1 and 2. The eligible part of a gap starts with its first eligible interval."""
+        records, check = self._records, self._check
+        limit_us, stop_us = 3 * records.pass_window_us, records.stop_us
+        times_us = sorted({time for time in records.commit_times_us.values() if time < stop_us})
+        gaps = list(itertools.pairwise([*times_us, stop_us]))
+        eligible_gaps_us, ineligible_count = [], 0
+        for start_us, end_us in gaps:
+            deadline = self._judge_deadline(
+                partial(Deadlines.find_commit_deadline, start_us=start_us, end_us=end_us),
+                start_us,
+                end_us,
+                f"no version was committed from {format_time(start_us)} to {format_time(end_us)}",
+            )
+            if deadline:
+                eligible_gaps_us.append(max(end_us - deadline.time_us + limit_us, 0))
+            ineligible_count += end_us - start_us > limit_us and (
+                deadline is None or deadline.time_us >= end_us
+            )
+        if self._unexempted.has_continuous_coverage(stop_us):
+            self._applied_rules.add(1)
+        if 1 in self._applied_rules:  # Such an interval meets the conditions of rule 2 as well.
+            self._applied_rules.add(2)
+        median_s = worst_s = None
+        if eligible_gaps_us:
+            median_s = to_seconds(statistics.median(eligible_gaps_us))
+            worst_s = to_seconds(max(eligible_gaps_us))
+            check.notes.append(
+                f"{len(eligible_gaps_us)} eligible gaps: median {median_s:.0f} s, "
+                f"worst {worst_s:.0f} s, limit {to_seconds(limit_us):.0f} s"
+            )
+        else:
+            check.notes.append("no interval was eligible")
+        exempt_count = self._exempt_count
+        if ineligible_count := ineligible_count - exempt_count:
+            check.notes.append(f"{ineligible_count} longer gaps held no eligible interval")
+        check.measures.update(
+            limit_s=to_seconds(limit_us),
+            median_eligible_gap_s=median_s,
+            max_eligible_gap_s=worst_s,
+            max_gap_s=to_seconds(max((end - start for start, end in gaps), default=0)),
+            exempt_gap_count=exempt_count,
+            ineligible_gap_count=ineligible_count,
         )
-    if ineligible_count:
-        check.notes.append(f"{ineligible_count} longer gaps held no eligible interval")
-    check.measures.update(
-        limit_s=to_seconds(limit_us),
-        median_eligible_gap_s=median_s,
-        max_eligible_gap_s=worst_s,
-        max_gap_s=to_seconds(max(end_us - start_us for start_us, end_us in gaps)),
-        excused_gap_count=excused_count,
-        ineligible_gap_count=ineligible_count,
-    )
+
+    def check_open_rounds(self) -> None:
+        """Rule 3."""
+        records, commit_times_us = self._records, self._records.commit_times_us
+        rows = records.get_rows(events.ContributionAcknowledged)
+        first_times_us: dict[int, int] = {}
+        for row in rows:
+            first_times_us[row.version] = min(
+                row.time_us, first_times_us.get(row.version, NEVER_US)
+            )
+        for version, acknowledged_us in sorted(first_times_us.items()):
+            previous_us = commit_times_us.get(version - 1)
+            if previous_us is None:
+                continue  # Either P1 or P2 reports this, or the job is live.
+            end_us = commit_times_us.get(version, records.end_us)
+            self._judge_deadline(
+                partial(
+                    Deadlines.find_round_deadline,
+                    previous_us=previous_us,
+                    acknowledged_us=acknowledged_us,
+                ),
+                previous_us,
+                end_us,
+                f"version {version} was not committed before {format_time(end_us)}",
+            )
+
+    def check_deliveries(self) -> None:
+        """Rule 4."""
+        records = self._records
+        receptions = list_commit_times(records.get_rows(events.RelayAdopted))
+        for version, commit_us in records.commit_times_us.items():
+            if version == 0:
+                continue
+            index = bisect.bisect_left(receptions, version, key=itemgetter(1))
+            is_delivered = index < len(receptions)
+            end_us = receptions[index][0] if is_delivered else records.end_us
+            if is_delivered:
+                self._applied_rules.add(4)
+            if end_us - commit_us > records.pass_window_us:
+                self._judge_deadline(
+                    partial(Deadlines.find_delivery_deadline, commit_us=commit_us, end_us=end_us),
+                    commit_us,
+                    end_us,
+                    f"no relay had version {version} or a later one before {format_time(end_us)}",
+                )
+
+    def report_results(self) -> None:
+        check, idle_rules = self._check, sorted(set(RULES) - self._applied_rules)
+        if exempt_count := self._exempt_count:
+            check.notes.append(
+                f"{exempt_count} delays are exempt because of a partition, a third loss or a resume"
+            )
+        if idle_rules:
+            check.notes.append(f"rules that never applied: {', '.join(map(str, idle_rules))}")
+        check.applies = bool(self._applied_rules)
+        results = {rule: "not_applicable" if rule in idle_rules else "kept" for rule in RULES}
+        results |= dict.fromkeys(self._violated_rules, "violated")
+        check.measures["rule_results"] = {str(rule): result for rule, result in results.items()}
+
+    def _judge_deadline(
+        self,
+        find_deadline: Callable[[Deadlines], Deadline | None],
+        start_us: int,
+        end_us: int,
+        message: str,
+    ) -> Deadline | None:
+        """Judge a wait from `start_us` to `end_us`. Return its deadline, if it has one."""
+
+        def is_missed(deadline: Deadline | None) -> bool:
+            return deadline is not None and deadline.time_us < end_us
+
+        deadline = find_deadline(self._unexempted)
+        if deadline is None:
+            return None
+        self._applied_rules.add(deadline.rule)
+        if not is_missed(deadline):
+            return deadline
+        deadline = find_deadline(self._create_deadlines((start_us, end_us)))
+        if deadline is None or not is_missed(deadline):
+            self._exempt_count += 1
+            return deadline
+        # Only the part of the wait outside the unsynced periods is known to lack the row.
+        log_gaps = self._records.interruptions.periods
+        has_log_gap = bool(log_gaps) and not is_missed(
+            find_deadline(self._create_deadlines((start_us, end_us), log_gaps))
+        )
+        self._check.add_finding(
+            f"rule {deadline.rule}: {message}; the deadline was {format_time(deadline.time_us)}, "
+            f"because {deadline.reason}",
+            has_log_gap,
+        )
+        if not has_log_gap:
+            self._violated_rules.add(deadline.rule)
+        return deadline
 
 
 def report_missing_contacts(records: RunRecords, check: Check, subject: str) -> None:

@@ -8,10 +8,11 @@ import hashlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import cached_property
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from typing import Any, TypeVar
 
 import msgspec
+import numpy as np
 
 from orbitsplit.errors import InputError
 from orbitsplit.records import events
@@ -21,10 +22,11 @@ from orbitsplit.records.watermark import read_watermark
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.migration import apply_format_1_defaults
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
-from orbitsplit.verify.faults import FaultTimeline
+from orbitsplit.verify.faults import FaultTimeline, Loss
 from orbitsplit.verify.interruptions import Interruptions
-from orbitsplit.verify.links import Contacts, Transmissions, load_contacts, load_transmissions
-from orbitsplit.verify.measures import list_commit_times
+from orbitsplit.verify.links import Contacts, Transmissions, collect_transmissions, load_contacts
+from orbitsplit.verify.measures import Adoption, list_commit_times
+from orbitsplit.verify.roles import Roles
 from orbitsplit.verify.verdict import RunState
 
 RowType = TypeVar("RowType", bound=events.Row)
@@ -90,7 +92,14 @@ class RunRecords:
         self.manifests: dict[int, Manifest] = {}
         self.manifest_errors: list[str] = []
         self._read_manifests()
-        self.transmissions: Transmissions = load_transmissions(run)
+        link_rows = list(run.read_link_rows())
+        self.transmissions: Transmissions = collect_transmissions(
+            [row for row in link_rows if isinstance(row, events.Transmission)]
+        )
+        self.disk_rows = sorted(
+            (row for row in link_rows if isinstance(row, events.DiskChanged | events.DiskListed)),
+            key=attrgetter("time_us"),
+        )
         self._rows: defaultdict[type, list[Any]] = defaultdict(list)
         for row in run.read_history():
             self._rows[type(row)].append(row)
@@ -111,6 +120,9 @@ class RunRecords:
         # Cells run ahead of the global clock, so their rows do not show how far it has advanced.
         self.end_us = max([int(self.transmissions.start_us.max(initial=0)), *self._close_times_us])
         stops = self.get_rows(events.TrainingStopped)
+        if self.state != "unfinished":
+            last_rows = stops[-1:] + self.get_rows(events.ReaderAdopted)[-1:]
+            self.end_us = max([self.end_us, *(row.time_us for row in last_rows)])
         self.stop_us = stops[-1].time_us if stops else self.end_us
 
     def get_rows(self, row_type: type[RowType]) -> list[RowType]:
@@ -126,10 +138,54 @@ class RunRecords:
         return load_contacts(path, self.names) if path.exists() and not is_partial else None
 
     @cached_property
-    def commit_times_us(self) -> list[int]:
-        """The times, before training stopped, at which a relay first received a new version."""
-        commits = list_commit_times(self.get_rows(events.RelayAdopted))
-        return [time_us for time_us, _ in commits if time_us < self.stop_us]
+    def crosslink_kbit_s(self) -> float:
+        """The median rate of the real crosslinks. A contact plan can override the scenario's."""
+        contacts, satellite_count = self.contacts, self.names.satellite_count
+        rates = contacts.select_crosslinks(satellite_count).kbit_s if contacts else np.empty(0)
+        rates = rates[rates > 0]
+        return float(np.median(rates)) if len(rates) else self.scenario.links.crosslink_kbit_s
+
+    @cached_property
+    def roles(self) -> Roles:
+        contacts = self.contacts
+        return Roles(
+            self.get_rows(events.TermStarted),
+            self.get_rows(events.ReplicasChanged),
+            self.transmissions,
+            contacts and contacts.select_rows(contacts.destination >= self.names.satellite_count),
+            self.pass_window_us,
+        )
+
+    @cached_property
+    def involved_losses(self) -> list[Loss]:
+        """The losses of satellites that were involved then, or within the W/2 of recovery."""
+        return [
+            loss
+            for loss in self.faults.list_losses()
+            if self.roles.is_involved(
+                loss.satellite, loss.time_us, loss.time_us + self.pass_window_us // 2
+            )
+        ]
+
+    @cached_property
+    def commit_times_us(self) -> dict[int, int]:
+        """By version, when any client first saw it or a later one. Version 0 has time 0."""
+        # A sensor sees only what its relay has adopted.
+        rows: list[Adoption] = [
+            *self.get_rows(events.ReaderAdopted),
+            *self.get_rows(events.RelayAdopted),
+        ]
+        sightings = list_commit_times(rows)
+        times_us = {0: 0}
+        for version in sorted({*self.manifests, *(number for _, number in sightings)} - {0}):
+            index = bisect.bisect_left(sightings, version, key=itemgetter(1))
+            # The reader saves a version before it logs that, so a kill can remove its row.
+            times_us[version] = (
+                sightings[index][0]
+                if index < len(sightings)
+                else max(to_microseconds(self.manifests[version].time_s), *times_us.values())
+            )
+        return times_us
 
     @cached_property
     def training_starts_us(self) -> dict[tuple[int, int], int]:
@@ -142,6 +198,23 @@ class RunRecords:
         """The first `contribution_sent` row of each payload."""
         rows = self.get_rows(events.ContributionSent)
         return {get_payload_key(row): row for row in reversed(rows)}
+
+    def find_sent_row(self, entry: ManifestEntry) -> events.ContributionSent | None:
+        """Return the first row that sent `entry`, or else the first that sent its payload.
+
+        Two trainings from one base, with different clip counts, can give the same payload.
+        """
+        key = (entry.id, entry.payload_digest)
+        first = self.sent_contributions.get(key)
+        if first is None or first.clip_count == entry.clip_count:
+            return first
+        rows = self.get_rows(events.ContributionSent)
+        matches = (
+            row
+            for row in rows
+            if row.clip_count == entry.clip_count and get_payload_key(row) == key
+        )
+        return next(matches, first)
 
     @cached_property
     def merged_versions(self) -> dict[PayloadKey, int]:
@@ -177,6 +250,16 @@ class RunRecords:
         """Return the last version whose round had closed by `time_us`."""
         index = bisect.bisect_right(self._close_times_us, time_us)
         return self._version_numbers[index - 1] if index else 0
+
+    def find_next_close_us(self, time_us: int) -> int:
+        """Return when the first round closed after `time_us`, or NEVER_US."""
+        index = bisect.bisect_right(self._close_times_us, time_us)
+        return self._close_times_us[index] if index < len(self._close_times_us) else NEVER_US
+
+    def find_halt_us(self, cold_start_us: int) -> int:
+        """Return how far the clock had advanced before it jumped ahead to `cold_start_us`."""
+        times_us = self.transmissions.start_us
+        return int(times_us[times_us < cold_start_us].max(initial=0))
 
     def has_work_gap(self, relay: int, base_version: int, end_us: int) -> bool:
         """Return whether `relay` may have lost rows of its work on `base_version` by `end_us`."""

@@ -9,6 +9,13 @@ MAX_PRINTED_VIOLATION_COUNT = 5
 
 # `finished`: training stopped and the fleet drained, so no work may be open.
 RunState = Literal["finished", "failed", "unfinished"]
+Result = Literal["kept", "violated", "partial", "not_applicable"]
+_RESULT_LABELS = {
+    "kept": "ok",
+    "violated": "VIOLATED",
+    "partial": "partial",
+    "not_applicable": "n/a",
+}
 
 
 @dataclass
@@ -18,7 +25,8 @@ class Check:
     `violations` lists the first of the `violation_count` violations. `omissions` says what the
     record did not allow to be judged. `detail` says what was judged, and repeats the omissions.
     `unconfirmed` lists the first of the `unconfirmed_count` findings that would be violations, had
-    the rows that could refute them been synced before the job was interrupted.
+    the rows that could refute them been synced before the job was interrupted. `applies` is
+    false if the job never met the promise's conditions, so that nothing could have violated it.
     """
 
     promise: str
@@ -30,10 +38,17 @@ class Check:
     measures: dict[str, Any] = field(default_factory=dict)
     unconfirmed: list[str] = field(default_factory=list)
     unconfirmed_count: int = 0
+    applies: bool = True
 
     @property
     def passed(self) -> bool:
         return self.violation_count == 0
+
+    @property
+    def result(self) -> Result:
+        if not self.passed:
+            return "violated"
+        return "partial" if self.omissions else "kept" if self.applies else "not_applicable"
 
     @property
     def detail(self) -> str:
@@ -54,12 +69,12 @@ class Check:
             self.unconfirmed.append(message)
 
     def to_dict(self) -> dict[str, Any]:
-        return {**dataclasses.asdict(self), "passed": self.passed, "detail": self.detail}
+        derived = {"passed": self.passed, "result": self.result, "detail": self.detail}
+        return dataclasses.asdict(self) | derived
 
     def format_lines(self) -> list[str]:
-        result = "VIOLATED" if not self.passed else "partial" if self.omissions else "ok"
         printed = self.violations[:MAX_PRINTED_VIOLATION_COUNT]
-        lines = [f"{self.promise} {result:8} {self.title}: {self.detail}"]
+        lines = [f"{self.promise} {_RESULT_LABELS[self.result]:8} {self.title}: {self.detail}"]
         lines += [f"    {message}" for message in printed]
         if self.violation_count > len(printed):
             lines.append(f"    and {self.violation_count - len(printed)} more")
@@ -99,6 +114,8 @@ class Verdict:
             parts.append("the job failed" if self.state == "failed" else "the job has not ended")
         if partial_promises := [check.promise for check in self.checks if check.omissions]:
             parts.append(f"only partly checked: {', '.join(partial_promises)}")
+        if idle := [check.promise for check in self.checks if check.result == "not_applicable"]:
+            parts.append(f"did not apply: {', '.join(idle)}")
         return "; ".join(parts)
 
     def format_text(self) -> str:

@@ -3,10 +3,9 @@
 from collections.abc import Iterable
 
 from orbitsplit.records import events
+from orbitsplit.verify.measures import Adoption
 from orbitsplit.verify.run_records import RunRecords, compute_digest, format_time
 from orbitsplit.verify.verdict import Check
-
-Adoption = events.RelayAdopted | events.SensorAdopted | events.ReaderAdopted
 
 
 def check_versions(records: RunRecords, check: Check) -> None:

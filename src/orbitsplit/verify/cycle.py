@@ -1,0 +1,37 @@
+"""The fixed costs of a relay's cycle in P4, shared by the checker and the forecast of `plan`."""
+
+from dataclasses import dataclass
+
+from orbitsplit.scenario import Scenario
+from orbitsplit.units import compute_transmission_us, round_up, to_microseconds
+
+
+@dataclass(frozen=True)
+class CycleCosts:
+    round_trip_us: int  # between a relay and a satellite, once per transfer
+    goodput_fraction: float  # of a ground link's rate, after the retransmission of lost chunks
+    quorum_write_us: int
+
+
+def compute_cycle_costs(
+    scenario: Scenario, hop_count: int, crosslink_kbit_s: float, update_byte_count: int
+) -> CycleCosts:
+    """A quorum write takes one contribution over `hop_count` crosslinks, and a reply back."""
+    links = scenario.links
+    loss_fraction = max(
+        [links.loss_fraction]
+        + [entry.loss_fraction or 0 for entry in links.impairments if entry.tier == "relay"]
+    )
+    hop_us = _compute_round_trip_us(scenario, "crosslink") + compute_transmission_us(
+        update_byte_count, crosslink_kbit_s
+    )
+    return CycleCosts(
+        _compute_round_trip_us(scenario, "relay"), 1 - loss_fraction, hop_count * hop_us
+    )
+
+
+def _compute_round_trip_us(scenario: Scenario, tier: str) -> int:
+    """A message arrives at the first slot boundary after its latency."""
+    links = scenario.links
+    latency_s = max((item.latency_s for item in links.impairments if item.tier == tier), default=0)
+    return 2 * round_up(to_microseconds(latency_s) + 1, links.slot_ms * 1000)

@@ -1,0 +1,250 @@
+"""The deadlines of P4's four rules.
+
+A relay's cycle assumes idle links, and transfers that resume in the next contact. An exemption
+stops the clocks and closes the ground contacts while it lasts, and has no other effect.
+"""
+
+import bisect
+from collections.abc import Sequence
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from orbitsplit.records.events import DEFECTS, ContributionRefused
+from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs
+from orbitsplit.verify.exemptions import Exemptions, find_exemptions
+from orbitsplit.verify.faults import is_disconnecting
+from orbitsplit.verify.ground_links import GroundLinks, RateLimit
+from orbitsplit.verify.intervals import (
+    Interval,
+    add_running_time,
+    find_time_inside,
+    find_time_outside,
+    intersect_majority,
+    measure_overlap_us,
+    merge_intervals,
+)
+from orbitsplit.verify.links import Contacts, count_hops
+from orbitsplit.verify.run_records import RunRecords, format_time
+
+# Where a relay's cycle misses 3W by very little, the search advances by at least W / this.
+_MAX_STEPS_PER_PASS_WINDOW = 256
+
+
+class Deadline(NamedTuple):
+    rule: int
+    time_us: int
+    reason: str
+
+
+class Deadlines:
+    """The deadlines under the exemptions of `exempt_range`, if any, and `log_gaps`."""
+
+    def __init__(
+        self,
+        records: RunRecords,
+        contacts: Contacts,
+        exempt_range: Interval | None,
+        log_gaps: Sequence[Interval] = (),
+    ) -> None:
+        self._records = records
+        self._contacts = contacts
+        self._window_us = records.pass_window_us
+        self._min_step_us = max(1, self._window_us // _MAX_STEPS_PER_PASS_WINDOW)
+        exemptions = (
+            find_exemptions(records, contacts, *exempt_range)
+            if exempt_range
+            else Exemptions([], [])
+        )
+        self._stopped = merge_intervals([*exemptions.periods, *log_gaps])
+        self._partitions = exemptions.partitions
+
+    def find_commit_deadline(self, start_us: int, end_us: int) -> Deadline | None:
+        """Rules 1 and 2: the end of the first eligible interval that starts in the range."""
+        time_us = start_us
+        while time_us < end_us:
+            next_us = find_time_inside(self._links.covered_starts, time_us)
+            if next_us == time_us:
+                next_us = self._bound_eligible_start_us(time_us)
+            if next_us == time_us:
+                is_continuous = find_time_inside(self._continuous_starts, time_us) == time_us
+                return Deadline(
+                    1 if is_continuous else 2,
+                    self._add_time(time_us, 3 * self._window_us),
+                    f"the interval of 3W from {format_time(time_us)} was eligible",
+                )
+            time_us = next_us
+        return None
+
+    def has_continuous_coverage(self, end_us: int) -> bool:
+        """Return whether an interval that starts before `end_us` meets rule 1's conditions."""
+        return any(
+            (deadline := self.find_commit_deadline(first_us, min(last_us, end_us))) is not None
+            and deadline.rule == 1
+            for first_us, last_us in self._continuous_starts
+        )
+
+    def find_round_deadline(self, previous_us: int, acknowledged_us: int) -> Deadline:
+        """Rule 3, given the previous commit and the round's first acknowledgement."""
+        return Deadline(
+            3,
+            max(
+                self._add_time(previous_us, 3 * self._window_us),
+                self._add_time(acknowledged_us, self._window_us),
+            ),
+            f"the previous commit was at {format_time(previous_us)} and the round's first "
+            f"acknowledgement at {format_time(acknowledged_us)}",
+        )
+
+    def find_delivery_deadline(self, commit_us: int, end_us: int) -> Deadline | None:
+        """Rule 4, if half of the relays could have fetched the version before `end_us`."""
+        window_us, loss_count = self._window_us, 0
+        # The clock also stops for a fault that leaves fewer than half of the relays for over W.
+        stopped = merge_intervals(
+            self._stopped + [item for item in self._relay_outages if item[1] - item[0] > window_us]
+        )
+        while True:  # A later deadline can include more losses.
+            start_us = commit_us + loss_count * window_us // 2
+            ends_us = sorted(
+                self._links.get_links(relay)[0].find_transfer_end_us(
+                    start_us, self._records.facts.version_byte_count
+                )
+                for relay in range(self._records.names.relay_count)
+            )
+            fetched_us = ends_us[(len(ends_us) - 1) // 2]
+            if fetched_us >= end_us:
+                return None
+            deadline_us = add_running_time(stopped, fetched_us, window_us)
+            previous_count, loss_count = loss_count, len(self._list_losses(commit_us, deadline_us))
+            if loss_count <= previous_count:
+                reason = f"half of the relays could have fetched it by {format_time(fetched_us)}"
+                return Deadline(4, deadline_us, reason)
+
+    def _add_time(self, time_us: int, duration_us: int) -> int:
+        return add_running_time(self._stopped, time_us, duration_us)
+
+    def _list_losses(self, start_us: int, end_us: int) -> list[int]:
+        """Return the times of the losses whose allowance of W/2 overlaps the range."""
+        times_us = self._loss_times_us
+        first = bisect.bisect_right(times_us, start_us - self._window_us // 2)
+        return times_us[first : bisect.bisect_right(times_us, end_us)]
+
+    def _bound_eligible_start_us(self, time_us: int) -> int:
+        """Return `time_us` if the interval from then is eligible, else the next candidate."""
+        window_us = self._window_us
+        end_us = self._add_time(time_us, 3 * window_us)
+        excess_us = measure_overlap_us(self._relay_outages, time_us, end_us) - window_us
+        if excess_us > 0:
+            return time_us + max(min(excess_us, window_us), self._min_step_us)
+        losses_us = self._list_losses(time_us, end_us)
+        allowance_us = self._costs.quorum_write_us + len(losses_us) * window_us // 2
+        continuous_us = find_time_inside(self._continuous_starts, time_us)
+        bound_us = losses_us[0] + window_us // 2 if losses_us else NEVER_US
+        for relay, diverged_periods in enumerate(self._diverged_periods):
+            contact_us = find_time_inside(self._links.list_contact_starts(relay), time_us)
+            relay_bound_us = find_time_outside(diverged_periods, min(contact_us, continuous_us))
+            if relay_bound_us == time_us:
+                cycle_end_us = self._add_time(
+                    self._find_upload_end_us(relay, time_us), allowance_us
+                )
+                if cycle_end_us <= end_us:
+                    return time_us
+                # The cycle's end never falls as its start rises, so earlier starts cannot fit.
+                stopped_us = measure_overlap_us(self._stopped, end_us, cycle_end_us)
+                relay_bound_us += max(cycle_end_us - end_us - stopped_us, self._min_step_us)
+            bound_us = min(bound_us, relay_bound_us)
+        return bound_us
+
+    def _find_upload_end_us(self, relay: int, time_us: int) -> int:
+        facts, faults = self._records.facts, self._records.faults
+        training_us = to_microseconds(facts.training_duration_s)
+        downlink, uplink = self._links.get_links(relay)
+        time_us = downlink.find_transfer_end_us(time_us, facts.version_byte_count)
+        interruptions = [
+            (fault.time_us, fault.end_us)
+            for fault in faults.list_node_faults(facts.satellite_count + relay)
+            if fault.kind in ("crash", "pause")
+        ]
+        for first_us, last_us in sorted(interruptions + self._sensor_outages):
+            if first_us < time_us + training_us and time_us < last_us:
+                time_us = last_us
+        return uplink.find_transfer_end_us(time_us + training_us, facts.update_byte_count)
+
+    @cached_property
+    def _costs(self) -> CycleCosts:
+        records = self._records
+        satellite_count = records.names.satellite_count
+        crosslinks = self._contacts.select_crosslinks(satellite_count)
+        neighbors = crosslinks.list_neighbors(0, range(satellite_count))
+        origin = max(neighbors, key=lambda satellite: len(neighbors[satellite]))
+        return compute_cycle_costs(
+            records.scenario,
+            max(1, *count_hops(neighbors, origin).values()),
+            records.crosslink_kbit_s,
+            records.facts.update_byte_count,
+        )
+
+    @cached_property
+    def _links(self) -> GroundLinks:
+        satellites = range(self._records.names.satellite_count)
+        closures = [RateLimit(*period, satellites, 0.0) for period in self._stopped]
+        return GroundLinks(self._records, self._contacts, self._costs, closures + self._partitions)
+
+    @cached_property
+    def _continuous_starts(self) -> list[Interval]:
+        """The starts of the intervals throughout which half of the relays have contact."""
+        limit_us = 3 * self._window_us
+        return [
+            (first_us, last_us - limit_us + 1)
+            for first_us, last_us in self._links.covered_periods
+            if last_us - first_us >= limit_us
+        ]
+
+    @cached_property
+    def _loss_times_us(self) -> list[int]:
+        return [loss.time_us for loss in self._records.involved_losses]
+
+    @cached_property
+    def _relay_outages(self) -> list[Interval]:
+        """The periods in which faults leave fewer than half of the relays able to use contacts."""
+        names, faults = self._records.names, self._records.faults
+        operable = []  # relay, start_us and end_us
+        for relay in range(names.relay_count):
+            outages = merge_intervals(
+                (fault.time_us, fault.end_us)
+                for fault in faults.list_node_faults(names.satellite_count + relay)
+                if is_disconnecting(fault)
+            )
+            operable += [(relay, *period) for period in _invert_intervals(outages)]
+        relays, starts_us, ends_us = np.array(operable, np.int64).reshape(-1, 3).T
+        return _invert_intervals(intersect_majority(relays, starts_us, ends_us, names.relay_count))
+
+    @cached_property
+    def _sensor_outages(self) -> list[Interval]:
+        """The periods in which no relay can train, because every sensor is silent."""
+        names = self._records.names
+        first_sensor = names.satellite_count + names.relay_count
+        return [
+            (fault.time_us, fault.end_us)
+            for fault in self._records.faults.faults
+            if is_disconnecting(fault)
+            and sum(node >= first_sensor for node in fault.nodes) == names.sensor_count
+        ]
+
+    @cached_property
+    def _diverged_periods(self) -> list[list[Interval]]:
+        """By relay, when the latest version was the base of its defective contribution."""
+        records, times_us = self._records, self._records.commit_times_us
+        periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
+        for row in records.get_rows(ContributionRefused):
+            if row.reason in DEFECTS and row.base_version in times_us:
+                end_us = times_us.get(row.base_version + 1, NEVER_US)
+                periods[row.relay].append((times_us[row.base_version], end_us))
+        return [merge_intervals(relay_periods) for relay_periods in periods]
+
+
+def _invert_intervals(intervals: list[Interval]) -> list[Interval]:
+    edges_us = [0, *(edge_us for interval in intervals for edge_us in interval), NEVER_US]
+    return [pair for pair in zip(edges_us[::2], edges_us[1::2], strict=True) if pair[0] < pair[1]]

@@ -1,0 +1,190 @@
+"""The relays' usable contacts: the real ones, at the rates that the faults left."""
+
+import bisect
+import itertools
+import math
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from operator import itemgetter
+from typing import NamedTuple
+
+import numpy as np
+
+from orbitsplit.units import NEVER_US
+from orbitsplit.verify.cycle import CycleCosts
+from orbitsplit.verify.faults import is_disconnecting
+from orbitsplit.verify.intervals import Interval, intersect_majority, merge_intervals
+from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.run_records import RunRecords
+
+Window = tuple[int, int, float]  # start_us, end_us and kbit_s of a usable part of a contact
+
+
+class RateLimit(NamedTuple):
+    """In the half-open period, the links of `nodes` have `rate_factor` of their rate."""
+
+    start_us: int
+    end_us: int
+    nodes: Sequence[int]
+    rate_factor: float
+
+
+class Link:
+    """One relay's usable contacts in one direction."""
+
+    def __init__(self, windows: list[Window], round_trip_us: int) -> None:
+        self.windows = sorted(windows)
+        self._round_trip_us = round_trip_us
+        self._max_ends_us = list(itertools.accumulate((item[1] for item in self.windows), max))
+
+    def find_transfer_end_us(self, time_us: int, byte_count: float) -> int:
+        """Return when a transfer that may start at `time_us` ends, on the fastest open contact.
+
+        Its round trip takes contact time too. It resumes in the next contact.
+        """
+        index = bisect.bisect_right(self._max_ends_us, time_us)
+        remaining_request_us = self._round_trip_us
+        remaining_millibits = byte_count * 8000  # 1 kbit/s is 1 millibit per microsecond
+        open_windows: list[Window] = []
+        while time_us < NEVER_US:
+            while index < len(self.windows) and self.windows[index][0] <= time_us:
+                open_windows.append(self.windows[index])
+                index += 1
+            open_windows = [window for window in open_windows if window[1] > time_us]
+            next_us = self.windows[index][0] if index < len(self.windows) else NEVER_US
+            if open_windows:
+                _, end_us, kbit_s = max(open_windows, key=itemgetter(2))
+                next_us = min(next_us, end_us)
+                request_us = min(remaining_request_us, next_us - time_us)
+                remaining_request_us -= request_us
+                time_us += request_us
+                if remaining_millibits <= (next_us - time_us) * kbit_s:
+                    return time_us + math.ceil(remaining_millibits / kbit_s)
+                remaining_millibits -= (next_us - time_us) * kbit_s
+            time_us = next_us
+        return NEVER_US
+
+
+class GroundLinks:
+    """`partitions` close the contacts of satellites that cannot reach the replicas' quorum."""
+
+    def __init__(
+        self,
+        records: RunRecords,
+        contacts: Contacts,
+        costs: CycleCosts,
+        partitions: Sequence[RateLimit],
+    ) -> None:
+        self._records = records
+        self._costs = costs
+        self._first_relay = records.names.satellite_count
+        limits = [
+            RateLimit(
+                fault.time_us,
+                fault.end_us,
+                fault.nodes,
+                0.0 if is_disconnecting(fault) else fault.rate_factor,
+            )
+            for fault in records.faults.faults
+            if fault.kind in ("crash", "pause", "link_outage")
+        ]
+        is_ground = np.maximum(contacts.source, contacts.destination) >= self._first_relay
+        usable = _apply_limits(contacts.select_rows(is_ground), [*limits, *partitions])
+        relays = np.maximum(usable.source, usable.destination) - self._first_relay
+        order = np.argsort(relays, kind="stable")
+        self._contacts, self._relays = usable.select_rows(order), relays[order]
+        self._links: dict[int, tuple[Link, Link]] = {}
+        self._contact_starts: dict[int, list[Interval]] = {}
+
+    @cached_property
+    def covered_periods(self) -> list[Interval]:
+        """The times at which at least half of the relays can reach a live satellite."""
+        return self._intersect_contacts(0)
+
+    @cached_property
+    def covered_starts(self) -> list[Interval]:
+        """The starts of the intervals in whose first W at least half of the relays get contact."""
+        return self._intersect_contacts(self._records.pass_window_us - 1)
+
+    def list_contact_starts(self, relay: int) -> list[Interval]:
+        """Return the starts of the intervals in whose first W `relay` gets contact."""
+        if relay not in self._contact_starts:
+            self._contact_starts[relay] = merge_intervals(
+                (start_us - self._records.pass_window_us + 1, end_us)
+                for link in self.get_links(relay)
+                for start_us, end_us, _ in link.windows
+            )
+        return self._contact_starts[relay]
+
+    def get_links(self, relay: int) -> tuple[Link, Link]:
+        """Return the downlink and the uplink of `relay`."""
+        if relay not in self._links:
+            settings, node = self._records.scenario.links, self._first_relay + relay
+            first, end = np.searchsorted(self._relays, [relay, relay + 1]).tolist()
+            own = self._contacts.select_rows(slice(first, end))
+            self._links[relay] = (
+                self._build_link(
+                    own.select_rows(own.destination == node), settings.satellite_downlink_kbit_s
+                ),
+                self._build_link(
+                    own.select_rows(own.source == node), settings.satellite_uplink_kbit_s
+                ),
+            )
+        return self._links[relay]
+
+    def _build_link(self, contacts: Contacts, budget_kbit_s: float) -> Link:
+        kbit_s = np.minimum(contacts.kbit_s, budget_kbit_s) * self._costs.goodput_fraction
+        windows = zip(
+            contacts.start_us.tolist(), contacts.end_us.tolist(), kbit_s.tolist(), strict=True
+        )
+        return Link(list(windows), self._costs.round_trip_us)
+
+    def _intersect_contacts(self, lead_us: int) -> list[Interval]:
+        contacts = self._contacts
+        return intersect_majority(
+            self._relays,
+            contacts.start_us - lead_us,
+            contacts.end_us,
+            self._records.names.relay_count,
+        )
+
+
+def _apply_limits(contacts: Contacts, limits: Sequence[RateLimit]) -> Contacts:
+    """Return the parts of `contacts` that have a rate above 0 under `limits`."""
+    limits_by_row: dict[int, list[RateLimit]] = {}
+    for limit in limits:
+        rows = np.flatnonzero(
+            (contacts.start_us < limit.end_us) & (limit.start_us < contacts.end_us)
+        )
+        is_hit = np.isin(contacts.source[rows], limit.nodes) | np.isin(
+            contacts.destination[rows], limit.nodes
+        )
+        for row in rows[is_hit].tolist():
+            limits_by_row.setdefault(row, []).append(limit)
+    parts = [
+        (row, *part)
+        for row, row_limits in limits_by_row.items()
+        for part in _split_contact(
+            int(contacts.start_us[row]), int(contacts.end_us[row]), row_limits
+        )
+    ]
+    if parts:
+        part_rows, starts_us, ends_us, factors = zip(*parts, strict=True)
+        whole_rows = np.delete(np.arange(len(contacts.source)), list(limits_by_row))
+        contacts = contacts.select_rows(np.concatenate((part_rows, whole_rows)))
+        contacts.start_us[: len(parts)] = starts_us
+        contacts.end_us[: len(parts)] = ends_us
+        contacts.kbit_s[: len(parts)] *= factors
+    return contacts.select_rows(contacts.kbit_s > 0)
+
+
+def _split_contact(
+    start_us: int, end_us: int, limits: list[RateLimit]
+) -> Iterator[tuple[int, int, float]]:
+    """Yield the start, end and rate factor of each part of a contact."""
+    edges_us = {start_us, end_us}
+    for limit in limits:
+        edges_us.update((max(start_us, limit.start_us), min(end_us, limit.end_us)))
+    for left_us, right_us in itertools.pairwise(sorted(edges_us)):
+        factors = [item.rate_factor for item in limits if item.start_us <= left_us < item.end_us]
+        yield left_us, right_us, min(factors, default=1.0)

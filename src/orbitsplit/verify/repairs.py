@@ -1,0 +1,193 @@
+"""P3 throughout the run, from the log of what each satellite's disk gained and lost.
+
+From its commit on, a version's copies and the satellites that lost it must number at least three.
+A lost copy counts until its repair is due.
+"""
+
+import bisect
+import itertools
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from operator import attrgetter, itemgetter
+from typing import NamedTuple
+
+from orbitsplit.records.events import (
+    DiskChanged,
+    DiskListed,
+    FaultFired,
+    ReaderAdopted,
+    RelayAdopted,
+)
+from orbitsplit.units import compute_transmission_us, to_seconds
+from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
+from orbitsplit.verify.intervals import Interval, add_running_time, merge_intervals
+from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.verdict import Check
+
+REQUIRED_COPY_COUNT = 3
+
+
+class CopyState(NamedTuple):
+    """A version's copies in the half-open period."""
+
+    start_us: int
+    end_us: int
+    holders: frozenset[int]
+    loss_times_us: list[int]  # of the satellites that lost it and have not regained it, sorted
+
+
+def check_repairs(records: RunRecords, check: Check, reported_versions: Collection[int]) -> None:
+    """Judge each version except `reported_versions`, which already have a violation."""
+    # A job of format 1 logs nothing, even of the time before a newer release resumed it.
+    if not any(isinstance(row, DiskChanged) for row in records.disk_rows[:1]):
+        check.omissions.append(
+            "the copies during the run, because its disks' changes are not logged"
+        )
+        return
+    history = _CopyHistory(records)
+    # The logs of a live job were read at different moments.
+    end_us = records.end_us - (records.pass_window_us if records.state == "unfinished" else 0)
+    adoptions = [*records.get_rows(ReaderAdopted), *records.get_rows(RelayAdopted)]
+    first_adoption_us = min((row.time_us for row in adoptions), default=end_us)
+    longest_us = 0
+    for version, manifest in records.manifests.items():
+        # Version 0 is committed once a client has it, which is after the job's start.
+        commit_us = records.commit_times_us[version] if version else first_adoption_us
+        for state in history.list_shortages(manifest.digest, commit_us, end_us):
+            missing_count = REQUIRED_COPY_COUNT - len(state.holders)
+            message = (
+                f"version {version} was on {len(state.holders)} live satellites' disks from "
+                f"{format_time(state.start_us)} to {format_time(state.end_us)}"
+            )
+            if len(state.loss_times_us) < missing_count:
+                due_us = state.start_us
+                message += f", and only {len(state.loss_times_us)} satellites had lost it"
+            else:
+                loss_us = state.loss_times_us[-missing_count]
+                longest_us = max(longest_us, state.end_us - loss_us)
+                due_us = history.find_repair_deadline_us(loss_us, state)
+                message += f", but the copy lost at {format_time(loss_us)} was due by {format_time(due_us)}"
+            if due_us < state.end_us:
+                if version not in reported_versions:
+                    check.add_finding(message, records.interruptions.has_gap(due_us, due_us))
+                break
+    if longest_us:
+        check.notes.append(f"the longest repair took {to_seconds(longest_us):.0f} s")
+    check.measures["max_repair_s"] = to_seconds(longest_us)
+
+
+class _CopyHistory:
+    def __init__(self, records: RunRecords) -> None:
+        self._records = records
+        # By digest: the time, the satellite, and "stored", "deleted" or "lost".
+        self._changes: defaultdict[str, list[tuple[int, int, str]]] = defaultdict(list)
+        self._loss_times_us: list[int] = []  # one for each lost copy
+        self._disks: defaultdict[int, set[str]] = defaultdict(set)
+        self._stopped_periods: dict[tuple[int, int, frozenset[int]], list[Interval]] = {}
+        digests = {manifest.digest for manifest in records.manifests.values()}
+        crashes = [fault for fault in records.faults.faults if fault.kind == "crash"]
+        rows: list[FaultFired | DiskChanged | DiskListed] = [*crashes, *records.disk_rows]
+        for row in sorted(rows, key=attrgetter("time_us")):  # A crash precedes its slot's rows.
+            if isinstance(row, FaultFired):
+                for satellite in records.faults.list_satellite_victims(row):
+                    self._change_disk(row.time_us, satellite, set(), "lost")
+            elif isinstance(row, DiskListed):
+                listed = digests.intersection(map(bytes.hex, row.digests))
+                self._change_disk(row.time_us, row.satellite, listed, "lost")
+            else:
+                stored, deleted = (
+                    digests.intersection(map(bytes.hex, items))
+                    for items in (row.stored_digests, row.deleted_digests)
+                )
+                if stored or deleted:
+                    content = (self._disks[row.satellite] | stored) - deleted
+                    self._change_disk(row.time_us, row.satellite, content, "deleted")
+
+    def list_shortages(self, digest: str, start_us: int, end_us: int) -> Iterator[CopyState]:
+        """Yield the parts of the range in which fewer than three live satellites held `digest`."""
+        holders: set[int] = set()
+        loss_times_us = dict.fromkeys(self._list_unlogged_holders(start_us), start_us)
+        groups = itertools.groupby([*self._changes[digest], (end_us, -1, "")], key=itemgetter(0))
+        for time_us, changes in groups:
+            if start_us < min(time_us, end_us) and len(holders) < REQUIRED_COPY_COUNT:
+                yield CopyState(
+                    start_us,
+                    min(time_us, end_us),
+                    frozenset(holders),
+                    sorted(loss_times_us.values()),
+                )
+            start_us = max(start_us, time_us)
+            for _, satellite, change in changes:
+                if change == "stored":
+                    holders.add(satellite)
+                    loss_times_us.pop(satellite, None)
+                else:
+                    holders.discard(satellite)
+                if change == "lost":
+                    loss_times_us[satellite] = time_us
+
+    def find_repair_deadline_us(self, loss_us: int, state: CopyState) -> int:
+        """Allow 3W, or twice the time that one crosslink needs for the copies lost around then."""
+        records = self._records
+        limit_us = 3 * records.pass_window_us
+        lost_count = bisect.bisect_left(self._loss_times_us, loss_us + limit_us)
+        lost_count -= bisect.bisect_right(self._loss_times_us, loss_us - limit_us)
+        transmission_us = compute_transmission_us(
+            lost_count * records.facts.version_byte_count, records.crosslink_kbit_s
+        )
+        limit_us = max(limit_us, 2 * transmission_us)
+        if loss_us + limit_us >= state.end_us:
+            return loss_us + limit_us
+        key = (loss_us, state.end_us, state.holders)
+        if key not in self._stopped_periods:
+            self._stopped_periods[key] = self._list_stopped_periods(*key)
+        return add_running_time(self._stopped_periods[key], loss_us, limit_us)
+
+    def _list_unlogged_holders(self, commit_us: int) -> list[int]:
+        """Return the satellites that may have died unplanned before they logged a commit's copy.
+
+        One process takes the rows of its last slot with it, and a whole machine those of longer.
+        """
+        records, satellites = self._records, []
+        for fault in records.faults.faults:
+            victims = records.faults.list_satellite_victims(fault) if fault.fault_index < 0 else []
+            lag_us = records.pass_window_us if len(victims) > 1 else records.slot_us
+            if abs(fault.time_us - commit_us) <= lag_us:
+                satellites += victims
+        return satellites
+
+    def _list_stopped_periods(
+        self, start_us: int, end_us: int, holders: frozenset[int]
+    ) -> list[Interval]:
+        """Return the exemptions, and when faults cut off or slowed all of the `holders`."""
+        records = self._records
+        periods = list_repair_periods(records, records.faults.list_losses())
+        limits = [
+            (fault.time_us, fault.end_us, fault.nodes)
+            for fault in records.faults.faults
+            if fault.kind in ("pause", "link_outage")
+        ]
+        if records.contacts:
+            exemptions = find_exemptions(records, records.contacts, start_us, end_us)
+            periods += exemptions.periods
+            limits += [
+                (item.start_us, item.end_us, [*item.nodes]) for item in exemptions.partitions
+            ]
+        edges_us = sorted({edge_us for limit in limits for edge_us in limit[:2]})
+        for left_us, right_us in itertools.pairwise(edges_us):
+            limited = (
+                nodes for first_us, last_us, nodes in limits if first_us <= left_us < last_us
+            )
+            if holders and not holders.difference(*limited):
+                periods.append((left_us, right_us))
+        return merge_intervals(periods)
+
+    def _change_disk(self, time_us: int, satellite: int, content: set[str], removal: str) -> None:
+        previous, self._disks[satellite] = self._disks[satellite], content
+        for digest in content - previous:
+            self._changes[digest].append((time_us, satellite, "stored"))
+        removed = previous - content
+        for digest in removed:
+            self._changes[digest].append((time_us, satellite, removal))
+        if removal == "lost":
+            self._loss_times_us += [time_us] * len(removed)
