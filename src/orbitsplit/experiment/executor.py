@@ -19,6 +19,8 @@ class JobSize(msgspec.Struct, frozen=True):
     step_clip_count: int = 0  # in one step of a relay
     uses_pytorch: bool = False
     is_central: bool = False
+    pass_window_us: int = 0
+    max_crosslink_kbit_s: float = 0.0
 
 
 class Task(msgspec.Struct, frozen=True, kw_only=True):

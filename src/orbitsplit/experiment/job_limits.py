@@ -16,6 +16,7 @@ from orbitsplit.experiment.preview.costs import (
     estimate_disk_bytes,
     measure_job_size,
 )
+from orbitsplit.scenario.link_budget import check_crosslink_rate
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US
 
@@ -35,6 +36,14 @@ def check_training_duration(world: World) -> None:
 def fit_job(world: World, task: Task, machine: Resources) -> int:
     """Return how many node processes the job may start. Raise InputError if it cannot fit."""
     check_training_duration(world)
+    if not Path(task.directory, "run.json").exists():  # a run that has begun may finish
+        timing = world.timing
+        check_crosslink_rate(
+            world.scenario,
+            len(world.learner.initial_version),
+            timing.pass_window_us,
+            timing.max_crosslink_kbit_s,
+        )
     if task.encoded_agents:  # The nodes are on the cluster's machines.
         return limit_process_count(task.process_limit)
     directory, size = Path(task.directory), measure_job_size(world)

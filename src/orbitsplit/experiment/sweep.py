@@ -28,6 +28,7 @@ from orbitsplit.experiment.output_directory import (
 )
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
 from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
+from orbitsplit.scenario.link_budget import check_crosslink_rate
 from orbitsplit.scenario.migration import apply_format_1_defaults
 from orbitsplit.tables.writer import write_table
 
@@ -244,6 +245,13 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bo
                 is_central=job.scenario.training.scheme == "central",
             )
             try:
+                if not (job.directory / "run.json").exists():
+                    check_crosslink_rate(
+                        job.scenario,
+                        model_size.version_byte_count,
+                        node_size.pass_window_us,
+                        node_size.max_crosslink_kbit_s,
+                    )
                 if is_local:
                     check_memory(job.size, machine)
             except InputError as error:

@@ -32,6 +32,7 @@ class Timing:
     # period, so that their events share slots.
     poll_us: int
     crosslink_kbit_s: float  # the plan's median
+    max_crosslink_kbit_s: float
     part_byte_count: int  # the largest part of a blob
     # Detection and election. None of these depends on the model.
     control_round_trip_us: int  # across the constellation, carrying a record without blobs one way
@@ -114,13 +115,13 @@ def get_max_latency_us(scenario: Scenario, tier: str) -> int:
     return to_microseconds(max(latencies_s, default=0.0))
 
 
-def measure_round_state(learner: Learner) -> int:
+def _measure_round_state(learner: Learner) -> int:
     """Return the bytes of a version, its strategy state and one sum."""
     sum_byte_count = learner.value_count * np.dtype(np.int64).itemsize
     return len(learner.initial_version) + len(learner.merger.initial_state) + sum_byte_count
 
 
-def list_crosslink_rates(scenario: Scenario, plan: ContactPlan) -> FloatArray:
+def _list_crosslink_rates(scenario: Scenario, plan: ContactPlan) -> FloatArray:
     """Return the kbit/s of the plan's first crosslinks. A plan from a file sets its own rates."""
     rates: FloatArray = plan.blocks.get_block(0).crosslinks["kbit_s"]
     return rates if len(rates) else np.array([scenario.links.crosslink_kbit_s])
@@ -135,9 +136,10 @@ def derive_timing(
     scale_us = max(min(window_us, duration_us), 24 * slot_us)
     tick_us = round_up(scale_us // 12, slot_us)
 
-    kbit_s = float(np.median(list_crosslink_rates(scenario, plan)))
+    rates_kbit_s = _list_crosslink_rates(scenario, plan)
+    kbit_s = float(np.median(rates_kbit_s))
     hop_us = round_up(get_max_latency_us(scenario, "crosslink") + 20_000, slot_us)
-    record_bytes, blob_bytes = relay_count * RECORD_BYTES_PER_RELAY, measure_round_state(learner)
+    record_bytes, blob_bytes = relay_count * RECORD_BYTES_PER_RELAY, _measure_round_state(learner)
 
     def compute_round_trip_us(byte_count: int) -> int:
         transmission_us = compute_transmission_us(record_bytes + byte_count, kbit_s)
@@ -179,6 +181,7 @@ def derive_timing(
         tick_us=tick_us,
         poll_us=round_up(tick_us // POLLS_PER_TICK, slot_us),
         crosslink_kbit_s=kbit_s,
+        max_crosslink_kbit_s=float(rates_kbit_s.max()),
         part_byte_count=part_byte_count,
         control_round_trip_us=control_round_trip_us,
         failure_timeout_us=failure_timeout_us,

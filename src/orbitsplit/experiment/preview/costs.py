@@ -75,6 +75,8 @@ def measure_job_size(world: World) -> JobSize:
         step_clip_count=count_step_clips(world.scenario),
         uses_pytorch="torch" in model["front_stages"] + model["back_stages"],
         is_central=world.scenario.training.scheme == "central",
+        pass_window_us=world.timing.pass_window_us,
+        max_crosslink_kbit_s=world.timing.max_crosslink_kbit_s,
     )
 
 

@@ -24,6 +24,7 @@ from orbitsplit.experiment.preview.costs import (
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
 from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.link_budget import explain_insufficient_rate
 from orbitsplit.simulation.world import World, build_world
 from orbitsplit.units import to_seconds
 
@@ -100,7 +101,12 @@ def _assess_promise(
     window_s, shortest_s = to_seconds(timing.pass_window_us), cycles.shortest_cycle_s.min()
     takeover_us = timing.takeover_us + timing.write_us
     reasons = []
-    if reason := _explain_crosslinks(world, crosslinks):
+    if reason := _explain_crosslinks(world, crosslinks) or explain_insufficient_rate(
+        world.scenario,
+        len(world.learner.initial_version),
+        timing.pass_window_us,
+        timing.max_crosslink_kbit_s,
+    ):
         reasons.append(reason)
     elif timing.round_us + 2 * takeover_us > 3 * timing.pass_window_us:
         reasons.append(

@@ -199,10 +199,12 @@ class Aggregator:
             if self._replicator.is_stored_by(successor):
                 self._offer_handoff()
                 return
-        context.set_timer(
-            self._advance_round,
-            min(self._get_close_us(), handoff_us if handoff_us > context.now_us else NEVER_US),
-        )
+        context.set_timer(self._advance_round, self._get_close_us())
+        if handoff_us > context.now_us:
+            context.advance_timer(self._advance_round, handoff_us)
+        if members is None:  # repeat the probe
+            probe_us = context.now_us + context.timing.control_round_trip_us
+            context.advance_timer(self._advance_round, probe_us)
 
     def _get_close_us(self) -> int:
         if not self._ledger.manifest:

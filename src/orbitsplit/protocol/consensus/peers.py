@@ -6,6 +6,9 @@ from orbitsplit.protocol.consensus.record import Member, get_domain
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import Probe
 from orbitsplit.protocol.network import Network
+from orbitsplit.units import NEVER_US
+
+MAX_PROBE_COUNT = 3
 
 
 class PeerMonitor:
@@ -17,7 +20,7 @@ class PeerMonitor:
         self._incarnations = {context.node: context.incarnation}
         self._heard_us: dict[int, int] = {}
         self._asked_us: dict[int, int] = {}  # the first request since the last reply
-        self._probed_us: dict[int, int] = {}
+        self._probes: dict[int, tuple[int, int]] = {}  # the unanswered count, and the last's time
         self._suspected_until_us: dict[int, int] = {}
         self._slow_until_us: dict[int, int] = {}  # a reply does not clear this
         self._by_distance: list[int] = []
@@ -30,10 +33,12 @@ class PeerMonitor:
             self._incarnations[satellite] = incarnation
             self._heard_us[satellite] = self._context.now_us
             self._asked_us.pop(satellite, None)
+            self._probes.pop(satellite, None)
             self._suspected_until_us.pop(satellite, None)
 
     def suspect_satellite(self, satellite: int) -> None:
         self._asked_us.pop(satellite, None)
+        self._probes.pop(satellite, None)
         self._suspected_until_us[satellite] = (
             self._context.now_us + self._context.timing.suspicion_us
         )
@@ -76,13 +81,13 @@ class PeerMonitor:
         )
         if is_recent or satellite == context.node:
             return Member(satellite, self._incarnations[satellite])
-        if (
-            self._probed_us.get(satellite, -context.timing.control_round_trip_us)
-            + context.timing.control_round_trip_us
-            <= context.now_us
-        ):
-            self._probed_us[satellite] = context.now_us
-            self.record_request(satellite)
+        probe_count, probed_us = self._probes.get(satellite, (0, -NEVER_US))
+        if context.now_us - probed_us < context.timing.control_round_trip_us:
+            return None
+        if probe_count == MAX_PROBE_COUNT:
+            self.suspect_satellite(satellite)
+        else:
+            self._probes[satellite] = (probe_count + 1, context.now_us)
             self._network.send(satellite, Probe())
         return None
 

@@ -75,6 +75,12 @@ class Links(Section):
             description="`range` links all satellites in range; `grid` links fore, aft and one in each adjacent plane."
         ),
     ] = "range"
+    allow_insufficient_rate: Annotated[
+        bool,
+        Meta(
+            description="Run although the crosslinks cannot carry a round's state within one pass, to study that regime. Expect violations."
+        ),
+    ] = False
     always_connected: Annotated[
         bool, Meta(description="Baseline: every relay always has a gateway, at the same rates.")
     ] = False

@@ -1,0 +1,50 @@
+"""Refuses crosslinks on which no protocol could hand a round over within a pass."""
+
+import math
+
+from orbitsplit.errors import InputError
+from orbitsplit.scenario.schema import Scenario
+from orbitsplit.units import to_seconds
+
+ROUND_STATE_SIZE_IN_VERSIONS = 3  # a version of 32-bit values, and the open round's 64-bit sum
+RECOMMENDED_RATE_FACTOR = 20  # see journal/slow-links.md
+
+
+def explain_insufficient_rate(
+    scenario: Scenario, version_byte_count: int, pass_window_us: int, plan_kbit_s: float
+) -> str | None:
+    """Return why the crosslinks are too slow for the promises, or None if they may suffice.
+
+    The bound ignores routes, replicas and the strategy's state: it asks only that the round's
+    state can cross the fastest crosslink once in a pass. `plan_kbit_s` is that link's rate in a
+    contact plan from a file.
+    """
+    is_from_file = scenario.constellation.kind == "contact_plan"
+    kbit_s = plan_kbit_s if is_from_file else scenario.links.crosslink_kbit_s
+    byte_count = ROUND_STATE_SIZE_IN_VERSIONS * version_byte_count
+    window_s = to_seconds(pass_window_us)
+    min_kbit_s = byte_count / 125 / window_s
+    if kbit_s >= min_kbit_s or scenario.training.scheme == "central":
+        return None
+    setting = (
+        f"the crosslinks of constellation.path, of at most {kbit_s:g} kbit/s, are"
+        if is_from_file
+        else f"links.crosslink_kbit_s = {kbit_s:g} is"
+    )
+    return (
+        f"{setting} too slow for the promises: a version and its open round ({byte_count:,} bytes) "
+        f"take {byte_count / 125 / kbit_s:,.0f} s to reach a successor, but a pass lasts "
+        f"{window_s:,.0f} s. No protocol can do that below {math.ceil(min_kbit_s)} kbit/s; "
+        f"{math.ceil(RECOMMENDED_RATE_FACTOR * min_kbit_s)} kbit/s also leaves time for "
+        "replication and takeovers. Raise the rate, use a smaller model, or set "
+        "links.allow_insufficient_rate = true to run anyway"
+    )
+
+
+def check_crosslink_rate(
+    scenario: Scenario, version_byte_count: int, pass_window_us: int, plan_kbit_s: float
+) -> None:
+    """Raise InputError for an insufficient rate, unless `links.allow_insufficient_rate`."""
+    reason = explain_insufficient_rate(scenario, version_byte_count, pass_window_us, plan_kbit_s)
+    if reason and not scenario.links.allow_insufficient_rate:
+        raise InputError(reason)
