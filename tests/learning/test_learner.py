@@ -83,8 +83,9 @@ def test_forked_process_computes_the_same_version(create_learner, train_version,
 @pytest.mark.skipif(not kernels.is_available(), reason="the native kernels were not compiled")
 def test_builtin_model_does_not_import_pytorch():
     script = (
-        "import sys, orbitsplit.learning.learner as learner, orbitsplit.scenario as scenario\n"
-        "model = learner.build_split_model(scenario.load_scenario(None).model, (1, 32, 32), 30, 1)\n"
+        "import numpy, sys, orbitsplit.learning.learner as learner, orbitsplit.scenario as scenario\n"
+        "images = numpy.zeros((1, 1, 32, 32))\n"
+        "model = learner.build_split_model(scenario.load_scenario(None).model, images, 30, 1)\n"
         "print(model.front.layout.value_count + model.back.layout.value_count, 'torch' in sys.modules)"
     )
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "54046 False\n"

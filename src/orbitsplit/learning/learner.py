@@ -37,7 +37,7 @@ class Learner:
         training = scenario.training
         self._scenario, self._dataset, self.partition = scenario, dataset, partition
         self._model = model = build_split_model(
-            scenario.model, tuple(dataset.input_shape), dataset.class_count, scenario.seed
+            scenario.model, dataset.train_images, dataset.class_count, scenario.seed
         )
         self.initial_version = format_tensors(model.initial_tensors)
         self.buffer_names = model.buffer_names

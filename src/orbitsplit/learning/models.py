@@ -4,6 +4,7 @@ import dataclasses
 from pathlib import Path
 
 import numpy as np
+import safetensors
 
 from orbitsplit.errors import InputError
 from orbitsplit.learning import kernels
@@ -12,22 +13,31 @@ from orbitsplit.learning.architecture import (
     list_children,
     split_builtin_model,
 )
-from orbitsplit.learning.layout import Tensors, parse_tensors
+from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.stages import SplitModel
 from orbitsplit.scenario.sections.learning import Model
 
+# The NumPy type that holds the bytes of each safetensors type.
+STORED_TYPES = {
+    "F64": "<f8", "F32": "<f4", "F16": "<f2", "BF16": "<u2", "BOOL": "?",
+    "I64": "<i8", "I32": "<i4", "I16": "<i2", "I8": "i1",
+    "U64": "<u8", "U32": "<u4", "U16": "<u2", "U8": "u1",
+}  # fmt: skip
+
 
 def build_split_model(
-    settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
+    settings: Model, images: FloatArray, class_count: int, seed: int
 ) -> SplitModel:
-    """Return both halves and version 0. PyTorch is imported only if a stage needs it."""
-    if settings.factory is None:
-        model = _build_builtin_model(settings, input_shape, class_count, seed)
-    else:
-        from orbitsplit.learning.torch_model import create_user_module, split_module
+    """Return both halves and version 0. PyTorch is imported only if a stage needs it.
 
-        module = create_user_module(settings.factory, input_shape, class_count, seed)
-        model = split_module(module, settings.cut, input_shape, class_count)
+    A user's model is compared with plain autograd on some of the training `images`.
+    """
+    if settings.factory is None:
+        model = _build_builtin_model(settings, images.shape[1:], class_count, seed)
+    else:
+        from orbitsplit.learning.torch_model import split_user_model
+
+        model = split_user_model(settings.factory, settings.cut, images, class_count, seed)
     if settings.initial_weights_path is None:
         return model
     tensors = _load_initial_tensors(Path(settings.initial_weights_path), model)
@@ -41,20 +51,29 @@ def _build_builtin_model(
     tensors = draw_initial_tensors(children, settings, seed)
     if kernels.is_available():
         return split_builtin_model(children, tensors, settings.cut)
-    from orbitsplit.learning.torch_model import create_builtin_module, split_module
+    from orbitsplit.learning.torch_model import TracedModel, create_builtin_module
 
     module = create_builtin_module(children, tensors)
-    return split_module(module, settings.cut, input_shape, class_count)
+    return TracedModel(module, settings.cut, input_shape, class_count).split(False, True)
 
 
 def _load_initial_tensors(path: Path, model: SplitModel) -> Tensors:
     source = f"model.initial_weights_path = '{path}'"
     try:
-        tensors = parse_tensors(path.read_bytes())
-    except Exception as error:
-        raise InputError(
-            f"{source} cannot be read as a safetensors file of NumPy types: {type(error).__name__}: {error}"
-        ) from error
+        entries = safetensors.deserialize(path.read_bytes())  # type: ignore[no-untyped-call]
+    except (OSError, safetensors.SafetensorError) as error:
+        raise InputError(f"{source} cannot be read as a safetensors file: {error}") from error
+    tensors: Tensors = {}
+    for name, entry in sorted(entries):
+        if entry["dtype"] not in STORED_TYPES:
+            raise InputError(
+                f"{source}: tensor {name!r} has type {entry['dtype']}, "
+                f"expected one of {', '.join(STORED_TYPES)}"
+            )
+        values = np.frombuffer(entry["data"], STORED_TYPES[entry["dtype"]])
+        if entry["dtype"] == "BF16":  # the upper half of a float32
+            values = (values.astype(np.uint32) << 16).view(np.float32)
+        tensors[name] = values.reshape(entry["shape"])
     expected_tensors = model.initial_tensors
     if tensors.keys() != expected_tensors.keys():
         raise InputError(

@@ -59,7 +59,9 @@ class ModelHalf:
 
     def backward(self, gradient: Batch, needs_input_gradient: bool, divisor: int = 1) -> Any:
         """Step on the parameters' gradient over `divisor`, and return the input's gradient."""
-        input_gradient = self._chain.backward(self._contexts, gradient, needs_input_gradient)
+        input_gradient = self._chain.backward(
+            self._contexts, gradient, needs_input_gradient, divisor
+        )
         self._optimizer.apply_gradient(self._chain.gradient, divisor)
         return input_gradient
 

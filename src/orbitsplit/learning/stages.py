@@ -178,12 +178,15 @@ class Chain:
         self, stages: Sequence[Stage], tensors: Tensors, buffer_names: Collection[str]
     ) -> None:
         self.stages = list(stages)
+        self._is_backward_linear = all(
+            getattr(stage, "is_backward_linear", True) for stage in stages
+        )
         parameter_names = [name for name in tensors if name not in buffer_names]
         self.layout = Layout(tensors, sorted(tensors, key=lambda name: name in buffer_names))
         parameter_layout = Layout(tensors, parameter_names)
         # A gradient is consumed before the next one is computed, so sessions share this vector.
         self.gradient = np.zeros(parameter_layout.value_count, np.float32)
-        self._gradients = parameter_layout.view_tensors(self.gradient)
+        self.gradients = parameter_layout.view_tensors(self.gradient)
 
     def forward(
         self, inputs: Batch, tensors: Tensors, seed: int, spare: FloatArray | None = None
@@ -198,13 +201,22 @@ class Chain:
             contexts.append(context)
         return np.concatenate(inputs) if isinstance(inputs, list) else inputs, contexts
 
-    def backward(self, contexts: list[Any], gradient: Batch, needs_input_gradient: bool) -> Any:
-        """Overwrite `self.gradient`, consume `contexts`, and return the input's gradient."""
+    def backward(
+        self, contexts: list[Any], gradient: Batch, needs_input_gradient: bool, divisor: int = 1
+    ) -> Any:
+        """Overwrite `self.gradient`, consume `contexts`, and return the input's gradient.
+
+        `gradient` and the results are `divisor` times those of the loss that is being minimised.
+        """
+        if divisor != 1 and not self._is_backward_linear:
+            input_gradient = self.backward(contexts, np.divide(gradient, divisor), True)
+            self.gradient *= divisor
+            return np.multiply(input_gradient, divisor)
         result: Any = gradient
         for stage in reversed(self.stages):
             context = contexts.pop()
             result = stage.backward(
-                context, result, self._gradients, needs_input_gradient or bool(contexts)
+                context, result, self.gradients, needs_input_gradient or bool(contexts)
             )
         return result
 

@@ -1,14 +1,14 @@
 """Finds the runs of a user's layers that a native kernel computes exactly."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from torch import nn
 
 from orbitsplit.learning import kernels
 from orbitsplit.learning.stages import ConvStage, InputConvStage, LinearStage, PoolingStage, Stage
-from orbitsplit.learning.torch_stage import Layer, TorchStage, has_hooks
+from orbitsplit.learning.torch_stage import Layer, TorchStage, is_customized
 
 # With more input channels, PyTorch's convolution is at least as fast.
 MAX_INPUT_CONV_CHANNELS = 4
@@ -17,18 +17,26 @@ Match = tuple[Stage, int]  # a kernel's stage, and the number of layers that it 
 
 
 def build_stages(
-    layers: list[Layer], tensor_names: Collection[str], is_channels_last: bool, is_front: bool
+    layers: list[Layer],
+    create_torch_stage: Callable[[list[Layer]], TorchStage],
+    is_front: bool,
+    uses_kernels: bool,
 ) -> list[Stage]:
     """Return a kernel for each run of `layers` that has one, and PyTorch stages for the rest."""
     stages: list[Stage] = []
+    torch_stages: list[TorchStage] = []
 
     def append_torch_stage(run: list[Layer]) -> None:
         if run:
-            is_first = not any(isinstance(stage, TorchStage) for stage in stages)
-            stages.append(TorchStage(run, tensor_names, is_channels_last, sets_seed=is_first))
+            stage = create_torch_stage(run)
+            stage.needs_input_gradient = bool(stages) or not is_front
+            if torch_stages:
+                stage.seeds_forward = torch_stages[-1].seeds_backward = False
+            stages.append(stage)
+            torch_stages.append(stage)
 
     start = index = 0
-    while index < len(layers):
+    while uses_kernels and index < len(layers):
         remaining = layers[index:]
         match = _match_block(remaining) or _match_pooling(remaining)
         if not match and is_front and index == 0:
@@ -94,8 +102,7 @@ def _starts_with(layers: Sequence[Layer], module_type: type[nn.Module]) -> bool:
     if not layers or type(module := layers[0].module) is not module_type:
         return False
     return (
-        not has_hooks(module)
-        and "forward" not in vars(module)
+        not is_customized(module)
         and not list(module.buffers())
         and all(
             name in ("weight", "bias") and parameter.requires_grad

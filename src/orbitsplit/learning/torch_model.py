@@ -1,25 +1,29 @@
 """Builds an `nn.Sequential`, checks it, and divides its halves into stages."""
 
 import itertools
+from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from typing import Any
 
+import numpy as np
 import torch
 from torch import nn
 
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.learning import kernels
 from orbitsplit.learning.architecture import Child, check_cut
-from orbitsplit.learning.layout import Tensors
+from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.stages import Chain, SplitModel
 from orbitsplit.learning.torch_matching import build_stages
-from orbitsplit.learning.torch_stage import Layer, TorchStage, has_hooks
+from orbitsplit.learning.torch_reference import Reference
+from orbitsplit.learning.torch_stage import Layer, TorchStage, is_customized, seed_generators
 from orbitsplit.scenario import load_factory
 
 # A thread pool would not survive a fork, and would make results depend on the core count.
 torch.set_num_threads(1)
 
 _PROBE_CLIP_COUNT = 2
+_CALL_METHODS = ("forward", "__call__", "__iter__")
 _MATRIX_MODULES = (nn.Conv1d, nn.Conv2d, nn.Conv3d, nn.Linear)
 
 
@@ -38,12 +42,37 @@ def create_builtin_module(children: Sequence[Child], tensors: Tensors) -> nn.Seq
     return model
 
 
+def split_user_model(
+    specification: str, cut: int, images: FloatArray, class_count: int, seed: int
+) -> SplitModel:
+    """Return the fastest division into stages that trains as the model does in PyTorch."""
+    input_shape = images.shape[1:]
+    module = create_user_module(specification, input_shape, class_count, seed)
+    traced = TracedModel(module, cut, input_shape, class_count)
+    plain_model = traced.split(uses_kernels=False, is_channels_last=False)
+    module = create_user_module(specification, input_shape, class_count, seed)
+    reference = Reference(module, cut, plain_model, images, class_count)
+    for uses_kernels, is_channels_last in itertools.product(
+        (True, False) if traced.allows_kernels else (False,),
+        (True, False) if traced.allows_channels_last else (False,),
+    ):
+        model = traced.split(uses_kernels, is_channels_last)
+        if (difference := reference.find_difference(model, is_channels_last)) is None:
+            return model
+    raise InputError(
+        f"model.factory = {specification!r} with model.cut = {cut} does not train as it does in "
+        f"PyTorch when two sensors take turns: {difference}. A layer may use only its input, its "
+        "half's state_dict and the global random generators. Check "
+        f"{', '.join(traced.list_custom_layers()) or 'the factory'}"
+    )
+
+
 def create_user_module(
     specification: str, input_shape: tuple[int, ...], class_count: int, seed: int
 ) -> nn.Sequential:
     """Return the model of the factory `specification`, initialised from `seed`."""
     factory = load_factory(specification)
-    torch.default_generator.manual_seed(seed % 2**64)
+    seed_generators(seed)
     try:
         model = factory(input_shape, class_count)
     except Exception as error:
@@ -51,72 +80,150 @@ def create_user_module(
             f"model.factory = {specification!r} failed when called with {input_shape} and "
             f"{class_count}: {format_user_error(error)}"
         ) from error
-    torch.set_num_threads(1)  # The factory may have raised it.
-    if not isinstance(model, nn.Sequential) or type(model).forward is not nn.Sequential.forward:
+    torch.set_num_threads(1)  # The factory may have changed these.
+    torch.set_grad_enabled(True)
+    if not isinstance(model, nn.Sequential) or any(
+        getattr(type(model), name) is not getattr(nn.Sequential, name) for name in _CALL_METHODS
+    ):
         raise InputError(
             f"model.factory = {specification!r} returned a {type(model).__name__}, "
-            "expected an nn.Sequential that does not override forward"
+            f"expected an nn.Sequential that overrides none of {', '.join(_CALL_METHODS)}"
+        )
+    if is_customized(model):
+        raise InputError(
+            f"model.factory = {specification!r}: the outer nn.Sequential has a hook or a replaced "
+            "method, but no node runs the whole model; move it to a child"
+        )
+    if nn.modules.module._has_any_global_hook():  # type: ignore[no-untyped-call]
+        raise InputError(
+            f"model.factory = {specification!r} registers a global module hook, but no node runs "
+            "the whole model; register it on the children"
         )
     return model.float()
 
 
-def split_module(
-    model: nn.Sequential, cut: int, input_shape: tuple[int, ...], class_count: int
-) -> SplitModel:
-    """Return the halves of `model`. Raises `InputError` if it cannot classify such inputs."""
-    check_cut(cut, len(model))
-    model.eval()
-    children = [(name, child) for name, child in model._modules.items() if child is not None]
-    front_layers, front_flops = _trace_layers(children[:cut], input_shape)
-    back_layers, back_flops = _trace_layers(children[cut:], front_layers[-1].output_shape)
-    if back_layers[-1].output_shape != (class_count,):
-        raise InputError(
-            f"model.factory: the output for one clip has shape {back_layers[-1].output_shape}, "
-            f"expected ({class_count},) for {class_count} classes"
+class TracedModel:
+    """The layers of each half. Raises `InputError` if `model` cannot classify such inputs."""
+
+    def __init__(
+        self, model: nn.Sequential, cut: int, input_shape: tuple[int, ...], class_count: int
+    ) -> None:
+        check_cut(cut, len(model))
+        self._model = model.eval()
+        children = [(name, child) for name, child in model._modules.items() if child is not None]
+        # A layer may update its tensors even in evaluation mode, but version 0 has seen no clip.
+        initial_values = {
+            name: value.detach().clone()
+            for name, value in _get_state(model).items()
+            if not nn.parameter.is_lazy(value)
+        }
+        self._front_layers, self._front_flops = _trace_layers(children[:cut], input_shape)
+        self._activation_shape = self._front_layers[-1].output_shape
+        self._back_layers, self._back_flops = _trace_layers(children[cut:], self._activation_shape)
+        if (output_shape := self._back_layers[-1].output_shape) != (class_count,):
+            raise InputError(
+                f"model.factory: the output for one clip has shape {output_shape}, "
+                f"expected ({class_count},) for {class_count} classes"
+            )
+        self.allows_channels_last = _accepts_channels_last(model, input_shape)
+        state = _get_state(model.train())
+        self._tensors: Tensors = {
+            name: initial_values.get(name, value).detach().numpy().copy()
+            for name, value in state.items()
+        }
+        self._buffer_names = [
+            name
+            for name, value in state.items()
+            if not (isinstance(value, nn.Parameter) and value.requires_grad)
+        ]
+        if len(self._buffer_names) == len(state):
+            raise InputError("model.factory: the model has no trainable parameter")
+        self._front_names = _select_names(state, children[:cut])
+        self._back_names = _select_names(state, children[cut:])
+        if other_names := set(state) - {*self._front_names, *self._back_names}:
+            raise InputError(
+                f"model.factory: {sorted(other_names)} belong to no child of the model"
+            )
+        front_identities = {id(state[name]) for name in self._front_names}
+        if tied_names := [name for name in self._back_names if id(state[name]) in front_identities]:
+            raise InputError(f"model.cut = {cut} separates {tied_names} from tensors tied to them")
+        _check_separate_memory(state)
+        # Stages overwrite their gradients, so tied tensors must stay within one stage.
+        has_tied_tensors = len(set(map(id, state.values()))) < len(state)
+        self.allows_kernels = kernels.is_available() and not has_tied_tensors
+
+    def split(self, uses_kernels: bool, is_channels_last: bool) -> SplitModel:
+        """Return the halves. They share the modules with those of any other call."""
+
+        def build_chain(layers: list[Layer], names: list[str]) -> Chain:
+            stages = build_stages(
+                layers,
+                lambda run: TorchStage(self._model, run, set(names), is_channels_last),
+                layers is self._front_layers,
+                uses_kernels,
+            )
+            return Chain(stages, {name: self._tensors[name] for name in names}, self._buffer_names)
+
+        return SplitModel(
+            front=build_chain(self._front_layers, self._front_names),
+            back=build_chain(self._back_layers, self._back_names),
+            initial_tensors=self._tensors,
+            buffer_names=self._buffer_names,
+            activation_shape=self._activation_shape,
+            front_forward_flops=self._front_flops,
+            back_forward_flops=self._back_flops,
+            child_count=len(self._model),
+            has_channels_last_input=True,
+            has_probability_output=isinstance(
+                self._back_layers[-1].module, nn.Softmax | nn.Sigmoid
+            ),
+            has_batch_norm=any(
+                isinstance(module, nn.modules.batchnorm._BatchNorm)
+                for module in self._model.modules()
+            ),
         )
+
+    def list_custom_layers(self) -> list[str]:
+        """Return the layers that run code from outside `torch.nn`."""
+        return [
+            f"layer {prefix} ({type(module).__name__})"
+            for prefix, module in self._model.named_modules()
+            if prefix
+            and (is_customized(module) or not type(module).__module__.startswith("torch."))
+        ]
+
+
+def _get_state(model: nn.Module) -> dict[str, torch.Tensor]:
+    """Return the `state_dict`, which must hold the parameters and persistent buffers themselves."""
     state = model.state_dict(keep_vars=True)
-    for name, value in state.items():
-        if not isinstance(value, torch.Tensor) or value.is_complex() or value.is_sparse:
+    parameters = dict(model.named_parameters(remove_duplicate=False))
+    tensors = parameters | dict(model.named_buffers(remove_duplicate=False))
+    for name in [*state, *parameters]:
+        if name not in state or name not in tensors or state[name] is not tensors[name]:
+            raise InputError(
+                f"model.factory: state_dict entry {name!r} is not the parameter or buffer of that "
+                "name; state_dict hooks and get_extra_state are not supported"
+            )
+        value = state[name]
+        if value.is_complex() or value.is_sparse or value.is_quantized:
             raise InputError(f"model.factory: state_dict entry {name!r} is not a dense real tensor")
-    buffer_names = [name for name, value in state.items() if not value.requires_grad]
-    if len(buffer_names) == len(state):
-        raise InputError("model.factory: the model has no trainable parameter")
-    tensors: Tensors = {name: value.detach().numpy().copy() for name, value in state.items()}
-    front_names = _select_names(state, children[:cut])
-    back_names = _select_names(state, children[cut:])
-    if other_names := set(state) - {*front_names, *back_names}:
-        raise InputError(f"model.factory: {sorted(other_names)} belong to no child of the model")
-    front_identities = {id(state[name]) for name in front_names}
-    if tied_names := [name for name in back_names if id(state[name]) in front_identities]:
-        raise InputError(f"model.cut = {cut} separates {tied_names} from tensors tied to them")
-    # Stages overwrite their gradients, so tied tensors must stay within one stage.
-    uses_kernels = kernels.is_available() and len(set(map(id, state.values()))) == len(state)
-    is_channels_last = _accepts_channels_last(model, input_shape)
-    front, back = (
-        Chain(
-            build_stages(layers, names, is_channels_last, is_front=layers is front_layers)
-            if uses_kernels
-            else [TorchStage(layers, names, is_channels_last)],
-            {name: tensors[name] for name in names},
-            buffer_names,
-        )
-        for layers, names in ((front_layers, front_names), (back_layers, back_names))
-    )
-    return SplitModel(
-        front=front,
-        back=back,
-        initial_tensors=tensors,
-        buffer_names=buffer_names,
-        activation_shape=front_layers[-1].output_shape,
-        front_forward_flops=front_flops,
-        back_forward_flops=back_flops,
-        child_count=len(model),
-        has_channels_last_input=True,
-        has_probability_output=isinstance(back_layers[-1].module, nn.Softmax | nn.Sigmoid),
-        has_batch_norm=any(
-            isinstance(module, nn.modules.batchnorm._BatchNorm) for module in model.modules()
-        ),
-    )
+    return state
+
+
+def _check_separate_memory(state: dict[str, torch.Tensor]) -> None:
+    """Raise `InputError` if distinct tensors overlap, since a version stores each on its own."""
+    names_by_storage: defaultdict[int, list[str]] = defaultdict(list)
+    for name, value in state.items():
+        names_by_storage[value.untyped_storage().data_ptr()].append(name)
+    for names in names_by_storage.values():
+        for first, second in itertools.combinations(names, 2):
+            if state[first] is not state[second] and np.shares_memory(
+                state[first].detach().numpy(), state[second].detach().numpy()
+            ):
+                raise InputError(
+                    f"model.factory: {first} and {second} are separate tensors that share memory; "
+                    "to tie them, assign the same nn.Parameter to both"
+                )
 
 
 def _select_names(names: Collection[str], children: Sequence[tuple[str, nn.Module]]) -> list[str]:
@@ -126,7 +233,7 @@ def _select_names(names: Collection[str], children: Sequence[tuple[str, nn.Modul
 
 def _iterate_modules(prefix: str, module: nn.Module) -> Iterator[tuple[str, nn.Module]]:
     """Yield the modules that `module` calls in order, with nested `nn.Sequential`s expanded."""
-    if type(module) is nn.Sequential and len(module) and not has_hooks(module):
+    if type(module) is nn.Sequential and len(module) and not is_customized(module):
         for name, child in module._modules.items():
             if child is not None:
                 yield from _iterate_modules(f"{prefix}.{name}", child)

@@ -1,12 +1,13 @@
 """The stage that runs any PyTorch layers with autograd."""
 
+import random
 from collections.abc import Collection, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch import nn
-from torch.autograd.graph import get_gradient_edge
+from torch.autograd.graph import get_gradient_edge, saved_tensors_hooks
 
 from orbitsplit.errors import JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
@@ -28,100 +29,121 @@ class Layer(NamedTuple):
 
 
 class _Binding(NamedTuple):
-    """One tensor of the modules. Tied weights have several names and slots."""
+    """One tensor of the `state_dict`. Tied weights have several names and slots."""
 
-    original: torch.Tensor
-    names: list[str]  # empty for a non-persistent buffer
+    tensor: torch.Tensor
+    names: list[str]
     slots: list[tuple[dict[str, Any], str]]
 
 
-class TorchStage:
-    """Runs `layers` on a session's tensors, which it binds to the shared modules at each call.
+class _Context(NamedTuple):
+    """What a forward pass leaves for its backward pass, while other sessions use the modules."""
 
-    `torch.func.functional_call` does the same, but traverses the modules at every call.
+    tensors: Tensors
+    attributes: list[dict[str, Any]]
+    seed: int
+    leaf: torch.Tensor
+    edge: Any  # Unlike the output, its edge in the graph keeps no memory alive.
+
+
+class TorchStage:
+    """Runs `layers` of `model` on a session's tensors.
+
+    All sessions share the modules. Each pass, forward or backward, first points the modules' own
+    parameters and buffers at the session's memory. Their identity is kept, so hooks, aliases and
+    recomputation see what they would see in a model of their own.
     """
+
+    is_backward_linear = False  # A hook or a custom function may clip the gradient.
 
     def __init__(
         self,
+        model: nn.Module,
         layers: Sequence[Layer],
         tensor_names: Collection[str],
         is_channels_last: bool,
-        sets_seed: bool = True,
     ) -> None:
-        self._sets_seed = sets_seed
+        self.needs_input_gradient = True
+        # Seeding at each pass makes dropout independent of how sessions interleave. A chain's
+        # other stages continue the stream, so it is independent of the division into stages too.
+        self.seeds_forward = self.seeds_backward = True
+        self._model = model
         self._modules = [layer.module for layer in layers]
+        self._attributes = [vars(inner) for module in self._modules for inner in module.modules()]
         self._input_shape, self._output_shape = layers[0].input_shape, layers[-1].output_shape
         self._is_channels_last = is_channels_last
-        self._is_training: bool | None = None
-        bindings = _list_bindings(layers, tensor_names)
-        self._parameters = [binding for binding in bindings if binding.original.requires_grad]
-        self._buffers = [binding for binding in bindings if not binding.original.requires_grad]
+        first = self._modules[0]
+        self._copies_input = type(first) not in _OUT_OF_PLACE_MODULES or is_customized(first)
+        self._bindings = _list_bindings(layers, tensor_names)
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
-        parameters = self._bind_tensors(tensors, is_training=True)
-        # Seeding at each pass makes dropout independent of how sessions interleave. A chain's
-        # later stages continue the stream, so it is independent of the division into stages too.
-        if self._sets_seed:
-            torch.default_generator.manual_seed(seed)
-        leaf = _convert_to_torch(inputs, self._input_shape).requires_grad_()
-        output = self._call_modules(leaf)
-        for original, names, slots in self._buffers:
-            if not isinstance(original, nn.Parameter):
-                table, key = slots[0]
-                for name in names:
-                    tensors[name][...] = table[key].detach().numpy()
-        # Unlike the output, its edge in the graph keeps no memory alive until the backward pass.
+        self._bind_tensors(tensors, is_training=True)
+        if self.seeds_forward:
+            seed_generators(seed)
+        leaf = _convert_to_torch(inputs, self._input_shape)
+        # Saving aliases pins this session's memory, and exempts it from the version counters,
+        # which another session advances if a layer updates a tensor in place.
+        with saved_tensors_hooks(torch.Tensor.detach, torch.Tensor.detach):
+            output = self._call_modules(leaf.requires_grad_(self.needs_input_gradient))
+        self._store_tensors(tensors)
+        attributes = [dict(values) for values in self._attributes]
         edge = get_gradient_edge(output) if output.requires_grad else None
-        return _convert_to_numpy(output), (leaf, parameters, edge)
+        return _convert_to_numpy(output), _Context(tensors, attributes, seed, leaf, edge)
 
     def backward(
-        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
+        self, context: _Context, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> FloatArray | None:
-        leaf, parameters, edge = context
-        sources = [*parameters, leaf] if needs_input_gradient else parameters
-        results: Sequence[torch.Tensor | None] = [None] * len(sources)
-        if sources and edge is not None:
+        self._bind_tensors(context.tensors, is_training=True)
+        for current, saved in zip(self._attributes, context.attributes, strict=True):
+            current.update(saved)
+        if self.seeds_backward:
+            seed_generators(context.seed + 1)
+        if context.edge is not None:
             output_gradient = _convert_to_torch(gradient, self._output_shape)
-            results = torch.autograd.grad([edge], sources, [output_gradient], allow_unused=True)
-        for binding, result in zip(self._parameters, results, strict=False):
-            for name in binding.names:
-                gradients[name][...] = 0 if result is None else result.to_dense().numpy()
-        if not needs_input_gradient:
-            return None
-        return _convert_to_numpy(torch.zeros_like(leaf) if results[-1] is None else results[-1])
+            try:
+                # `torch.autograd.grad` runs no accumulation hooks and no reentrant checkpoints.
+                torch.autograd.backward([context.edge], [output_gradient])
+            except Exception as error:
+                raise JobError(
+                    f"the model's backward pass failed: {format_user_error(error)}"
+                ) from error
+        self._store_tensors(context.tensors)
+        for tensor, names, _ in self._bindings:
+            if names[0] in gradients:
+                for name in names:
+                    gradients[name][...] = get_gradient(tensor).numpy()
+        return _convert_to_numpy(get_gradient(context.leaf)) if needs_input_gradient else None
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
         self._bind_tensors(tensors, is_training=False)
-        torch.default_generator.manual_seed(0)
+        if self.seeds_forward:
+            seed_generators(0)
         with torch.no_grad():
             return _convert_to_numpy(
                 self._call_modules(_convert_to_torch(inputs, self._input_shape))
             )
 
-    def _bind_tensors(self, tensors: Tensors, is_training: bool) -> list[torch.Tensor]:
-        if is_training != self._is_training:
-            self._is_training = is_training
-            for module in self._modules:
-                module.train(is_training)
-        parameters = []
-        for _, names, slots in self._parameters:
-            parameters.append(torch.from_numpy(tensors[names[0]]).requires_grad_())
+    def _bind_tensors(self, tensors: Tensors, is_training: bool) -> None:
+        if self._model.training != is_training:
+            self._model.train(is_training)
+        for tensor, names, slots in self._bindings:
+            tensor.grad = None
+            tensor.data = torch.from_numpy(tensors[names[0]]).to(tensor.dtype)
             for table, key in slots:
-                table[key] = parameters[-1]
-        for original, names, slots in self._buffers:
-            buffer = (
-                torch.from_numpy(tensors[names[0]]).to(original.dtype)
-                if names
-                else original.clone()
-            )
-            for table, key in slots:
-                table[key] = buffer
-        return parameters
+                table[key] = tensor
+
+    def _store_tensors(self, tensors: Tensors) -> None:
+        """Copy back what a layer has replaced, or updated in a converted or tied tensor."""
+        for _, names, slots in self._bindings:
+            table, key = slots[0]
+            value = table[key].detach().numpy()
+            for name in names:
+                tensors[name][...] = value  # NumPy skips an assignment of memory to itself.
 
     def _call_modules(self, values: torch.Tensor) -> torch.Tensor:
         if not self._is_channels_last:
             values = values.contiguous()
-        if type(self._modules[0]) not in _OUT_OF_PLACE_MODULES:
+        if self._copies_input:
             values = values.clone()
         try:
             for module in self._modules:
@@ -136,13 +158,32 @@ class TorchStage:
         return values
 
 
-def has_hooks(module: nn.Module) -> bool:
-    """Return whether calling `module` runs a hook."""
+def seed_generators(seed: int) -> None:
+    """Seed the global generators that a layer may draw from. orbitsplit itself uses none."""
+    torch.default_generator.manual_seed(seed % 2**64)
+    np.random.seed(seed % 2**32)
+    random.seed(seed)
+
+
+def get_gradient(tensor: torch.Tensor) -> torch.Tensor:
+    """Return the dense gradient of a leaf, which is zero if the backward pass did not reach it."""
+    return torch.zeros_like(tensor) if tensor.grad is None else tensor.grad.detach().to_dense()
+
+
+def is_customized(module: nn.Module) -> bool:
+    """Return whether `module` or its own parameters have a hook, or it overrides a method."""
     return bool(
         module._forward_hooks
         or module._forward_pre_hooks
         or module._backward_hooks
         or module._backward_pre_hooks
+        or any(callable(getattr(type(module), name, None)) for name in vars(module))
+        or any(
+            type(parameter) is not nn.Parameter
+            or parameter._backward_hooks
+            or parameter._post_accumulate_grad_hooks
+            for parameter in module.parameters(recurse=False)
+        )
     )
 
 
@@ -163,11 +204,10 @@ def _list_bindings(layers: Sequence[Layer], tensor_names: Collection[str]) -> li
             tables: tuple[dict[str, Any], ...] = (module._parameters, module._buffers)
             for table in tables:
                 for key, tensor in table.items():
-                    if tensor is not None:
+                    if (name := f"{prefix}.{key}") in tensor_names:
                         binding = bindings.setdefault(id(tensor), _Binding(tensor, [], []))
                         binding.slots.append((table, key))
-                        if f"{prefix}.{key}" in tensor_names:
-                            binding.names.append(f"{prefix}.{key}")
+                        binding.names.append(name)
     return list(bindings.values())
 
 

@@ -1,0 +1,252 @@
+"""Compares a split model's steps with plain autograd on a separate instance of the user's model.
+
+The reference takes one sensor's step after the other's. The split model interleaves them, in the
+opposite order and with different weights. So state that leaks between sensors or between the
+halves changes the result, whatever holds it.
+"""
+
+import random
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch import nn
+
+from orbitsplit.errors import InputError, JobError, format_user_error
+from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.stages import SplitModel
+from orbitsplit.learning.torch_stage import get_gradient, seed_generators
+
+SENSOR_COUNT = 2
+CLIPS_PER_SENSOR = 4
+# Of a tensor's norm. Another summation order can move a value across a ReLU's threshold.
+RELATIVE_TOLERANCE = 1e-2
+# Of the whole gradient's norm. The gradient of a bias before BatchNorm is rounding noise alone.
+GRADIENT_TOLERANCE = 1e-5
+MAX_ATTRIBUTE_DEPTH = 4
+
+_Outputs = dict[str, Any]  # arrays, by the description that an error gives
+
+
+class _Step(NamedTuple):
+    """One sensor's step. A half's backward pass is seeded with its seed plus 1."""
+
+    tensors: Tensors
+    images: FloatArray
+    logit_gradient: FloatArray
+    front_seed: int
+    back_seed: int
+
+
+class Reference:
+    """The results of plain autograd. Raises `InputError` if `module` fails or keeps state."""
+
+    def __init__(
+        self,
+        module: nn.Sequential,
+        cut: int,
+        model: SplitModel,
+        images: FloatArray,
+        class_count: int,
+    ) -> None:
+        self._module, self._cut = module, cut
+        self._buffer_names = model.buffer_names
+        self._steps = _draw_steps(model, images, class_count)
+        self._expected: dict[bool, list[_Outputs]] = {}
+        self._is_random = False
+        try:
+            self._expected[False] = [self._train_module(step, False) for step in self._steps]
+            attributes = _describe_attributes(module)
+            self._train_module(self._steps[-1], False)
+            repeated_attributes = _describe_attributes(module)
+            self._logits = self._evaluate_module(self._steps[0])
+        except Exception as error:
+            raise InputError(
+                f"model.factory: the model cannot be trained in PyTorch: {format_user_error(error)}"
+            ) from error
+        for name, value in repeated_attributes.items():
+            if attributes.get(name) != value:
+                raise InputError(
+                    f"model.factory: {name} changes at every step but is not in the state_dict, "
+                    "so it cannot follow the model between nodes; keep it in a persistent buffer, "
+                    "and draw random numbers from the global generators"
+                )
+        if not any(_compute_gradient_norm(outputs) != 0 for outputs in self._expected[False]):
+            raise InputError("model.factory: no parameter of the model receives a gradient")
+
+    def find_difference(self, model: SplitModel, is_channels_last: bool) -> str | None:
+        """Return the first result of `model` that differs from the reference's, if there is one."""
+        try:
+            results = _train_interleaved(model, self._steps)
+        except JobError as error:
+            return str(error)
+        # A random mask is drawn in memory order, so it is comparable only within one layout.
+        is_channels_last &= self._is_random
+        if is_channels_last not in self._expected:
+            self._expected[True] = [self._train_module(step, True) for step in self._steps]
+        for outputs, expected in zip(results, self._expected[is_channels_last], strict=True):
+            gradient_norm = _compute_gradient_norm(expected)
+            for name, value in (expected | {"the output in evaluation mode": self._logits}).items():
+                tolerance = GRADIENT_TOLERANCE * gradient_norm if "gradient of" in name else 0
+                if not _is_close(outputs[name], value, tolerance):
+                    return f"{name} differs"
+        return None
+
+    def _load_tensors(self, step: _Step, is_training: bool) -> None:
+        self._module.load_state_dict(
+            {name: torch.from_numpy(value) for name, value in step.tensors.items()}
+        )
+        self._module.train(is_training)
+        self._module.zero_grad()
+
+    def _run_half(self, indices: slice, values: torch.Tensor, seed: int) -> torch.Tensor:
+        seed_generators(seed)
+        state = torch.get_rng_state()
+        for child in list(self._module)[indices]:
+            values = child(values)
+        self._is_random |= not torch.equal(state, torch.get_rng_state())
+        return values
+
+    def _train_module(self, step: _Step, is_channels_last: bool) -> _Outputs:
+        def convert_layout(values: torch.Tensor) -> torch.Tensor:
+            if is_channels_last and values.ndim == 4:
+                return values.permute(0, 2, 3, 1).contiguous().permute(0, 3, 1, 2).clone()
+            return values.clone(memory_format=torch.contiguous_format)
+
+        self._load_tensors(step, is_training=True)
+        images = convert_layout(torch.tensor(step.images))
+        activations = convert_layout(self._run_half(slice(self._cut), images, step.front_seed))
+        if activations.requires_grad:
+            activations.register_hook(  # type: ignore[no-untyped-call]
+                lambda _: seed_generators(step.front_seed + 1)
+            )
+        logits = self._run_half(slice(self._cut, None), activations, step.back_seed)
+        outputs = {"the output": logits.detach().numpy().copy()}
+        seed_generators(step.back_seed + 1)
+        if logits.requires_grad:
+            torch.autograd.backward(logits, torch.tensor(step.logit_gradient))
+        for name, tensor in reversed(self._module.state_dict(keep_vars=True).items()):
+            outputs[f"the value of {name}"] = tensor.detach().numpy().astype(np.float32)
+            if name not in self._buffer_names:
+                outputs[f"the gradient of {name}"] = get_gradient(tensor).numpy().copy()
+        return outputs
+
+    @torch.no_grad()
+    def _evaluate_module(self, step: _Step) -> FloatArray:
+        self._load_tensors(step, is_training=False)
+        activations = self._run_half(slice(self._cut), torch.tensor(step.images), 0)
+        return self._run_half(slice(self._cut, None), activations, 0).numpy().copy()
+
+
+def _draw_steps(model: SplitModel, images: FloatArray, class_count: int) -> list[_Step]:
+    generator, steps = np.random.default_rng(0), []
+    for sensor in range(SENSOR_COUNT):
+        tensors = {}
+        for name, value in model.initial_tensors.items():
+            if name not in model.buffer_names:
+                # The noise depends on the shape alone, so tied tensors stay equal.
+                noise = np.random.default_rng(sensor).random(value.shape, np.float32) - 0.5
+                value = value * (1 + noise / 2) if value.any() else noise / 10
+            tensors[name] = np.asarray(value)
+        batch = images[generator.integers(len(images), size=CLIPS_PER_SENSOR)]
+        gradient = generator.standard_normal((len(batch), class_count), np.float32)
+        gradient /= len(batch)
+        steps.append(_Step(tensors, batch, gradient, 4 * sensor + 1, 4 * sensor + 3))
+    return steps
+
+
+@np.errstate(all="ignore")
+def _train_interleaved(model: SplitModel, steps: list[_Step]) -> list[_Outputs]:
+    def copy_tensors(step: _Step) -> Tensors:
+        return {name: value.astype(np.float32) for name, value in step.tensors.items()}
+
+    def order_images(step: _Step) -> FloatArray:
+        return step.images.transpose(0, 2, 3, 1).copy()
+
+    front, back = model.front, model.back
+    states = [copy_tensors(step) for step in steps]
+    results: list[_Outputs] = [{} for _ in steps]
+    sensors = list(reversed(range(len(steps))))
+    passes, gradients = {}, {}
+    for sensor in sensors:
+        step = steps[sensor]
+        passes[sensor] = front.forward(order_images(step), states[sensor], step.front_seed)
+    for sensor in sensors:
+        step = steps[sensor]
+        logits, contexts = back.forward(passes[sensor][0].copy(), states[sensor], step.back_seed)
+        results[sensor]["the output"] = logits.copy()
+        gradients[sensor] = back.backward(contexts, step.logit_gradient.copy(), True)
+        results[sensor] |= _name_arrays("gradient", back.gradients)
+    tensors = copy_tensors(steps[0])
+    logits = back.evaluate(front.evaluate(order_images(steps[0]), tensors), tensors)
+    for sensor in sensors:
+        front.backward(passes[sensor][1], gradients[sensor], False)
+        results[sensor] |= _name_arrays("gradient", front.gradients)
+        results[sensor] |= _name_arrays("value", states[sensor])
+        results[sensor]["the output in evaluation mode"] = logits
+    return results
+
+
+def _name_arrays(kind: str, arrays: Tensors) -> _Outputs:
+    return {f"the {kind} of {name}": value.copy() for name, value in arrays.items()}
+
+
+def _compute_gradient_norm(outputs: _Outputs) -> float:
+    norms = [np.linalg.norm(value) for name, value in outputs.items() if "gradient of" in name]
+    return float(np.linalg.norm(norms))
+
+
+@np.errstate(all="ignore")
+def _is_close(actual: FloatArray, expected: FloatArray, absolute_tolerance: float) -> bool:
+    is_finite = np.isfinite(expected)
+    if actual.shape != expected.shape or (np.isfinite(actual) != is_finite).any():
+        return False
+    error = np.linalg.norm((actual - expected)[is_finite])
+    tolerance = RELATIVE_TOLERANCE * np.linalg.norm(expected[is_finite])
+    return bool(error <= tolerance + np.nan_to_num(absolute_tolerance))
+
+
+def _describe_attributes(model: nn.Module) -> dict[str, Any]:
+    """Return a comparable value of each attribute that the `state_dict` does not hold."""
+    descriptions = {}
+    for prefix, module in model.named_modules():
+        transient = {name: module._buffers[name] for name in _list_transient_buffers(module)}
+        for name, value in (vars(module) | transient).items():
+            if name not in ("_parameters", "_buffers", "_modules"):
+                key = f"attribute {name!r} of layer {prefix} ({type(module).__name__})"
+                descriptions[key] = list(_iterate_values(value, MAX_ATTRIBUTE_DEPTH))
+    return descriptions
+
+
+def _list_transient_buffers(module: nn.Module) -> list[str]:
+    return [name for name in module._non_persistent_buffers_set if name in module._buffers]
+
+
+def _iterate_values(value: Any, depth: int) -> Iterator[object]:
+    """Yield the numbers and texts that `value` holds, down to `depth` containers or objects."""
+    if isinstance(value, torch.Tensor):
+        yield value.detach().to_dense().to(torch.complex64).numpy().tobytes()
+    elif isinstance(value, np.ndarray | np.generic):
+        yield value.tobytes()
+    elif isinstance(value, int | float | str):
+        yield repr(value)
+    elif isinstance(value, torch.Generator):
+        yield value.get_state().numpy().tobytes()
+    elif isinstance(value, np.random.Generator | np.random.RandomState | random.Random):
+        yield from _iterate_values(_get_state(value), MAX_ATTRIBUTE_DEPTH)
+    elif depth and not isinstance(value, nn.Module):
+        if isinstance(value, dict):
+            items = list(value.values())
+        elif isinstance(value, list | tuple):
+            items = list(value)
+        else:
+            items = list(getattr(value, "__dict__", {}).values())
+        for item in items:
+            yield from _iterate_values(item, depth - 1)
+
+
+def _get_state(generator: np.random.Generator | np.random.RandomState | random.Random) -> object:
+    if isinstance(generator, np.random.Generator):
+        return generator.bit_generator.state
+    return generator.getstate() if isinstance(generator, random.Random) else generator.get_state()
