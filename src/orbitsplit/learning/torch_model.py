@@ -15,7 +15,7 @@ from orbitsplit.learning.architecture import Child, check_cut
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.stages import Chain, SplitModel
 from orbitsplit.learning.torch_matching import build_stages
-from orbitsplit.learning.torch_reference import Reference
+from orbitsplit.learning.torch_reference import OPTIMIZED_TOLERANCE, PLAIN_TOLERANCE, Reference
 from orbitsplit.learning.torch_stage import Layer, TorchStage, is_customized, seed_generators
 from orbitsplit.scenario import load_factory
 
@@ -52,19 +52,22 @@ def split_user_model(
     plain_model = traced.split(uses_kernels=False, is_channels_last=False)
     module = create_user_module(specification, input_shape, class_count, seed)
     reference = Reference(module, cut, plain_model, images, class_count)
-    for uses_kernels, is_channels_last in itertools.product(
-        (True, False) if traced.allows_kernels else (False,),
-        (True, False) if traced.allows_channels_last else (False,),
-    ):
-        model = traced.split(uses_kernels, is_channels_last)
-        if (difference := reference.find_difference(model, is_channels_last)) is None:
-            return model
-    raise InputError(
-        f"model.factory = {specification!r} with model.cut = {cut} does not train as it does in "
-        f"PyTorch when two sensors take turns: {difference}. A layer may use only its input, its "
-        "half's state_dict and the global random generators. Check "
-        f"{', '.join(traced.list_custom_layers()) or 'the factory'}"
-    )
+    if difference := reference.find_difference(plain_model, False, PLAIN_TOLERANCE):
+        raise InputError(
+            f"model.factory = {specification!r} with model.cut = {cut} does not train as it does "
+            f"in PyTorch when two sensors' steps are interleaved: {difference}. A layer may use "
+            "only its input, its half's state_dict and the global random generators. Check "
+            f"{', '.join(traced.list_custom_layers()) or 'the factory'}"
+        )
+    for uses_kernels, is_channels_last in ((True, True), (True, False), (False, True)):
+        if (
+            uses_kernels <= traced.allows_kernels
+            and is_channels_last <= traced.allows_channels_last
+        ):
+            model = traced.split(uses_kernels, is_channels_last)
+            if not reference.find_difference(model, is_channels_last, OPTIMIZED_TOLERANCE):
+                return model
+    return plain_model
 
 
 def create_user_module(

@@ -20,8 +20,10 @@ from orbitsplit.learning.torch_stage import get_gradient, seed_generators
 
 SENSOR_COUNT = 2
 CLIPS_PER_SENSOR = 4
-# Of a tensor's norm. Another summation order can move a value across a ReLU's threshold.
-RELATIVE_TOLERANCE = 1e-2
+# Of a tensor's norm, for the reference's own operators and for faster ones. Their summation order
+# moves a few values across a ReLU's threshold; see journal/user-models.md.
+PLAIN_TOLERANCE = 1e-3
+OPTIMIZED_TOLERANCE = 3e-2
 # Of the whole gradient's norm. The gradient of a bias before BatchNorm is rounding noise alone.
 GRADIENT_TOLERANCE = 1e-5
 MAX_ATTRIBUTE_DEPTH = 4
@@ -75,7 +77,9 @@ class Reference:
         if not any(_compute_gradient_norm(outputs) != 0 for outputs in self._expected[False]):
             raise InputError("model.factory: no parameter of the model receives a gradient")
 
-    def find_difference(self, model: SplitModel, is_channels_last: bool) -> str | None:
+    def find_difference(
+        self, model: SplitModel, is_channels_last: bool, tolerance: float
+    ) -> str | None:
         """Return the first result of `model` that differs from the reference's, if there is one."""
         try:
             results = _train_interleaved(model, self._steps)
@@ -88,8 +92,8 @@ class Reference:
         for outputs, expected in zip(results, self._expected[is_channels_last], strict=True):
             gradient_norm = _compute_gradient_norm(expected)
             for name, value in (expected | {"the output in evaluation mode": self._logits}).items():
-                tolerance = GRADIENT_TOLERANCE * gradient_norm if "gradient of" in name else 0
-                if not _is_close(outputs[name], value, tolerance):
+                noise = GRADIENT_TOLERANCE * gradient_norm if "gradient of" in name else 0
+                if not _is_close(outputs[name], value, tolerance, noise):
                     return f"{name} differs"
         return None
 
@@ -111,7 +115,7 @@ class Reference:
     def _train_module(self, step: _Step, is_channels_last: bool) -> _Outputs:
         def convert_layout(values: torch.Tensor) -> torch.Tensor:
             if is_channels_last and values.ndim == 4:
-                return values.permute(0, 2, 3, 1).contiguous().permute(0, 3, 1, 2).clone()
+                return values.clone(memory_format=torch.channels_last)
             return values.clone(memory_format=torch.contiguous_format)
 
         self._load_tensors(step, is_training=True)
@@ -198,12 +202,16 @@ def _compute_gradient_norm(outputs: _Outputs) -> float:
 
 
 @np.errstate(all="ignore")
-def _is_close(actual: FloatArray, expected: FloatArray, absolute_tolerance: float) -> bool:
+def _is_close(
+    actual: FloatArray, expected: FloatArray, relative_tolerance: float, absolute_tolerance: float
+) -> bool:
+    if np.array_equal(actual, expected):
+        return True
     is_finite = np.isfinite(expected)
     if actual.shape != expected.shape or (np.isfinite(actual) != is_finite).any():
         return False
     error = np.linalg.norm((actual - expected)[is_finite])
-    tolerance = RELATIVE_TOLERANCE * np.linalg.norm(expected[is_finite])
+    tolerance = relative_tolerance * np.linalg.norm(expected[is_finite])
     return bool(error <= tolerance + np.nan_to_num(absolute_tolerance))
 
 

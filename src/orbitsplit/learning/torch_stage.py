@@ -142,8 +142,9 @@ class TorchStage:
 
     def _call_modules(self, values: torch.Tensor) -> torch.Tensor:
         if not self._is_channels_last:
-            values = values.contiguous()
-        if self._copies_input:
+            # With one channel, `contiguous` would keep strides that select channels-last operators.
+            values = values.clone(memory_format=torch.contiguous_format)
+        elif self._copies_input:
             values = values.clone()
         try:
             for module in self._modules:
