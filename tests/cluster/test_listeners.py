@@ -10,10 +10,11 @@ import msgspec
 import pytest
 
 from orbitsplit.backends.cluster import wire
+from orbitsplit.backends.cluster.frames import Endpoint
 from orbitsplit.backends.cluster.tcp_peers import TcpPeers
 from orbitsplit.backends.cluster.tls import TlsSettings, wrap_stream
+from orbitsplit.backends.frames import EnvelopeBatch
 from orbitsplit.backends.transport import Connection, Poller
-from orbitsplit.simulation.control import EnvelopeBatch
 
 pytest.importorskip("psutil")
 
@@ -47,7 +48,15 @@ def send_to_host(data, host_tls, client_tls, expected_count):
     """Return the frames that a host's listener accepts of `data`, until it closes or has enough."""
     frames, poller = [], Poller()
     with contextlib.closing(poller), wire.create_listener("127.0.0.1") as listener:
-        TcpPeers(listener, TICKET, host_tls, None, poller, lambda frame, _: frames.append(frame), 4)
+        TcpPeers(
+            listener,
+            Endpoint("", 0, TICKET, 0, ""),
+            host_tls,
+            None,
+            poller,
+            lambda frame, _: frames.append(frame),
+            4,
+        )
         stream = wrap_stream(socket.create_connection(listener.getsockname()), client_tls, False)
         client = Connection(stream, poller, lambda *_: None)
         client.send_vectors([data])

@@ -14,12 +14,12 @@ from orbitsplit.backends.cluster.disks import AGENTS_FILE_NAME, ClusterDisks
 from orbitsplit.backends.cluster.machine_placement import MachinePlacement, place_on_machines
 from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
 from orbitsplit.backends.cluster.tcp_peers import TcpPeers
+from orbitsplit.backends.frames import EnvelopeBatch
 from orbitsplit.backends.transport import Poller
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import get_domain
 from orbitsplit.records.events import RelayAdopted
 from orbitsplit.scenario import list_imported_files
-from orbitsplit.simulation.control import EnvelopeBatch
 from orbitsplit.simulation.world import build_world
 
 

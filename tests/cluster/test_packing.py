@@ -5,9 +5,10 @@ import numpy as np
 import pytest
 
 from orbitsplit.backends.cluster.packing import FramePacker, pack_words, unpack_words
+from orbitsplit.backends.frames import EnvelopeBatch
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.messages import VersionPart
-from orbitsplit.simulation.control import Delivery, EnvelopeBatch
+from orbitsplit.simulation.control import Delivery
 
 GENERATOR = np.random.default_rng(0)
 SMALL_WORDS = (GENERATOR.integers(-300, 300, 5001) * GENERATOR.integers(0, 2, 5001)).astype("<i4")

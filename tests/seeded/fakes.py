@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from orbitsplit.backends.fleet import LocalFleet
+from orbitsplit.backends.in_process import InProcessBackend
 from orbitsplit.simulation.control import Delivery
 
 
@@ -49,7 +49,7 @@ class MemoryFiles:
         pass
 
 
-class CrashingFleet(LocalFleet):
+class CrashingBackend(InProcessBackend):
     """`choose_victim(node, effects)` may kill a node in the middle of its slot's effects."""
 
     def __init__(self, world, files, generator, choose_victim, get_drop_fraction):
@@ -57,21 +57,17 @@ class CrashingFleet(LocalFleet):
         self._generator = generator
         self._choose_victim = choose_victim
         self._get_drop_fraction = get_drop_fraction
-        self._deliver, self.host.add_envelopes = self.host.add_envelopes, self._hold_envelopes
-        self._flush, self.host.flush_slot = self.host.flush_slot, self._flush_partly
+        runner = self.runner
+        self._deliver, runner.host.add_envelopes = runner.host.add_envelopes, self._hold_envelopes
+        self._flush, runner.flush_slot = runner.flush_slot, self._flush_partly
         self._envelopes = []
-
-    def run_slot(self, time_us, horizon_us):
-        observations = super().run_slot(time_us, horizon_us)
-        self.apply_commands(time_us, [])  # the wake time, now that the envelopes are delivered
-        return observations
 
     def _hold_envelopes(self, envelopes):
         self._envelopes = envelopes
 
     def _flush_partly(self):
         generator, survival = self._generator, {}
-        for driver, effects in self.host._unwritten:
+        for driver, effects in self.runner._slot.effects:
             if self._choose_victim(driver.node, effects):
                 point = generator.choice(
                     ["before_history", "before_store", "before_send", "during_send"]
@@ -84,10 +80,11 @@ class CrashingFleet(LocalFleet):
                 survival[driver.node] = 0.5 if point == "during_send" else 0
         self._flush()
         drop_fraction = self._get_drop_fraction()
+        envelopes, self._envelopes = self._envelopes, []
         self._deliver(
             [
                 envelope
-                for envelope in self._envelopes
+                for envelope in envelopes
                 if generator.random()
                 < survival.get(
                     envelope.creator, 1 - drop_fraction if isinstance(envelope, Delivery) else 1

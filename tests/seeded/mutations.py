@@ -75,8 +75,8 @@ MUTATIONS = {
     ),
     "contribution_not_on_disk": (
         "protocol/access/contribution.py",
-        "context.store_value(CONTRIBUTION_KEY, prefix_digest(encode(contribution)))",
-        "pass",
+        ", CONTRIBUTION_KEY: prefix_digest(encode(contribution))",
+        "",
     ),
     "lower_base_is_merged": (
         "protocol/aggregation/ledger.py",

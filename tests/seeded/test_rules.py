@@ -17,8 +17,9 @@ from orbitsplit.protocol.observations import CorruptionDetected
 from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.satellite import Satellite
 from orbitsplit.protocol.stored import format_blob_key
+from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.sensor import Sensor
-from orbitsplit.protocol.training.steps import Invitation
+from orbitsplit.protocol.training.steps import Invitation, StepTag
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records import events
 from orbitsplit.simulation.cold_start import create_first_write
@@ -270,32 +271,30 @@ def test_aggregator_without_a_quorum_answers_no_nonce(world):
 
 
 def test_relay_keeps_its_contribution_across_a_restart(world):
-    files, node, jobs = MemoryFiles(None), world.names.satellite_count, []
+    files, node = MemoryFiles(None), world.names.satellite_count
     context = create_context(world, files, node, 0)
-    relay = Relay(context, jobs.append, is_provisioned=True)
+    relay = Relay(context, is_provisioned=True)
     file = world.learner.initial_version
     relay.handle_message(
         0, m.VersionPart(create_first_write(world).record.round.versions[0], len(file), 0, file)
     )
     update = world.learner.merger.encode_change(np.ones(world.learner.value_count, np.float32))
-    relay.finish_training(TrainingResult(update, 8))
+    relay.finish_training(TrainingResult(update, 8, compute_digest(update.payload)))
     files.commit(node, 0, context.take_effects().stores, True)
-    restarted = Relay(
-        create_context(world, files, node, SECOND_US), jobs.append, is_provisioned=False
-    )
+    restarted = Relay(create_context(world, files, node, SECOND_US), is_provisioned=False)
     assert restarted.contribution.header.payload_digest == compute_digest(update.payload)
 
 
 def test_relay_uploads_nothing_before_it_has_asked_to(world):
     """A late copy of a grant for an earlier, identical payload can arrive at any time."""
     context = create_context(world, MemoryFiles(None), world.names.satellite_count, 0)
-    relay = Relay(context, lambda job: None, is_provisioned=True)
+    relay = Relay(context, is_provisioned=True)
     file = world.learner.initial_version
     relay.handle_message(
         0, m.VersionPart(create_first_write(world).record.round.versions[0], len(file), 0, file)
     )
     update = world.learner.merger.encode_change(np.ones(world.learner.value_count, np.float32))
-    relay.finish_training(TrainingResult(update, 8))
+    relay.finish_training(TrainingResult(update, 8, compute_digest(update.payload)))
     grant = m.UploadGrant(compute_digest(update.payload), 0, len(update.payload), SECOND_US)
     relay.handle_message(0, grant)
     assert context.take_effects().sends == []
@@ -307,22 +306,23 @@ def test_relay_uploads_nothing_before_it_has_asked_to(world):
 
 
 def test_restarted_relay_adopts_nothing_before_its_nonce_is_answered(world):
-    jobs, file = [], world.learner.initial_version
+    file = world.learner.initial_version
     context = create_context(world, MemoryFiles(None), world.names.satellite_count, SECOND_US)
-    relay = Relay(context, jobs.append, is_provisioned=False)
+    relay = Relay(context, is_provisioned=False)
     part = m.VersionPart(create_first_write(world).record.round.versions[0], len(file), 0, file)
     relay.handle_message(0, m.BootReply(0, 0, 0, -1))  # for an earlier incarnation
     relay.handle_message(0, part)
-    assert jobs == []
+    assert context.effects.training_job is None
     relay.handle_message(0, m.BootReply(0, SECOND_US, 0, -1))
     relay.handle_message(0, part)
-    assert len(jobs) == 1
+    assert context.effects.training_job.file == file
 
 
 def test_restarted_sensor_accepts_only_a_version_confirmed_since(world):
-    sensor = Sensor(world, 0, SECOND_US, [])
-    front = world.learner.start_back(world.learner.initial_version, 0).front
+    sensor = Sensor(world, 0, SECOND_US, TrainingEffects())
     relay = world.mobility.get_attachment(0, SECOND_US)[0]
     for confirmed_us, is_accepted in ((0, False), (SECOND_US, True)):
-        invitation = Invitation(relay, 0, b"", confirmed_us, SECOND_US, 9 * SECOND_US)
-        assert (sensor.handle_message(SECOND_US, invitation, front) is not None) == is_accepted
+        invitation = Invitation(
+            {0: -1}, StepTag(relay, 0, SECOND_US, 0), b"", confirmed_us, 9 * SECOND_US
+        )
+        assert sensor.accept_invitation(SECOND_US, invitation) == is_accepted

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 from tests.seeded import promises
-from tests.seeded.fakes import CrashingFleet, MemoryFiles
+from tests.seeded.fakes import CrashingBackend, MemoryFiles
 from tests.seeded.promises import ViolationError, require, select_rows
 from tests.seeded.run_directory import write_run_directory
 from tests.seeded.scenarios import KILL_PROFILES, draw_specification
@@ -144,7 +144,7 @@ class Trial:
         return sum(len(rows) for name, rows in logs.items() if name.startswith("links/"))
 
     def _start_simulation(self, start_us):
-        fleet = CrashingFleet(
+        fleet = CrashingBackend(
             self.world, self._files, self._generator, self._choose_victim, self._get_drop_fraction
         )
         self._simulation = Simulation(self.world, fleet, self)

@@ -5,8 +5,9 @@ import pytest
 
 import orbitsplit
 from orbitsplit.backends.detached_bodies import MIN_DETACHED_BYTES, DetachedBodies
+from orbitsplit.backends.frames import EnvelopeBatch
 from orbitsplit.protocol.messages import BlobReply, Branch, DetachedBody, Packet
-from orbitsplit.simulation.control import Delivery, EnvelopeBatch
+from orbitsplit.simulation.control import Delivery
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import build_world
 
@@ -24,11 +25,17 @@ class Hosts:
                 self.world,
                 place_nodes(self.world, process_limit),
                 index,
-                lambda host, frame, _: self.sent.append((host, frame)),
+                self,
                 self.accepted.append,
             )
             for index in range(5)
         ]
+
+    def send_frame(self, host, frame, buffers):
+        self.sent.append((host, frame))
+
+    def shares_memory(self, host):
+        return True
 
     def send_packet(self, created_us=0):
         """Send `BODY` on the first hop of the route 0, 1, 2. Return the frames that leave."""

@@ -2,7 +2,6 @@ import shutil
 
 import pytest
 
-from orbitsplit.backends.shared_buffers import BufferArena, BufferPool
 from orbitsplit.backends.storage import (
     DATABASE_NAME,
     MAX_PATH_BYTE_COUNT,
@@ -51,17 +50,6 @@ def test_corrupt_file_boots_as_an_empty_disk(tmp_path):
     assert database.read("record") == b"1"
 
 
-def test_shared_buffer_is_not_reused_while_a_view_of_it_exists():
-    arena = BufferArena(relay_count=1, sensors_per_round=1, buffer_bytes=64)
-    pool = BufferPool(arena, [0])
-    leases = [pool.share_buffer(b"") for _ in range(arena.buffers_per_relay)]
-    index, view = leases[0][0], leases[0][1][:8]
-    del leases[0]
-    assert pool.share_buffer(b"") is None
-    del view
-    assert pool.share_buffer(b"")[0] == index
-
-
 @pytest.mark.parametrize(("value", "error_type"), [(object(), JobError), (2**64, OverflowError)])
 def test_failed_commit_is_rolled_back_and_erases_nothing(tmp_path, value, error_type):
     database = Database(tmp_path)
@@ -79,13 +67,3 @@ def test_longest_accepted_directory_can_hold_a_database(tmp_path):
     Database(parent / ("b" * padding_length)).commit({"record": b"1"}, needs_sync=True)
     with pytest.raises(InputError, match="SQLite accepts at most 504"):
         check_path_length(parent / ("b" * (padding_length + 1)))
-
-
-def test_shared_buffer_is_copied_once_and_then_sent_in_place():
-    arena = BufferArena(relay_count=1, sensors_per_round=1, buffer_bytes=64)
-    pool = BufferPool(arena, [0])
-    index, lease = pool.share_buffer(memoryview(b"gradient"))
-    assert arena.get_buffer(index, 8) == b"gradient"
-    same_index, same_lease = pool.share_buffer(lease[:8])
-    assert (same_index, len(same_lease)) == (index, 64)
-    assert pool.share_buffer(b"gradient")[0] != index

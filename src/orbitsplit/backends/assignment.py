@@ -61,7 +61,7 @@ class AssignmentFile:
         self._stream.flush()
 
     def read_assignment(self, inherited: World) -> Assignment:
-        """Return the assignment, with the data set and the arena's memory of `inherited`."""
+        """Return the assignment, with the data set of `inherited`."""
         view = memoryview(mmap.mmap(self._stream.fileno(), 0, access=mmap.ACCESS_COPY))
         index_offset, index_length = _HEADER.unpack_from(view)
         data, offsets, lengths = pickle.loads(view[index_offset : index_offset + index_length])
@@ -75,5 +75,4 @@ class AssignmentFile:
             policies=load_policies(scenario),
             router=Router(fields["plan"], fields["timing"].slot_us),
         )
-        world.arena.memory = inherited.arena.memory
         return Assignment(world, *other_values)

@@ -14,11 +14,12 @@ from typing import IO
 import msgspec
 from msgspec.structs import replace
 
+from orbitsplit.backends.exchanges import PeerSender
+from orbitsplit.backends.frames import EnvelopeBatch, PacketBody, PeerFrame
+from orbitsplit.backends.transport import Buffer
 from orbitsplit.protocol.messages import DetachedBody, Packet, SatelliteMessage
-from orbitsplit.protocol.training.steps import Buffer
 from orbitsplit.simulation.conditions import get_link_quality
-from orbitsplit.simulation.control import Delivery, EnvelopeBatch, PacketBody, PeerFrame
-from orbitsplit.simulation.exchanges import SendFrame
+from orbitsplit.simulation.control import Delivery
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.world import World
 
@@ -32,13 +33,14 @@ class DetachedBodies:
         world: World,
         placement: Placement,
         index: int,
-        send_frame: SendFrame,
+        peers: PeerSender,
         accept_batch: Callable[[EnvelopeBatch], None],
     ) -> None:
         """`accept_batch` gets each received batch once the bodies that it needs have arrived."""
         self._placement = placement
         self._index = index
-        self._send_frame = send_frame
+        self._send_frame = peers.send_frame
+        self.shares_memory = peers.shares_memory
         self._accept_batch = accept_batch
         self._round_us = world.timing.round_us
         # A body is attached once, so a link that duplicates packets must carry it.

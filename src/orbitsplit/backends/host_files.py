@@ -4,7 +4,6 @@ import contextlib
 import shutil
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Protocol
 
 from orbitsplit.backends.storage import DATABASE_NAME, Database, DiskLostError, erase_disk
 from orbitsplit.errors import JobError
@@ -13,27 +12,6 @@ from orbitsplit.records.log import LogWriter, decode_rows
 from orbitsplit.simulation.world import World
 
 DESCRIPTORS_PER_DATABASE = 3
-
-
-class HostFiles(Protocol):
-    """What a host needs of its machine. Simulation tests replace it with memory."""
-
-    def read(self, node: int, key: str) -> bytes | None: ...
-
-    def list_keys(self, node: int) -> list[str]: ...
-
-    def commit(
-        self, node: int, time_us: int, stores: Mapping[str, bytes | None], needs_sync: bool
-    ) -> None: ...
-
-    def close_disk(self, node: int, time_us: int, disk: str) -> None:
-        """End the node's use of its disk, which is left `intact`, `empty` or `old`."""
-
-    def append_log(self, name: str, rows: Sequence[Row]) -> None: ...
-
-    def read_log(self, name: str) -> Iterator[Row]: ...
-
-    def close(self) -> None: ...
 
 
 class LogFiles:

@@ -15,13 +15,15 @@ from pathlib import Path
 import numpy as np
 
 from orbitsplit.backends.assignment import Assignment, AssignmentFile
+from orbitsplit.backends.exchanges import create_arena
 from orbitsplit.backends.forking import ChildTable
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import HostProcess
 from orbitsplit.backends.peers import UnixPeers
+from orbitsplit.backends.shared_buffers import Region
 from orbitsplit.learning.memory import occupy_free_heap
 from orbitsplit.scenario import has_factory
-from orbitsplit.simulation.host import CommandLog
+from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.world import World
 
 _START_SIGNAL = b"\0"  # no frame from the coordinator to an idle host begins with it
@@ -50,15 +52,12 @@ class HostPool:
     def prepare_job(self, world: World, host_count: int) -> None:
         """Kill the idle hosts unless they can serve `world`."""
         previous, self._world = self._world, world
-        if (
+        if not (
             previous
             and len(self.idle_streams) == host_count
             and is_poolable(world)
             and world.dataset is previous.dataset
-            and len(world.arena.memory) <= len(previous.arena.memory)
         ):
-            world.arena.memory = previous.arena.memory
-        else:
             self.kill_hosts()
 
     def start_hosts(
@@ -66,6 +65,8 @@ class HostPool:
     ) -> list[socket.socket]:
         streams, self.idle_streams = self.idle_streams, []
         if not streams:
+            if not self.children.pids:
+                self._arena = create_arena(assignment.world, assignment.placement)
             with occupy_free_heap():
                 return self.children.start_children(
                     hosts, partial(self._serve_jobs, assignment, command_log)
@@ -85,7 +86,7 @@ class HostPool:
         self, assignment: Assignment, command_log: CommandLog, index: int, stream: socket.socket
     ) -> None:
         inherited = assignment.world
-        while _serve_job(assignment, command_log, index, stream):
+        while _serve_job(assignment, command_log, index, stream, Region(self._arena, index)):
             gc.collect()  # closes the sockets to the other hosts
             stream.setblocking(True)
             if stream.recv(1) != _START_SIGNAL:
@@ -94,7 +95,11 @@ class HostPool:
 
 
 def _serve_job(
-    assignment: Assignment, command_log: CommandLog, index: int, stream: socket.socket
+    assignment: Assignment,
+    command_log: CommandLog,
+    index: int,
+    stream: socket.socket,
+    region: Region,
 ) -> bool:
     """Return whether the coordinator has released this host for another job."""
     world, placement, run_directory, socket_directory = assignment
@@ -108,6 +113,7 @@ def _serve_job(
         partial(UnixPeers, Path(f"/proc/self/fd/{descriptor}"), index),
         partial(RunFiles, world, run_directory),
         command_log,
+        region,
     )
     os.close(descriptor)
     return process.is_released

@@ -7,10 +7,9 @@ from pathlib import Path
 
 import msgspec
 
-from orbitsplit.backends.transport import Connection, Poller
+from orbitsplit.backends.frames import PeerFrame
+from orbitsplit.backends.transport import Buffer, Connection, Poller
 from orbitsplit.errors import JobError
-from orbitsplit.protocol.training.steps import Buffer
-from orbitsplit.simulation.control import PeerFrame
 
 LISTEN_BACKLOG = 4096
 PeerHandler = Callable[[PeerFrame, memoryview], None]
@@ -57,6 +56,10 @@ class Peers(ABC):
         return any(connection.backlog for connection in self._outgoing.values())
 
     @abstractmethod
+    def shares_memory(self, host: int) -> bool:
+        """Return whether `host` maps the same arena as this one."""
+
+    @abstractmethod
     def _connect_host(self, host: int) -> Connection | None: ...
 
     @abstractmethod
@@ -86,6 +89,9 @@ class UnixPeers(Peers):
             ) from error
         listener.listen(LISTEN_BACKLOG)
         super().__init__(listener, poller, handle_frame, connection_limit)
+
+    def shares_memory(self, host: int) -> bool:
+        return True
 
     def _connect_host(self, host: int) -> Connection | None:
         stream = socket.socket(socket.AF_UNIX)

@@ -5,11 +5,11 @@ from pathlib import Path
 from typing import Any, Protocol
 
 from orbitsplit.backends.assignment import Assignment
-from orbitsplit.backends.fleet import describe_process
+from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.host_pool import HostPool
 from orbitsplit.backends.socket_directory import SocketDirectory
 from orbitsplit.backends.transport import Poller
-from orbitsplit.simulation.host import CommandLog
+from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.world import World
 

@@ -10,8 +10,6 @@ from collections.abc import Callable, Sequence
 import msgspec
 import numpy as np
 
-from orbitsplit.protocol.training.steps import Buffer
-
 ALIGNMENT = 16
 READ_BYTES = 16384
 SEND_BUFFER_BYTES = 4 << 20  # a step's activations in one write, where the kernel allows it
@@ -21,6 +19,7 @@ _PREFIX = struct.Struct("<QQ")  # the lengths of the header and of the payload
 _PADDING = bytes(ALIGNMENT)
 _encode = msgspec.msgpack.Encoder().encode
 
+Buffer = bytes | bytearray | memoryview
 FrameHandler = Callable[[memoryview, memoryview], None]
 
 

@@ -8,7 +8,7 @@ handler may store and reply in either order.
 from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.routing import Router
@@ -17,6 +17,7 @@ from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.learning.learner import Learner
+from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.messages import LinkMessage, TrafficKind
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.protocol.policies import Policies
@@ -54,6 +55,12 @@ class Device(Protocol):
         """Return, for each crosslink with a queue, the time at which the queue is empty."""
 
 
+class TrainingJob(NamedTuple):
+    info: VersionInfo
+    file: bytes
+    confirmed_us: int
+
+
 @dataclass(slots=True)
 class Effects:
     stores: dict[str, bytes | None] = field(default_factory=dict)  # None deletes the key
@@ -61,6 +68,7 @@ class Effects:
     sends: list[tuple[int, LinkMessage, TrafficKind]] = field(default_factory=list)
     history: list[Row] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
+    training_job: TrainingJob | None = None  # a relay starts a round with its sensors
 
 
 class NodeContext:
@@ -98,7 +106,7 @@ class NodeContext:
         self.effects.history.append(row)
 
     def emit_observation(self, observation: Observation) -> None:
-        """Show `observation` to the experimenter. No node can read it."""
+        """Show `observation` to the observer. No node can read it."""
         self.effects.observations.append(observation)
 
     def count_branch(self, name: str) -> None:

@@ -1,4 +1,4 @@
-"""What nodes show to the experimenter: progress, fault triggers and the committed versions."""
+"""What nodes show to the observer: progress, fault triggers and the committed versions."""
 
 from orbitsplit.protocol.consensus.record import Member, Position, Shard
 from orbitsplit.protocol.stored import StoredVersion

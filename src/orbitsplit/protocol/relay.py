@@ -4,15 +4,13 @@ It has one contribution outstanding, keeps it on disk, and asks for its outcome 
 gateway until it has it. After a restart it cannot tell whether its disk is old, so it first
 sends a nonce and learns the latest version from a write that began afterwards.
 
-After a round that no sensor finished, it trains again on the version that it holds, unless it
+After a round without a completed step, it trains again on the version that it holds, unless it
 learns of a later one first. A relay that is busy when a later version is due asks to prefetch it.
 """
 
-from collections.abc import Callable
-
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.contribution import (
-    Contribution,
+    create_contribution,
     delete_contribution,
     load_contribution,
     store_contribution,
@@ -20,11 +18,10 @@ from orbitsplit.protocol.access.contribution import (
 from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.access.gateway_selection import GatewaySelector
 from orbitsplit.protocol.aggregation.ledger import SUPERSEDED, UNKNOWN
-from orbitsplit.protocol.consensus.record import compute_digest
-from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.context import NodeContext, TrainingJob
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
-from orbitsplit.protocol.training.trainer import TrainingJob, TrainingResult
+from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
 
@@ -34,18 +31,12 @@ PROMPT_RELAY_COUNT = 16
 
 
 class Relay:
-    def __init__(
-        self,
-        context: NodeContext,
-        start_training: Callable[[TrainingJob], None],
-        is_provisioned: bool,
-    ) -> None:
+    def __init__(self, context: NodeContext, is_provisioned: bool) -> None:
         """`is_provisioned` is true only at the start of a new job, when no version was committed."""
         self._context = context
         self._plan = context.environment.plan
         self._relay = context.node - self._plan.satellite_count
-        self._start_training = start_training
-        self.is_stopped = False  # the experimenter has ended training
+        self.is_stopped = False  # the observer has ended training
         self._is_confirmed = is_provisioned
         # The nonce. Once it is answered, no version above the minimum existed before this time.
         self._confirmed_us = context.now_us
@@ -63,7 +54,7 @@ class Relay:
         self._assembler: int | None = None
         # After a restart the upload may have been complete, so ask before sending it again.
         self._offset = len(self._payload)
-        self._report_payload()  # the experimenter may have died before it saved the first report
+        self._report_payload()  # the observer may have died before it saved the first report
         self._report_activity()
         context.set_timer(self._send_request, context.now_us)
 
@@ -101,7 +92,7 @@ class Relay:
         self._context.run_timers()
 
     def finish_training(self, result: TrainingResult | None) -> None:
-        """Take the trainer's result, which is None if no sensor completed the round."""
+        """Take the trainer's result, which is None if no step was completed."""
         context, job = self._context, self._job
         if job is None:
             return
@@ -113,18 +104,9 @@ class Relay:
             self._schedule_request(self._job_started_us + context.timing.request_timeout_us)
         else:
             check_invariant(self.contribution is None, "a relay has two outstanding contributions")
-            update, base_version = result.update, job.info.number
-            self._payload = update.payload
-            header = m.ContributionHeader(
-                self._relay,
-                base_version,
-                compute_digest(update.payload),
-                len(update.payload),
-                result.clip_count,
-                update.defect,
-            )
-            self.contribution = Contribution(header, update.checksums, job.info.closed_us)
-            store_contribution(context, self.contribution, update.payload)
+            self._payload = result.update.payload
+            self.contribution = create_contribution(self._relay, job, result)
+            store_contribution(context, self.contribution, self._payload)
             self._report_payload()
             self._is_sent_recorded, self._assembler, self._offset = False, None, 0
             self._schedule_request(0)
@@ -285,7 +267,7 @@ class Relay:
         self._job, self._job_started_us = job, self._context.now_us
         self._report_activity()
         self._schedule_prefetch()
-        self._start_training(job)
+        self._context.effects.training_job = job
 
     def _upload_part(self, satellite: int, grant: m.UploadGrant) -> None:
         context, request = self._context, self._create_request()

@@ -1,36 +1,35 @@
 """A cell: a relay's trainer, the links to its sensors, and their own clock.
 
-Sensors only react, so a cell advances by exchanges: it sends the messages that are due to the
-sensors' hosts and waits for the replies, without the coordinator. During a round it may run
-ahead of the global clock, up to the next fault. It may also lag, so it holds the global clock
-before anything that could observe the difference: its result, a fault, or a move that brings one
-of its sensors to another cell.
+Sensors only react, so a cell advances by exchanges: it hands out the messages that are due to its
+sensors and takes their replies, without the global clock. During a round it may run ahead of that
+clock, up to the next fault. It may also lag, but only until its hold time, which precedes anything
+that could observe the difference: its result, a fault, or a move of one of its sensors. From then
+on the global clock waits until the cell is settled, which means that it has reached its limit.
 """
 
 import heapq
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
+from msgspec.structs import replace
+
+from orbitsplit.protocol.context import TrainingJob
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.protocol.training.steps import (
     Activations,
-    Buffer,
     FromSensor,
     FrontWeights,
-    Invitation,
+    StepMessage,
     ToSensor,
     measure_step_message,
 )
-from orbitsplit.protocol.training.trainer import Trainer, TrainingJob
-from orbitsplit.simulation.conditions import Conditions, get_link_quality
+from orbitsplit.protocol.training.trainer import Trainer
+from orbitsplit.simulation.conditions import PERFECT_QUALITY, Conditions, get_link_quality
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
-
-class SensorDelivery(NamedTuple):
-    time_us: int
-    sensor: int
-    message: ToSensor
-    buffer: Buffer
+_Message = TypeVar("_Message", bound=StepMessage)
+Deliveries = list[tuple[int, ToSensor]]  # each with its arrival time
+Replies = list[tuple[int, FromSensor]]  # each with the index of the delivery that it answers
 
 
 class SensorLink(NamedTuple):
@@ -46,115 +45,181 @@ class Cell:
         self.relay = relay
         self._node = world.names.satellite_count + relay
         self._slot_us = world.timing.slot_us
-        self._batch_size = world.scenario.training.batch_size
         self._generator = create_generator(world.scenario.seed, "cell", relay, boot_us)
         region = world.relays.region_names[int(world.relays.region_index[relay])]
         self._quality = get_link_quality(world.scenario.links, "sensor", region)
         self.trainer = Trainer(world, relay)
-        self._events: list[tuple[int, int, int, ToSensor | FromSensor, Buffer]] = []
+        self._events: list[tuple[int, int, ToSensor | FromSensor]] = []
+        self._departures: list[tuple[int, int]] = []  # when the link layer reports which sensor
         self._counter = 0
         self._links: dict[int, SensorLink] = {}
-        self._time_us = boot_us
+        # Before its `end_us`, this is every sensor's link, and a message is handled once for all.
+        self._common_link = SensorLink(0, 0.0, 0)
+        self._time_us = self._granted_us = self._horizon_us = self._hold_us = boot_us
         self.result_us = NEVER_US  # when the relay takes the trainer's result
         self.exchange_id = (boot_us, 0)
-        self.exchange: list[SensorDelivery] = []  # sent, and not yet answered
+        self.exchange: Deliveries = []  # handed out, and not yet answered
 
-    def start_round(self, now_us: int, job: TrainingJob) -> None:
+    def start_round(self, now_us: int, horizon_us: int, job: TrainingJob) -> None:
+        world, trainer = self._world, self.trainer
         self._time_us = now_us
-        self._links = {sensor: self._links[sensor] for _, _, sensor, _, _ in self._events}
-        self.trainer.start_round(now_us, job)
-        self._collect_effects(was_training=True)
+        self._links = {
+            sensor: self._links[sensor]
+            for _, _, message in self._events
+            for sensor in message.attachments
+        }
+        sensors = trainer.start_round(now_us, job)
+        if not sensors:
+            self.result_us = now_us + self._slot_us
+            return
+        self._departures = []
+        for sensor in sensors:
+            relay, _, end_us = world.mobility.get_attachment(sensor, now_us)
+            self._links[sensor] = SensorLink(
+                end_us if relay == self.relay else now_us,
+                world.sensors.kbit_s.item(sensor),
+                world.sensors.step_us.item(sensor),
+            )
+            self._schedule_departure(sensor)
+        self._hold_us = now_us
+        self.grant_slot(now_us, horizon_us)
+        self._transmit_sends()
+        ends_us = [link.end_us for link in self._links.values() if link.end_us > now_us]
+        has_open_link = any(self._links[sensor].end_us > now_us for sensor in sensors)
+        hold_us = min(
+            trainer.earliest_end_us if has_open_link else now_us,
+            min([horizon_us, *ends_us]) - self._slot_us,
+        )
+        # Cells share the slots at which they hold the clock.
+        self._hold_us = hold_us - hold_us % world.timing.poll_us
+        if self._hold_us <= now_us:
+            self._hold_us = hold_us
+
+    def grant_slot(self, now_us: int, horizon_us: int) -> bool:
+        """Note that the relay's slot is `now_us`. Return whether the slot waits for this cell."""
+        if now_us < self._hold_us:
+            return False
+        self._granted_us, self._horizon_us = now_us, horizon_us
+        self._find_common_link()
+        return not self.is_settled()
+
+    def is_settled(self) -> bool:
+        return not self.exchange and self._get_pending_us() > self._get_limit_us()
+
+    def get_wake_us(self, now_us: int) -> int:
+        """Return the next slot that the relay needs for this cell."""
+        if now_us < self._hold_us:
+            return self._hold_us
+        return min(self._get_pending_us(), self.result_us)
 
     def skip_to(self, now_us: int) -> None:
         """Resume after a pause: everything that is overdue happens at `now_us`."""
         self._time_us = now_us
 
-    def cut_links(self, now_us: int, sensors: set[int]) -> None:
-        for sensor in sensors.intersection(self._links):
-            link = self._links[sensor]
-            self._links[sensor] = link._replace(end_us=min(link.end_us, now_us))
+    def cut_links(self, now_us: int, sensors: set[int]) -> bool:
+        """Close the links to `sensors`. Return whether this cell has one."""
+        linked = sorted(sensors.intersection(self._links))
+        for sensor in linked:
+            if now_us < self._links[sensor].end_us:
+                self._links[sensor] = self._links[sensor]._replace(end_us=now_us)
+                self._schedule_departure(sensor)
+        return bool(linked)
 
-    def get_pending_us(self) -> int:
-        """Return the time of the earliest event that has not been completed."""
-        if self.exchange:
-            return self.exchange[0].time_us
-        event_us = self._events[0][0] if self._events else NEVER_US
-        return max(min(event_us, self.trainer.timeout_us), self._time_us)
-
-    def get_limit_us(self, now_us: int, horizon_us: int) -> int:
-        return horizon_us - self._slot_us if self.trainer.is_training() else now_us
-
-    def get_wake_us(self, now_us: int, horizon_us: int) -> int:
-        """Return the slot that the global clock may not pass before this cell has reached it."""
-        pending_us, limit_us = self.get_pending_us(), self.get_limit_us(now_us, horizon_us)
-        if pending_us > limit_us:
-            return min(pending_us, self.result_us)
-        hold_us = min(
-            limit_us, round_up(self.trainer.earliest_result_us, self._world.timing.poll_us)
-        )
-        for link in self._links.values():
-            if link.end_us > pending_us:
-                hold_us = min(hold_us, link.end_us - self._slot_us)
-        return max(hold_us, pending_us)
-
-    def run_events(self, now_us: int, horizon_us: int) -> None:
+    def run_events(self) -> None:
         """Run until an exchange must be answered or the limit is reached."""
         events, trainer = self._events, self.trainer
-        while not self.exchange and self.get_pending_us() <= self.get_limit_us(now_us, horizon_us):
-            self._time_us = time_us = self.get_pending_us()
-            was_training = trainer.is_training()
-            if not events or events[0][0] > time_us:
-                trainer.complete_step(time_us)
-            elif isinstance(message := events[0][3], Activations | FrontWeights):
-                _, _, sensor, _, buffer = heapq.heappop(events)
-                if self._get_kbit_s(sensor, time_us):
-                    trainer.handle_message(time_us, message, buffer)
+        while not self.exchange and (time_us := self._get_pending_us()) <= self._get_limit_us():
+            self._time_us, was_training = time_us, trainer.is_training()
+            if events and events[0][0] <= time_us:
+                if isinstance(message := events[0][2], (Activations, FrontWeights)):
+                    heapq.heappop(events)
+                    if received := self._select_open(message, time_us):
+                        trainer.handle_message(time_us, received)
+                else:
+                    self._start_exchange()
+            elif self._departures and self._departures[0][0] <= time_us:
+                trainer.handle_departure(time_us, heapq.heappop(self._departures)[1])
             else:
-                self._start_exchange(
-                    min(self.get_limit_us(now_us, horizon_us), max(trainer.timeout_us, time_us))
-                )
-            self._collect_effects(was_training)
+                trainer.complete_step(time_us)
+            self._transmit_sends()
+            if was_training and not trainer.is_training():
+                self.result_us, self._departures = time_us, []
 
-    def finish_exchange(self, replies: dict[int, tuple[FromSensor, Buffer]]) -> None:
+    def finish_exchange(self, replies: Replies) -> None:
+        """Take the sensors' replies, in any order and division."""
         exchange, self.exchange = self.exchange, []
-        for delivery in exchange:
-            if reply := replies.get(delivery.sensor):
-                self._transmit_message(
-                    delivery.time_us, delivery.sensor, self._links[delivery.sensor].step_us, *reply
-                )
+        merged: dict[int, FromSensor] = {}
+        for index, reply in replies:
+            if other := merged.get(index):
+                attachments = dict(sorted((other.attachments | reply.attachments).items()))
+                reply = replace(reply, attachments=attachments)
+            merged[index] = reply
+        for index in sorted(merged):
+            self._transmit_message(exchange[index][0], None, merged[index])
 
-    def _start_exchange(self, limit_us: int) -> None:
+    def _get_pending_us(self) -> int:
+        """Return the time of the earliest event that has not been handled."""
+        event_us = self._events[0][0] if self._events else NEVER_US
+        return max(min(event_us, self._get_timer_us()), self._time_us)
+
+    def _get_timer_us(self) -> int:
+        departure_us = self._departures[0][0] if self._departures else NEVER_US
+        return min(departure_us, self.trainer.timeout_us)
+
+    def _get_limit_us(self) -> int:
+        return self._horizon_us - self._slot_us if self.trainer.is_training() else self._granted_us
+
+    def _schedule_departure(self, sensor: int) -> None:
+        end_us = self._links[sensor].end_us
+        if end_us != NEVER_US and self.trainer.is_training():
+            heapq.heappush(self._departures, (end_us + self._world.timing.link_timeout_us, sensor))
+
+    def _find_common_link(self) -> None:
+        """Faults change links only at a horizon, so the result holds until the next grant."""
+        self._common_link = SensorLink(0, 0.0, 0)
+        if (
+            not self._links
+            or self._quality != PERFECT_QUALITY
+            or self._world.sensors.has_duty_cycle
+        ):
+            return
+        conditions, links = self._conditions, self._links
+        if len({link[1:] for link in links.values()}) == 1 and all(
+            conditions.get_rate_factor(self._node, conditions.first_sensor + sensor) == 1
+            for sensor in links
+        ):
+            self._common_link = min(links.values())
+
+    def _start_exchange(self) -> None:
         """Take the next deliveries to sensors, as long as no reply could arrive between them."""
-        events, sensors = self._events, set()
+        events, sensors = self._events, set[int]()
+        limit_us = min(self._get_limit_us(), max(self._get_timer_us(), self._time_us))
         while events and events[0][0] <= limit_us:
-            event_us, _, sensor, message, buffer = events[0]
-            if isinstance(message, Activations | FrontWeights) or sensor in sensors:
+            event_us, _, message = events[0]
+            if isinstance(message, (Activations, FrontWeights)) or not sensors.isdisjoint(
+                message.attachments
+            ):
                 break
             heapq.heappop(events)
             time_us = max(event_us, self._time_us)
-            if self._get_kbit_s(sensor, time_us):
-                sensors.add(sensor)
-                limit_us = min(limit_us, time_us + self._links[sensor].step_us)
-                self.exchange.append(SensorDelivery(time_us, sensor, message, buffer))
+            if delivered := self._select_open(message, time_us):
+                self.exchange.append((time_us, delivered))
+                if events:
+                    sensors.update(delivered.attachments)
+                    step_us = min(self._links[sensor].step_us for sensor in delivered.attachments)
+                    limit_us = min(limit_us, time_us + step_us)
         self.exchange_id = (self.exchange_id[0], self.exchange_id[1] + 1)
 
-    def _collect_effects(self, was_training: bool) -> None:
-        trainer, time_us = self.trainer, self._time_us
-        for sensor, compute_us, message, buffer in trainer.sends:
-            if isinstance(message, Invitation):
-                relay, _, next_move_us = self._world.mobility.get_attachment(sensor, time_us)
-                traits = self._world.sensors
-                self._links[sensor] = SensorLink(
-                    next_move_us if relay == self.relay else time_us,
-                    float(traits.kbit_s[sensor]),
-                    int(traits.step_us[sensor]),
-                )
-            self._transmit_message(time_us, sensor, compute_us, message, buffer)
-        trainer.sends.clear()
-        if was_training and not trainer.is_training():
-            self.result_us = round_up(
-                max(time_us, trainer.earliest_result_us), self._world.timing.poll_us
-            )
+    def _select_open(self, message: _Message, time_us: int) -> _Message | None:
+        """Return `message` for the sensors whose link is open at `time_us`."""
+        if time_us < self._common_link.end_us:
+            return message
+        attachments = {
+            sensor: attachment
+            for sensor, attachment in message.attachments.items()
+            if self._get_kbit_s(sensor, time_us)
+        }
+        return replace(message, attachments=attachments) if attachments else None
 
     def _get_kbit_s(self, sensor: int, time_us: int) -> float:
         """Return the rate of the link to `sensor`, which is 0 if the link is closed."""
@@ -167,23 +232,43 @@ class Cell:
             self._node, self._conditions.first_sensor + sensor
         )
 
+    def _transmit_sends(self) -> None:
+        sends = self.trainer.effects.sends
+        for compute_us, message in sends:
+            self._transmit_message(self._time_us, compute_us, message)
+        sends.clear()
+
     def _transmit_message(
-        self,
-        time_us: int,
-        sensor: int,
-        compute_us: int,
-        message: ToSensor | FromSensor,
-        buffer: Buffer,
+        self, time_us: int, compute_us: int | None, message: ToSensor | FromSensor
     ) -> None:
-        kbit_s = self._get_kbit_s(sensor, time_us)
-        if not kbit_s:
-            return
-        byte_count = self._quality.draw_byte_count(
-            self._generator, measure_step_message(message, buffer, self._batch_size)
+        """Without `compute_us`, each sensor first computes for its own step time."""
+        world, slot_us, quality = self._world, self._slot_us, self._quality
+        byte_count = measure_step_message(
+            message, world.learner, world.scenario.training.batch_size
         )
-        finish_us = time_us + compute_us + compute_transmission_us(byte_count, kbit_s)
-        for index, delay_us in enumerate(self._quality.draw_delays_us(self._generator)):
-            arrival_us = round_up(finish_us + delay_us, self._slot_us) + index * self._slot_us
-            if arrival_us < self._links[sensor].end_us:
-                self._counter += 1
-                heapq.heappush(self._events, (arrival_us, self._counter, sensor, message, buffer))
+        end_us, kbit_s, step_us = self._common_link
+        if time_us < end_us:
+            start_us = time_us + (step_us if compute_us is None else compute_us)
+            arrival_us = round_up(start_us + compute_transmission_us(byte_count, kbit_s), slot_us)
+            if arrival_us < end_us:
+                self._add_event(arrival_us, message)
+                return
+        cohorts: dict[tuple[int, int], dict[int, int]] = {}  # by arrival time and copy
+        for sensor, attachment in message.attachments.items():
+            if not (kbit_s := self._get_kbit_s(sensor, time_us)):
+                continue
+            end_us, _, step_us = self._links[sensor]
+            finish_us = time_us + (step_us if compute_us is None else compute_us)
+            finish_us += compute_transmission_us(
+                quality.draw_byte_count(self._generator, byte_count), kbit_s
+            )
+            for index, delay_us in enumerate(quality.draw_delays_us(self._generator)):
+                arrival_us = round_up(finish_us + delay_us, slot_us) + index * slot_us
+                if arrival_us < end_us:
+                    cohorts.setdefault((arrival_us, index), {})[sensor] = attachment
+        for (arrival_us, _), attachments in cohorts.items():
+            self._add_event(arrival_us, replace(message, attachments=attachments))
+
+    def _add_event(self, arrival_us: int, message: ToSensor | FromSensor) -> None:
+        self._counter += 1
+        heapq.heappush(self._events, (arrival_us, self._counter, message))

@@ -50,6 +50,9 @@ class LinkQuality:
         return delays_us
 
 
+PERFECT_QUALITY = LinkQuality(0.0, 0.0, 0, 0.0, 0)
+
+
 def get_link_quality(links: Links, tier: str, region: str | None = None) -> LinkQuality:
     matches = [
         entry
@@ -63,7 +66,7 @@ def get_link_quality(links: Links, tier: str, region: str | None = None) -> Link
         links.duplicate_fraction if entry.duplicate_fraction is None else entry.duplicate_fraction,
         to_microseconds(entry.latency_s),
         entry.late_fraction,
-        to_microseconds(entry.late_delay_s),
+        to_microseconds(entry.late_delay_s) if entry.late_fraction else 0,
     )
 
 

@@ -3,18 +3,23 @@
 import heapq
 from collections.abc import Mapping
 
-from orbitsplit.backends.host_files import HostFiles
-from orbitsplit.protocol.context import Effects, NodeContext
+from orbitsplit.learning.learner import Update
+from orbitsplit.protocol.access.contribution import create_contribution, encode_contribution
+from orbitsplit.protocol.consensus.record import compute_digest
+from orbitsplit.protocol.context import Effects, NodeContext, TrainingJob
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.satellite import Satellite
 from orbitsplit.protocol.stored import parse_blob_keys, read_blob
+from orbitsplit.protocol.training.effects import Compute
+from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records.events import DiskChanged, DiskListed
 from orbitsplit.simulation.cell import Cell
 from orbitsplit.simulation.conditions import Conditions
-from orbitsplit.simulation.control import Delivery, Undelivered, UplinkOffer
+from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
 from orbitsplit.simulation.history import close_contributions
-from orbitsplit.simulation.links import AnyEnvelope, Links, SatelliteLinks
+from orbitsplit.simulation.links import Links, SatelliteLinks
+from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
@@ -27,11 +32,11 @@ class Driver:
     machine: Satellite | Relay
 
     def __init__(
-        self, world: World, files: HostFiles, links: Links, node: int, boot_us: int
+        self, world: World, storage: Storage, links: Links, node: int, boot_us: int
     ) -> None:
         self.node = node
         self.links = links
-        self._files = files
+        self._storage = storage
         self._boot_us = boot_us
         self._history_name = format_history_name(world, node)
         self._link_log_name = f"links/{world.names.format(node)}.log"
@@ -40,7 +45,7 @@ class Driver:
         self.context = NodeContext(world, node, boot_us, self)
 
     def read(self, key: str) -> bytes | None:
-        return self._files.read(self.node, key)
+        return self._storage.read(self.node, key)
 
     def get_link_backlog(self) -> Mapping[int, int]:
         return self.links.get_backlog()
@@ -56,11 +61,11 @@ class Driver:
             )
             heapq.heappush(self._inbox, entry)
 
-    def get_wake_us(self, now_us: int, horizon_us: int) -> int:
+    def get_wake_us(self, now_us: int) -> int:
         inbox_us = self._inbox[0][0] if self._inbox else NEVER_US
         return min(inbox_us, self.context.get_next_timer_us(), self.links.get_wake_us())
 
-    def run_slot(self, now_us: int) -> Effects:
+    def run_slot(self, now_us: int, horizon_us: int) -> Effects:
         """Handle every event of the slot. The envelopes to send are left in `links.envelopes`."""
         self.context.now_us = now_us
         links, machine = self.links, self.machine
@@ -98,9 +103,9 @@ class Driver:
         """Write the slot's history and stores. Its envelopes may leave the process afterwards."""
         # The history goes first: a kill in between then repeats an outcome instead of hiding it.
         if effects.history:
-            self._files.append_log(self._history_name, effects.history)
+            self._storage.append_log(self._history_name, effects.history)
         if effects.stores:
-            self._files.commit(self.node, self.context.now_us, effects.stores, effects.needs_sync)
+            self._storage.commit(self.node, self.context.now_us, effects.stores, effects.needs_sync)
             self._log_disk_change(effects.stores)
         self.write_logs()
 
@@ -112,7 +117,7 @@ class Driver:
 
     def write_logs(self) -> None:
         if self.links.log:
-            self._files.append_log(self._link_log_name, self.links.log)
+            self._storage.append_log(self._link_log_name, self.links.log)
             self.links.log.clear()
 
 
@@ -121,16 +126,16 @@ class SatelliteDriver(Driver):
         self,
         world: World,
         conditions: Conditions,
-        files: HostFiles,
+        storage: Storage,
         node: int,
         boot_us: int,
         installed: Write | None,
     ) -> None:
         super().__init__(
-            world, files, SatelliteLinks(world, conditions, node, boot_us), node, boot_us
+            world, storage, SatelliteLinks(world, conditions, node, boot_us), node, boot_us
         )
         if boot_us:
-            digests = parse_blob_keys(files.list_keys(node))
+            digests = parse_blob_keys(storage.list_keys(node))
             intact = [digest for digest in digests if read_blob(self.read, digest) is not None]
             self.links.log.append(DiskListed(boot_us, node, intact))
         self.machine = Satellite(self.context, installed)
@@ -140,62 +145,66 @@ class RelayDriver(Driver):
     machine: Relay
 
     def __init__(
-        self, world: World, conditions: Conditions, files: HostFiles, node: int, boot_us: int
+        self, world: World, conditions: Conditions, storage: Storage, node: int, boot_us: int
     ) -> None:
-        super().__init__(world, files, Links(world, conditions, node), node, boot_us)
-        self.cell = cell = Cell(world, conditions, node - world.names.satellite_count, boot_us)
-        self.machine = Relay(
-            self.context,
-            lambda job: cell.start_round(self.context.now_us, job),
-            is_provisioned=boot_us == 0,
-        )
-        self._early_effects: Effects | None = None
+        super().__init__(world, storage, Links(world, conditions, node), node, boot_us)
+        self.cell = Cell(world, conditions, node - world.names.satellite_count, boot_us)
+        self.machine = Relay(self.context, is_provisioned=boot_us == 0)
+        self._result: TrainingResult | None = None
+        self._job: TrainingJob | None = None
+        self._early_stores: dict[str, bytes] = {}
         self._records_payloads = world.scenario.record.payloads
         self.machine.is_stopped = conditions.is_training_stopped
         if boot_us:
             contribution = self.machine.contribution
             retained = contribution.header if contribution else None
-            close_contributions(files, self._history_name, boot_us, "crash", retained)
+            close_contributions(storage, self._history_name, boot_us, "crash", retained)
 
-    def get_wake_us(self, now_us: int, horizon_us: int) -> int:
-        return min(
-            super().get_wake_us(now_us, horizon_us), self.cell.get_wake_us(now_us, horizon_us)
-        )
+    def get_wake_us(self, now_us: int) -> int:
+        return min(super().get_wake_us(now_us), self.cell.get_wake_us(now_us))
 
-    def run_slot(self, now_us: int) -> Effects:
+    def has_open_work(self) -> bool:
+        return bool(self.machine.contribution or self._job)
+
+    def run_slot(self, now_us: int, horizon_us: int) -> Effects:
         if self.cell.result_us <= now_us:
-            if self._early_effects:
-                self.context.effects.observations += self._early_effects.observations
-            else:
-                self.context.now_us = now_us
-                self.machine.finish_training(self.cell.trainer.result)
-            self.cell.result_us, self._early_effects = NEVER_US, None
-        return super().run_slot(now_us)
+            self.context.now_us, self.cell.result_us = now_us, NEVER_US
+            self.machine.finish_training(self._result)
+            effects = self.context.effects
+            if effects.stores == self._early_stores:
+                effects.stores, effects.needs_sync = {}, False
+            self._job, self._result, self._early_stores = None, None, {}
+        effects = super().run_slot(now_us, horizon_us)
+        if effects.training_job:
+            self._job = effects.training_job
+            self.cell.start_round(now_us, horizon_us, effects.training_job)
+        return effects
 
-    def store_result_early(self, horizon_us: int) -> None:
-        """Give the relay a result that lies ahead of the clock, so that no slot waits for its sync.
+    def advance_cell(self) -> list[Compute]:
+        """Run the cell to its next exchange. Return what must be computed before that leaves."""
+        self.cell.run_events()
+        self.write_logs()
+        effects = self.cell.trainer.effects
+        computes, effects.computes = effects.computes, []
+        return computes
 
-        Until then the relay would only have waited for it, and no fault comes before `horizon_us`.
-        A payload that is recorded must reach the experimenter before it is stored.
+    def accept_update(self, update: Update | None) -> None:
+        """Take the result of `FinishBack`, which is due at `cell.result_us`.
+
+        No fault comes first, so the contribution is written now, and no slot waits for that sync.
+        A payload that is recorded must reach the observer before the disk.
         """
-        result_us, result = self.cell.result_us, self.cell.trainer.result
-        if (
-            result
-            and result_us < horizon_us
-            and not (self._early_effects or self._records_payloads)
-        ):
-            self.context.now_us = result_us
-            self.machine.finish_training(result)
-            self._early_effects = self.context.take_effects()
-            self.write_effects(self._early_effects)
-
-    def discard_early_result(self, now_us: int) -> None:
-        """Undo `store_result_early` if a cold start precedes the result's time."""
-        if self._early_effects:
-            self._files.commit(self.node, now_us, dict.fromkeys(self._early_effects.stores), True)
+        if update is None or self._job is None:
+            return
+        digest = compute_digest(update.payload)
+        self._result = TrainingResult(update, self.cell.trainer.clip_count, digest)
+        if not self._records_payloads:
+            contribution = create_contribution(self.cell.relay, self._job, self._result)
+            self._early_stores = encode_contribution(contribution, update.payload)
+            self._storage.commit(self.node, self.cell.result_us, self._early_stores, True)
 
     def write_logs(self) -> None:
-        history = self.cell.trainer.history
+        history = self.cell.trainer.effects.history
         if history:
-            self._files.append_log(self._history_name, history)
+            self._storage.append_log(self._history_name, history)
             history.clear()

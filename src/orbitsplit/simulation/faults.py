@@ -86,6 +86,13 @@ class FaultSchedule:
         ]
         return min(times_us, default=NEVER_US)
 
+    def get_next_crash_us(self) -> int:
+        """Return the earliest time at which a node could crash."""
+        crashes = {state.index for state in self._states if state.fault.kind == "crash"}
+        times_us = [self._states[index].armed_us for index in crashes]
+        times_us += [time_us for time_us, index, _ in self._pending if index in crashes]
+        return min(times_us, default=NEVER_US)
+
     def handle_trigger(self, now_us: int, trigger: str) -> None:
         for state in self._states:
             if state.fault.trigger == trigger and state.armed_us <= now_us:

@@ -1,9 +1,9 @@
 """A client's history log. It outlives the client, so it also records what a crash destroyed."""
 
-from orbitsplit.backends.host_files import HostFiles
 from orbitsplit.protocol.messages import ContributionHeader
 from orbitsplit.records import events
 from orbitsplit.records.events import Row, StepRow
+from orbitsplit.simulation.storage import Storage
 
 STEP_OUTCOMES = (events.StepApplied, events.StepRefused, events.StepAbandoned)
 CONTRIBUTION_OUTCOMES = (
@@ -15,7 +15,7 @@ CONTRIBUTION_OUTCOMES = (
 
 
 def close_contributions(
-    files: HostFiles,
+    storage: Storage,
     name: str,
     time_us: int,
     reason: str,
@@ -23,12 +23,12 @@ def close_contributions(
 ) -> None:
     """Record as lost each contribution without an outcome, except the one still on disk.
 
-    The history has no digest of work that was trained but never sent, so that digest is empty.
+    The history has no digest of steps that were completed but never sent, so that digest is empty.
     """
     open_relays: dict[tuple[int, bytes], int] = {}  # by base version and payload digest
     decided: set[tuple[int, bytes]] = set()  # a rolled-back disk can send such work again
-    for row in files.read_log(name):
-        if isinstance(row, events.TrainingFinished) and row.clip_count and reason == "crash":
+    for row in storage.read_log(name):
+        if isinstance(row, events.GradientsSent):
             open_relays[row.base_version, b""] = row.relay
         elif isinstance(row, events.ContributionSent):
             open_relays.pop((row.base_version, b""), None)
@@ -40,7 +40,7 @@ def close_contributions(
     if retained:
         for digest in (retained.payload_digest, b""):
             open_relays.pop((retained.base_version, digest), None)
-    files.append_log(
+    storage.append_log(
         name,
         [
             events.ContributionLost(time_us, relay, base_version, digest, reason)
@@ -50,10 +50,10 @@ def close_contributions(
     )
 
 
-def close_steps(files: HostFiles, name: str, time_us: int) -> None:
+def close_steps(storage: Storage, name: str, time_us: int) -> None:
     """Record as abandoned each open step in a log whose writer was killed."""
     open_rows: dict[int, StepRow] = {}
-    for row in files.read_log(name):
+    for row in storage.read_log(name):
         if isinstance(row, events.StepSent):
             open_rows[row.sensor] = row
         elif isinstance(row, STEP_OUTCOMES):
@@ -70,4 +70,4 @@ def close_steps(files: HostFiles, name: str, time_us: int) -> None:
         )
         for row in open_rows.values()
     ]
-    files.append_log(name, rows)
+    storage.append_log(name, rows)

@@ -21,11 +21,10 @@ from orbitsplit.protocol.policies import create_generator
 from orbitsplit.records.events import Row, Transmission
 from orbitsplit.simulation.channel import Channel, Completion, Transfer
 from orbitsplit.simulation.conditions import Conditions, LinkQuality, get_link_quality
-from orbitsplit.simulation.control import Delivery, Undelivered, UplinkOffer
+from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
-AnyEnvelope = Delivery | Undelivered | UplinkOffer
 Send = tuple[int, LinkMessage, TrafficKind]
 
 

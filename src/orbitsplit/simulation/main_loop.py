@@ -4,7 +4,6 @@ from collections.abc import Iterable
 from operator import itemgetter
 from typing import Protocol
 
-from orbitsplit.backends.fleet import Fleet
 from orbitsplit.backends.recovery import find_highest_record
 from orbitsplit.errors import JobError
 from orbitsplit.protocol import observations as o
@@ -13,6 +12,7 @@ from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.records import events
 from orbitsplit.records.events import FaultFired, Row
 from orbitsplit.simulation import control
+from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.cold_start import (
     assign_epoch,
     check_against_history,
@@ -37,7 +37,7 @@ LOGGED_OBSERVATIONS = (
 )
 
 
-class Experimenter(Protocol):
+class JobObserver(Protocol):
     """The owner of a simulation: it stores the results and decides when training stops."""
 
     def record_event(self, row: Row) -> None: ...
@@ -64,13 +64,13 @@ class Experimenter(Protocol):
 
 
 class Simulation:
-    def __init__(self, world: World, fleet: Fleet, experimenter: Experimenter) -> None:
+    def __init__(self, world: World, backend: Backend, observer: JobObserver) -> None:
         self._world = world
         self._timing = world.timing
-        self._fleet = fleet
-        self._experimenter = experimenter
+        self._backend = backend
+        self._observer = observer
         self.progress = Progress()
-        self.supervisor = Supervisor(world, fleet)
+        self.supervisor = Supervisor(world, backend)
         self.faults = FaultSchedule(world, self.progress)
         self._liveness = LivenessMonitor(world, self.progress, self.supervisor)
         self._drain = Drain(world, self.progress, self.supervisor)
@@ -108,7 +108,7 @@ class Simulation:
             if isinstance(event, events.TrainingStopped):
                 self.stop_reason, self._is_stopped, self._stop_us = event.reason, True, start_us
                 self.faults.cancel_faults()
-                self._fleet.apply_commands(start_us, [control.StopTraining()])
+                self._backend.apply_commands(start_us, [control.StopTraining()])
         self._install_record("resume" if start_us else None, ground_boot_us=start_us)
 
     def run(self) -> None:
@@ -116,9 +116,9 @@ class Simulation:
         while not self._is_finished():
             self.run_slot()
         end_us = self.now_us + self._timing.slot_us
-        self._fleet.apply_commands(end_us, [control.EndJob()])
+        self._backend.apply_commands(end_us, [control.EndJob()])
         while self._replace_dead_hosts():  # a replacement closes what its predecessor left open
-            self._fleet.apply_commands(end_us, [control.EndJob()])
+            self._backend.apply_commands(end_us, [control.EndJob()])
 
     def run_slot(self) -> None:
         scheduled_us = min(
@@ -128,20 +128,14 @@ class Simulation:
             self._check_us,
             NEVER_US if self._is_stopped else min(self._stop_us, self._max_time_us),
         )
-        self.now_us = max(min(self._fleet.get_wake_us(), scheduled_us), self.now_us)
+        self.now_us = max(min(self._backend.get_wake_us(), scheduled_us), self.now_us)
         if self.now_us >= scheduled_us:
             self._run_scheduled_actions()
-        horizon_us = self.now_us + self._timing.slot_us
-        if self._world.scenario.runtime.cell_lookahead:
-            horizon_us = max(
-                horizon_us,
-                min(self.faults.get_next_ground_us(), self.supervisor.get_next_ground_us()),
-            )
-        observations = self._fleet.run_slot(self.now_us, horizon_us)
+        observations = self._backend.run_slot(self.now_us, self._get_horizon_us())
         for _, observation in sorted(observations, key=itemgetter(0)):
             self._handle_observation(observation)
         self._replace_dead_hosts()
-        self._experimenter.show_progress()
+        self._observer.show_progress()
 
     def request_stop(self, reason: str) -> None:
         if self.stop_reason is None:
@@ -149,6 +143,22 @@ class Simulation:
 
     def describe_wait(self) -> str:
         return self._liveness.describe_wait(self.now_us, self._is_stopped)
+
+    def _get_horizon_us(self) -> int:
+        """Return a time before which nothing outside a cell can affect it, or end the job."""
+        now_us, scenario = self.now_us, self._world.scenario
+        next_slot_us = now_us + self._timing.slot_us
+        if not scenario.runtime.cell_lookahead:
+            return next_slot_us
+        horizon_us = min(
+            self.faults.get_next_ground_us(),
+            self.supervisor.get_next_ground_us(),
+            # A cold start follows a crash by the failure timeout, and restarts the ground too.
+            self._cold_start_us,
+            max(self.faults.get_next_crash_us(), now_us) + self._timing.failure_timeout_us,
+            min(self._stop_us, now_us) + to_microseconds(scenario.stop.max_commit_gap_s),
+        )
+        return max(horizon_us - horizon_us % self._timing.slot_us, next_slot_us)
 
     def _is_finished(self) -> bool:
         return self._is_stopped and self._drain.is_finished(
@@ -167,11 +177,11 @@ class Simulation:
                 True,
                 now_us,
             )
-            self._experimenter.record_event(events.TrainingStopped(now_us, self.stop_reason))
+            self._observer.record_event(events.TrainingStopped(now_us, self.stop_reason))
             self.faults.cancel_faults()
-            self._fleet.apply_commands(now_us, [control.StopTraining()])
+            self._backend.apply_commands(now_us, [control.StopTraining()])
         for row in self.faults.pop_due(now_us):
-            self._experimenter.record_event(row)
+            self._observer.record_event(row)
             self._apply_fault(row)
             if row.end_us != NEVER_US and row.fault_index not in self._seen_faults:
                 self._seen_faults.add(row.fault_index)
@@ -185,13 +195,13 @@ class Simulation:
 
     def _apply_fault(self, row: FaultFired) -> None:
         if row.kind == "crash":
-            self._fleet.kill_processes(row.time_us, row.nodes)
+            self._backend.kill_processes(row.time_us, row.nodes)
             self.supervisor.crash_nodes(row.time_us, row.nodes, row.disk, row.end_us)
             self._schedule_cold_start_if_quorum_lost()
         elif row.kind == "pause":
             self.supervisor.pause_nodes(row.time_us, row.nodes, row.end_us)
         elif row.kind == "move":
-            self._fleet.apply_commands(
+            self._backend.apply_commands(
                 row.time_us, [control.MoveSensors(control.pack_nodes(row.nodes))]
             )
         else:
@@ -203,9 +213,9 @@ class Simulation:
         previous_version = self.progress.version
         self.progress.handle_observation(observation)
         if isinstance(observation, LOGGED_OBSERVATIONS):
-            self._experimenter.record_event(observation)
+            self._observer.record_event(observation)
         elif isinstance(observation, o.PayloadCreated):
-            self._experimenter.save_payload(observation)
+            self._observer.save_payload(observation)
         elif isinstance(observation, o.CorruptionDetected):
             if observation.satellite not in self.supervisor.down_until_us:
                 self.crash_unplanned([observation.satellite])
@@ -213,7 +223,7 @@ class Simulation:
             self._schedule_cold_start_if_quorum_lost()
         elif isinstance(observation, o.VersionPublished):
             self._death_counts.clear()
-            if reason := self._experimenter.publish_version(observation):
+            if reason := self._observer.publish_version(observation):
                 self.request_stop(reason)
         if trigger := get_trigger(observation, self.progress.version > max(previous_version, 0)):
             self.faults.handle_trigger(self.now_us, trigger)
@@ -221,7 +231,7 @@ class Simulation:
     def _replace_dead_hosts(self) -> bool:
         """Treat the nodes of each host that died as crashed. Return whether there was one."""
         time_us = self.now_us + self._timing.slot_us
-        dead_hosts = self._fleet.replace_dead_hosts(time_us)
+        dead_hosts = self._backend.replace_dead_hosts(time_us)
         for ranges, disk in dead_hosts:
             self.crash_unplanned(list(control.unpack_nodes(ranges)), disk)
         return bool(dead_hosts)
@@ -237,7 +247,7 @@ class Simulation:
         ground = [node for node in nodes if node >= names.satellite_count]
         boot_us = time_us + self._timing.slot_us
         ground_boot_us = self._get_ground_boot_us(boot_us)
-        self._experimenter.record_event(
+        self._observer.record_event(
             FaultFired(
                 time_us, UNPLANNED, "crash", nodes, disk, ground_boot_us if ground else boot_us, 0.0
             )
@@ -271,12 +281,12 @@ class Simulation:
     def _install_record(self, reason: str | None, ground_boot_us: int) -> None:
         world, names, now_us = self._world, self._world.names, self.now_us
         write = (
-            find_highest_record(self._experimenter.list_disks()) if reason else None
+            find_highest_record(self._observer.list_disks()) if reason else None
         ) or create_first_write(world)
         if reason:
-            self._experimenter.record_event(events.ColdStarted(now_us, reason))
-            check_against_history(write.record, self._experimenter.read_history())
-            check_latest_version(write, self._experimenter.has_conflicting_version)
+            self._observer.record_event(events.ColdStarted(now_us, reason))
+            check_against_history(write.record, self._observer.read_history())
+            check_latest_version(write, self._observer.has_conflicting_version)
         supervisor = self.supervisor
         supervisor.hold_nodes(range(names.satellite_count), now_us)
         supervisor.hold_nodes(
@@ -304,13 +314,13 @@ class Simulation:
             self._cold_start_us = next_us
             return
         replicas = [member.satellite for member in write.record.members]
-        self._experimenter.record_event(events.ReplicasChanged(now_us, replicas))
+        self._observer.record_event(events.ReplicasChanged(now_us, replicas))
         self.progress.start_epoch(now_us, write.record)
         supervisor.end_due_faults(now_us, [control.InstallRecord(write)])
 
     def _reserve_time(self) -> None:
         self._check_us = round_up(self.now_us + self._timing.round_us // 2, self._timing.slot_us)
-        self._experimenter.reserve_time(
+        self._observer.reserve_time(
             self._get_ground_boot_us(self._check_us) + 2 * self._timing.slot_us
         )
         self._world.prepare_until(self.now_us)

@@ -39,6 +39,10 @@ class Placement:
             nodes[host].append(node)
         return nodes
 
+    @functools.cached_property
+    def sensor_hosts(self) -> np.ndarray:
+        return np.take(np.array(self.group_hosts, np.uint16), self.sensor_groups)
+
     def list_nodes(self, host: int) -> list[int]:
         return self._nodes_by_host[host]
 

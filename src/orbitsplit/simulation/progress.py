@@ -1,4 +1,4 @@
-"""What the experimenter knows of a job from the nodes' observations."""
+"""What the observer knows of a job from the nodes' observations."""
 
 from orbitsplit.protocol import observations as o
 from orbitsplit.protocol.consensus.record import NO_POSITION, Member, Record

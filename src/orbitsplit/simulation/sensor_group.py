@@ -5,27 +5,27 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from orbitsplit.backends.host_files import HostFiles
-from orbitsplit.protocol.training.sensor import Sensor
-from orbitsplit.protocol.training.steps import Buffer, FromSensor, Invitation, ToSensor
-from orbitsplit.records.events import Row
+from orbitsplit.protocol.training.effects import Compute, TrainingEffects
+from orbitsplit.protocol.training.sensor import Sensor, deliver_message
+from orbitsplit.protocol.training.steps import FromSensor, Invitation, ToSensor
 from orbitsplit.simulation.control import NodeRanges
 from orbitsplit.simulation.history import close_steps
+from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
 
 class SensorGroup:
-    def __init__(self, world: World, files: HostFiles, index: int, members: np.ndarray) -> None:
+    def __init__(self, world: World, storage: Storage, index: int, members: np.ndarray) -> None:
         self._world = world
-        self._files = files
+        self._storage = storage
         self._members = members
         self._member_nodes = members + world.names.satellite_count + world.names.relay_count
         self._log_name = f"history/sensors-{index}.log"
-        self._history: list[Row] = []
+        self._effects = TrainingEffects()
         self._boot_us: dict[int, int] = {}  # of the sensors that are up
         self._sensors: dict[int, Sensor] = {}  # created on first use
-        self._expiries: deque[tuple[int, int]] = deque()
+        self._expiries: deque[tuple[int, list[int]]] = deque()
         self._has_read_log = False
 
     def select_members(self, nodes: NodeRanges) -> list[int]:
@@ -62,37 +62,45 @@ class SensorGroup:
             state.advance_time(now_us - 1)
         return states
 
-    def deliver_message(
-        self, time_us: int, sensor: int, message: ToSensor, buffer: Buffer
-    ) -> tuple[FromSensor, Buffer] | None:
-        if time_us < self._boot_us.get(sensor, NEVER_US):
-            return None
+    def deliver_message(self, time_us: int, message: ToSensor) -> FromSensor | None:
+        """Give `message` to those of its sensors that are in this group, and up."""
+        states, boot_times_us = self._sensors, self._boot_us
+        sensors = [
+            states.get(sensor) or self._get_sensor(sensor)
+            for sensor in message.attachments
+            if time_us >= boot_times_us.get(sensor, NEVER_US)
+        ]
         if isinstance(message, Invitation):
-            self._expiries.append((message.expires_us, sensor))
-        return self._get_sensor(sensor).handle_message(time_us, message, buffer)
+            self._expiries.append((message.expires_us, list(message.attachments)))
+        return deliver_message(self._world, sensors, time_us, message, self._effects)
 
-    def release_rounds(self, global_us: int) -> None:
-        """Time out the rounds that no cell can still reach, which frees their activations."""
-        safe_us = global_us - self._world.timing.max_training_us - self._world.timing.slot_us
+    def finish_exchange(self, global_us: int) -> list[Compute]:
+        """Time out the rounds that no cell can still reach, and write the history."""
+        timing, effects = self._world.timing, self._effects
+        safe_us = global_us - timing.max_training_us - timing.poll_us - timing.slot_us
         while self._expiries and self._expiries[0][0] < safe_us:
-            expires_us, sensor = self._expiries.popleft()
-            if state := self._sensors.get(sensor):
-                state.advance_time(expires_us + 1)
+            expires_us, sensors = self._expiries.popleft()
+            for sensor in sensors:
+                if state := self._sensors.get(sensor):
+                    state.advance_time(expires_us + 1)
+        self.write_history()
+        computes, effects.computes = effects.computes, []
+        return computes
 
     def write_history(self) -> None:
-        if self._history:
-            self._files.append_log(self._log_name, self._history)
-            self._history.clear()
+        if history := self._effects.history:
+            self._storage.append_log(self._log_name, history)
+            history.clear()
 
     def _close_inherited_steps(self, now_us: int) -> None:
         if not self._has_read_log:
             self._has_read_log = True
-            close_steps(self._files, self._log_name, now_us)
+            close_steps(self._storage, self._log_name, now_us)
 
     def _get_sensor(self, sensor: int) -> Sensor:
         state = self._sensors.get(sensor)
         if state is None:
             state = self._sensors[sensor] = Sensor(
-                self._world, sensor, self._boot_us[sensor], self._history
+                self._world, sensor, self._boot_us[sensor], self._effects
             )
         return state

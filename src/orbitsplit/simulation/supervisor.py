@@ -3,17 +3,17 @@
 import heapq
 from collections.abc import Collection, Iterable
 
-from orbitsplit.backends.fleet import Fleet
 from orbitsplit.protocol.consensus.record import Member
 from orbitsplit.simulation import control
+from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.control import Command, pack_nodes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
 
 class Supervisor:
-    def __init__(self, world: World, fleet: Fleet) -> None:
-        self._fleet = fleet
+    def __init__(self, world: World, backend: Backend) -> None:
+        self._backend = backend
         self._satellite_count = world.names.satellite_count
         self.down_until_us: dict[int, int] = {}
         self._paused_until_us: dict[int, int] = {}
@@ -46,14 +46,16 @@ class Supervisor:
 
     def crash_nodes(self, now_us: int, nodes: Collection[int], disk: str, until_us: int) -> None:
         self.hold_nodes(nodes, until_us)
-        self._fleet.apply_commands(now_us, [control.StopNodes(pack_nodes(nodes), disk)])
+        self._backend.apply_commands(now_us, [control.StopNodes(pack_nodes(nodes), disk)])
 
     def pause_nodes(self, now_us: int, nodes: Collection[int], until_us: int) -> None:
         running = [node for node in nodes if node not in self.down_until_us]
         for node in running:
             self._paused_until_us[node] = max(until_us, self._paused_until_us.get(node, 0))
         self._update_times()
-        self._fleet.apply_commands(now_us, [control.SetPaused(pack_nodes(running), is_paused=True)])
+        self._backend.apply_commands(
+            now_us, [control.SetPaused(pack_nodes(running), is_paused=True)]
+        )
 
     def start_link_fault(
         self, now_us: int, kind: str, nodes: Collection[int], rate_factor: float, until_us: int
@@ -61,7 +63,7 @@ class Supervisor:
         self._link_fault_count += 1
         heapq.heappush(self._link_fault_ends, (until_us, self._link_fault_count))
         self._update_times()
-        self._fleet.apply_commands(
+        self._backend.apply_commands(
             now_us,
             [control.SetLinkFault(self._link_fault_count, kind, pack_nodes(nodes), rate_factor)],
         )
@@ -80,7 +82,7 @@ class Supervisor:
             )
             commands.append(control.StartNodes(pack_nodes(started)))
         self._update_times()
-        self._fleet.apply_commands(now_us, commands)
+        self._backend.apply_commands(now_us, commands)
 
     def _update_times(self) -> None:
         entries = [*self.down_until_us.items(), *self._paused_until_us.items()]

@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from orbitsplit.backends.shared_buffers import BufferArena
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.contacts.routing import Router
 from orbitsplit.data.datasets import Dataset, load_dataset
@@ -24,7 +23,6 @@ from orbitsplit.simulation.fault_targets import check_fault_targets
 class World(Environment):
     dataset: Dataset
     names: NodeNames
-    arena: BufferArena
 
     def prepare_until(self, time_us: int) -> None:
         """Compute the contacts and moves that nodes will look up until some time after `time_us`."""
@@ -55,11 +53,6 @@ def build_world(scenario: Scenario, cache_directory: Path | None = None) -> Worl
         learner=learner,
         policies=load_policies(scenario),
         dataset=dataset,
-        arena=BufferArena(
-            relays.count,
-            scenario.training.sensors_per_round,
-            max(learner.activation_byte_count, learner.front_byte_count),
-        ),
         names=NodeNames(plan.satellite_count, relays.count, sensors.count),
     )
     check_fault_targets(world, world.names)

@@ -68,7 +68,8 @@ def check_outcomes(records: RunRecords, check: Check) -> None:
 def _check_unsent_work(records: RunRecords, check: Check) -> None:
     """Require that each trained round is sent or lost, unless its relay stays out of contact."""
     faults, contacts, end_us = records.faults, records.contacts, records.end_us
-    rows = [*records.sent_contributions.values(), *records.get_rows(events.ContributionLost)]
+    crashed = [row for row in records.get_rows(events.ContributionLost) if row.reason == "crash"]
+    rows = [*records.sent_contributions.values(), *crashed]
     recorded_ids = {(row.relay, row.base_version) for row in rows}
     for row in records.get_rows(events.TrainingFinished):
         key, node = (row.relay, row.base_version), records.names.satellite_count + row.relay
@@ -160,6 +161,8 @@ class _ReasonChecker:
             return self._find_refusal_objection(key, row)
         if isinstance(row, events.ContributionLost):
             sent = self._records.sent_contributions.get(key)
+            if sent is None and row.reason == "job_ended":  # see `_check_unsent_work`
+                return None if row.time_us >= self._records.stop_us else "training had not stopped"
             start_us = sent.time_us if sent and sent.time_us <= row.time_us else 0
             node = self._records.names.satellite_count + row.relay
             if not self._records.faults.has_crashed(node, start_us, row.time_us):

@@ -19,8 +19,10 @@ from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
 from orbitsplit.backends.cluster.remote_host import run_remote_host
 from orbitsplit.backends.cluster.tls import create_context
+from orbitsplit.backends.exchanges import create_arena
 from orbitsplit.backends.forking import ChildTable
 from orbitsplit.backends.processes import read_cpu_name
+from orbitsplit.backends.shared_buffers import Arena
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.placement import create_placement
 from orbitsplit.simulation.world import build_world
@@ -47,6 +49,7 @@ class Agent:
         self._world = build_world(load_scenario(Path(settings.scenario_path)), directory / "cache")
         self._world.prepare_until(0)
         self._children = ChildTable()
+        self._arena: Arena | None = None
         if credentials.tls:
             create_context(credentials.tls, False)  # the hosts inherit it
         gc.freeze()
@@ -92,14 +95,17 @@ class Agent:
         return None
 
     def _start_hosts(self, request: frames.StartHosts) -> list[tuple[frames.Endpoint, int]]:
+        placement = create_placement(self._world, request.node_hosts, request.group_hosts)
+        self._arena = self._arena or create_arena(self._world, placement)
         run_host = partial(
             run_remote_host,
             self._world,
-            create_placement(self._world, request.node_hosts, request.group_hosts),
+            placement,
             self._directory,
             self._address,
             self._credentials,
             request.command_log,
+            self._arena,
         )
         endpoints = []
         for stream in self._children.start_children(request.hosts, run_host):

@@ -11,6 +11,7 @@ class Endpoint(Frame):
     port: int
     ticket: bytes
     pid: int
+    agent: str  # the hosts of one agent share memory
 
 
 # Root to agent.

@@ -13,12 +13,12 @@ from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.agent_pool import MAX_THREAD_COUNT, AgentGroup, AgentPool
 from orbitsplit.backends.cluster.disks import ClusterDisks
 from orbitsplit.backends.cluster.machine_placement import MachinePlacement, place_on_machines
-from orbitsplit.backends.fleet import describe_process
+from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.errors import JobError
-from orbitsplit.simulation.host import CommandLog
+from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.world import World
 
 OPEN_LOG_COUNT = 48

@@ -12,8 +12,8 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from orbitsplit.backends.frames import EnvelopeBatch, PacketBody
 from orbitsplit.protocol import messages as m
-from orbitsplit.simulation.control import EnvelopeBatch, PacketBody
 
 MIN_PACKED_BYTES = 4096
 REPEATED = b""  # in place of the connection's previous version

@@ -10,8 +10,9 @@ from orbitsplit.backends.cluster.frames import Endpoint
 from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
 from orbitsplit.backends.cluster.tcp_peers import TcpPeers
 from orbitsplit.backends.host_process import HostProcess
+from orbitsplit.backends.shared_buffers import Arena, Region
 from orbitsplit.backends.transport import Poller
-from orbitsplit.simulation.host import CommandLog
+from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.world import World
 
@@ -23,13 +24,14 @@ def run_remote_host(
     address: str,
     credentials: wire.Credentials,
     command_log: CommandLog,
+    arena: Arena,
     index: int,
     agent: socket.socket,
 ) -> None:
     """Listen on `address`, tell the agent where, and serve the root once it has connected twice."""
     listener, ticket = wire.create_listener(address), os.urandom(wire.TOKEN_BYTES)
     with wire.create_listener(address) as root_listener, agent:
-        endpoint = Endpoint(address, listener.getsockname()[1], ticket, os.getpid())
+        endpoint = Endpoint(address, listener.getsockname()[1], ticket, os.getpid(), directory.name)
         wire.RequestStream(agent).send((endpoint, root_listener.getsockname()[1]))
         control, logs = (wire.accept_root(root_listener, credentials).stream for _ in range(2))
     poller = Poller()
@@ -38,7 +40,8 @@ def run_remote_host(
         world,
         placement,
         index,
-        partial(TcpPeers, listener, ticket, credentials.tls, root),
+        partial(TcpPeers, listener, endpoint, credentials.tls, root),
         partial(RemoteFiles, world, directory, index, root),
         command_log,
+        Region(arena, index),
     )

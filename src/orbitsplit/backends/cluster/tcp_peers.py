@@ -8,13 +8,13 @@ from functools import partial
 import msgspec
 
 from orbitsplit.backends.cluster import wire
+from orbitsplit.backends.cluster.frames import Endpoint
 from orbitsplit.backends.cluster.packing import FramePacker
 from orbitsplit.backends.cluster.root_link import RootLink
 from orbitsplit.backends.cluster.tls import TlsSettings, wrap_stream
+from orbitsplit.backends.frames import PeerFrame
 from orbitsplit.backends.peers import PeerHandler, Peers, decode_peer_frame
-from orbitsplit.backends.transport import Connection, Poller
-from orbitsplit.protocol.training.steps import Buffer
-from orbitsplit.simulation.control import PeerFrame
+from orbitsplit.backends.transport import Buffer, Connection, Poller
 
 MAX_UNADMITTED_COUNT = 1024
 
@@ -37,7 +37,7 @@ class TcpPeers(Peers):
     def __init__(
         self,
         listener: socket.socket,
-        ticket: bytes,
+        endpoint: Endpoint,
         tls: TlsSettings | None,
         root: RootLink,
         poller: Poller,
@@ -45,7 +45,7 @@ class TcpPeers(Peers):
         connection_limit: int,
     ) -> None:
         super().__init__(listener, poller, handle_frame, connection_limit)
-        self._ticket = ticket
+        self._endpoint = endpoint
         self._tls = tls
         self._root = root
         self._unadmitted: dict[socket.socket, bytes] = {}
@@ -70,6 +70,10 @@ class TcpPeers(Peers):
             self._root.flush_rows(needs_acknowledgement=True)
         self._is_draining = not self._root.is_acknowledged() or super().has_backlog()
         return self._is_draining
+
+    def shares_memory(self, host: int) -> bool:
+        endpoint = self._root.endpoints.get(host)
+        return endpoint is not None and endpoint.agent == self._endpoint.agent
 
     def _connect_host(self, host: int) -> Connection | None:
         endpoint = self._root.endpoints.get(host)
@@ -105,7 +109,7 @@ class TcpPeers(Peers):
         if data and len(ticket) < wire.TOKEN_BYTES:
             return
         self._forget_stream(stream)
-        if not hmac.compare_digest(ticket, self._ticket):
+        if not hmac.compare_digest(ticket, self._endpoint.ticket):
             stream.close()
             return
 

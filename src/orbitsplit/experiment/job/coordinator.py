@@ -10,11 +10,11 @@ import msgspec
 
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.cluster.machines import ClusterSpawner
-from orbitsplit.backends.fleet import Fleet, LocalFleet
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_pool import HostPool, is_poolable
 from orbitsplit.backends.host_process import count_free_descriptors
-from orbitsplit.backends.process_fleet import ProcessFleet
+from orbitsplit.backends.in_process import InProcessBackend
+from orbitsplit.backends.process_backend import ProcessBackend
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.backends.spawner import ForkSpawner
 from orbitsplit.backends.storage import check_path_length
@@ -30,6 +30,7 @@ from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStop
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.log import LogWriter, read_rows
 from orbitsplit.scenario import Scenario
+from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World, build_world
@@ -75,7 +76,7 @@ class Job:
         self._started_s, self._started_cpu_s = started
         self._status_s = 0.0
         self._state = "starting"
-        self._fleet: Fleet | None = None
+        self._backend: Backend | None = None
         self._simulation: Simulation | None = None
         self._cluster: ClusterSpawner | None = None
         self._process_count = 0
@@ -103,9 +104,9 @@ class Job:
         except (JobError, InputError, OSError) as error:
             failure = str(error)
         finally:
-            if self._fleet:
-                self._fleet.close()
-        self._state, self._fleet = "finishing", None
+            if self._backend:
+                self._backend.close()
+        self._state, self._backend = "finishing", None
         self._write_status()
         if self._simulation:
             end_us = self._simulation.now_us
@@ -197,27 +198,27 @@ class Job:
         self._process_count = placement.host_count
         self._pool.prepare_job(world, 0 if agents else placement.host_count)
         if self._cluster:
-            self._fleet = ProcessFleet(world, placement, self._cluster, self.show_progress)
+            self._backend = ProcessBackend(world, placement, self._cluster, self.show_progress)
         elif placement.host_count == 1:
-            self._fleet = LocalFleet(
+            self._backend = InProcessBackend(
                 world, RunFiles(world, self._directory, count_free_descriptors(1))
             )
         else:
             spawner = ForkSpawner(self._pool, world, placement, self._directory)
-            self._fleet = ProcessFleet(world, placement, spawner, self.show_progress)
-        self._simulation = Simulation(world, self._fleet, self)
+            self._backend = ProcessBackend(world, placement, spawner, self.show_progress)
+        self._simulation = Simulation(world, self._backend, self)
         self._simulation.start(self._start_us, list(self._events))
         self._state = "running"
         self._simulation.run()
-        if isinstance(self._fleet, ProcessFleet) and not agents and is_poolable(world):
-            self._pool.idle_streams = self._fleet.release_hosts()
+        if isinstance(self._backend, ProcessBackend) and not agents and is_poolable(world):
+            self._pool.idle_streams = self._backend.release_hosts()
 
     def _write_status(self) -> None:
         self._status_s = time.monotonic()
         status = {
             "state": self._state,
             "wall_time_s": round(self._status_s - self._started_s, 3),
-            **describe_status(self._world.names, self._results, self._simulation, self._fleet),
+            **describe_status(self._world.names, self._results, self._simulation, self._backend),
             "idle_process_count": len(self._pool.idle_streams),
         }
         write_atomically(self._directory / "status.json", msgspec.json.encode(status))

@@ -3,17 +3,17 @@
 import os
 from typing import Any
 
-from orbitsplit.backends.fleet import Fleet
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.records.names import NodeNames
+from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.units import to_seconds
 
 
 def describe_status(
-    names: NodeNames, results: Results, simulation: Simulation | None, fleet: Fleet | None
+    names: NodeNames, results: Results, simulation: Simulation | None, backend: Backend | None
 ) -> dict[str, Any]:
-    """`simulation` is None before the start and in central training; `fleet` also at the end."""
+    """`simulation` is None before the start and in central training; `backend` also at the end."""
     evaluations = results.evaluations
     aggregator = simulation.progress.get_aggregator() if simulation else None
     replicas = simulation.progress.list_replicas() if simulation else []
@@ -25,8 +25,8 @@ def describe_status(
         "evaluated_version": len(evaluations) - 1 if evaluations else None,
         "aggregator": None if aggregator is None else names.format(aggregator),
         "replicas": [names.format(node) for node in replicas],
-        "waiting_for": simulation.describe_wait() if simulation and fleet else None,
+        "waiting_for": simulation.describe_wait() if simulation and backend else None,
         "coordinator_pid": os.getpid(),
         "evaluator_pid": results.evaluator.pid,
-        "processes": fleet.describe_processes() if fleet else [],
+        "processes": backend.describe_processes() if backend else [],
     }

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from orbitsplit.backends.fleet import format_ranges
+from orbitsplit.backends.descriptions import format_ranges
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.protocol.timing import describe_round_limit

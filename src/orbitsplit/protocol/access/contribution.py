@@ -9,8 +9,9 @@ from orbitsplit.protocol.consensus.record import (
     prefix_digest,
     strip_digest,
 )
-from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.context import NodeContext, TrainingJob
 from orbitsplit.protocol.messages import ContributionHeader
+from orbitsplit.protocol.training.trainer import TrainingResult
 
 CONTRIBUTION_KEY = "contribution"
 PAYLOAD_KEY = "payload"
@@ -22,9 +23,27 @@ class Contribution(Value, frozen=True):
     base_closed_us: int
 
 
+def create_contribution(relay: int, job: TrainingJob, result: TrainingResult) -> Contribution:
+    update = result.update
+    header = ContributionHeader(
+        relay,
+        job.info.number,
+        result.payload_digest,
+        len(update.payload),
+        result.clip_count,
+        update.defect,
+    )
+    return Contribution(header, update.checksums, job.info.closed_us)
+
+
+def encode_contribution(contribution: Contribution, payload: bytes) -> dict[str, bytes]:
+    """Return the values that the relay's disk holds, by key."""
+    return {PAYLOAD_KEY: payload, CONTRIBUTION_KEY: prefix_digest(encode(contribution))}
+
+
 def store_contribution(context: NodeContext, contribution: Contribution, payload: bytes) -> None:
-    context.store_value(PAYLOAD_KEY, payload)
-    context.store_value(CONTRIBUTION_KEY, prefix_digest(encode(contribution)))
+    for key, value in encode_contribution(contribution, payload).items():
+        context.store_value(key, value)
 
 
 def load_contribution(context: NodeContext) -> tuple[Contribution | None, bytes]:

@@ -5,15 +5,15 @@ time since, so its adopted number never falls. Its moves and timeouts send nothi
 applied when it next has a message, at their own times.
 """
 
-from orbitsplit.learning.learner import FrontSession
 from orbitsplit.protocol.context import Environment
+from orbitsplit.protocol.training.effects import DropFront, StartFronts, StepFronts, TrainingEffects
 from orbitsplit.protocol.training.steps import (
     Activations,
-    Buffer,
     FromSensor,
     FrontWeights,
     Gradient,
     Invitation,
+    StepRefusal,
     StepTag,
     ToSensor,
 )
@@ -25,24 +25,23 @@ SEED_MULTIPLIER = 0x9E3779B97F4A7C15
 
 class Sensor:
     __slots__ = (
-        "_attachment", "_boot_us", "_environment", "_expires_us", "_front", "_history", "_invited",
-        "_next_move_us", "_relay", "_sensor", "_sent_us", "_tag", "_version",
+        "_boot_us", "_effects", "_environment", "_expires_us", "_invited", "_next_move_us",
+        "_relay", "_sent_us", "_tag", "_version", "attachment", "index",
     )  # fmt: skip
 
     def __init__(
-        self, environment: Environment, sensor: int, boot_us: int, history: list[events.Row]
+        self, environment: Environment, index: int, boot_us: int, effects: TrainingEffects
     ) -> None:
         self._environment = environment
-        self._sensor = sensor
+        self.index = index
         self._boot_us = boot_us
-        self._history = history
+        self._effects = effects
         self._version = -1
-        self._relay, _, self._next_move_us = environment.mobility.get_attachment(sensor, boot_us)
-        self._attachment = boot_us // 1000
+        self._relay, _, self._next_move_us = environment.mobility.get_attachment(index, boot_us)
+        self.attachment = boot_us // 1000
         self._invited = (-1, -1)  # base version and time of the last invitation in this attachment
         self._tag: StepTag | None = None  # the step that awaits its gradient
         self._sent_us = boot_us
-        self._front: FrontSession | None = None
         self._expires_us = NEVER_US
 
     def advance_time(self, now_us: int) -> None:
@@ -57,102 +56,133 @@ class Sensor:
             self.abandon_step(self._expires_us, "timeout")
         self.abandon_step(time_us, "moved")
         self._relay, _, self._next_move_us = self._environment.mobility.get_attachment(
-            self._sensor, time_us
+            self.index, time_us
         )
-        self._attachment, self._invited = time_us // 1000, (-1, -1)
-        self._history.append(
-            events.SensorMoved(time_us, self._sensor, self._relay, self._attachment)
+        self.attachment, self._invited = time_us // 1000, (-1, -1)
+        self._effects.history.append(
+            events.SensorMoved(time_us, self.index, self._relay, self.attachment)
         )
 
     def abandon_step(self, time_us: int, reason: str) -> None:
         if self._tag:
             time_us = max(time_us, self._sent_us)  # a cell may have run ahead of a cold start
-            self._history.append(events.StepAbandoned(time_us, *_list_fields(self._tag), reason))
-            self._end_round()
+            self._fail_step(events.StepAbandoned, time_us, self._tag, reason)
 
-    def handle_message(
-        self, now_us: int, message: ToSensor, buffer: Buffer
-    ) -> tuple[FromSensor, Buffer] | None:
-        """Return the reply to `message`, if there is one."""
+    def accept_invitation(self, now_us: int, invitation: Invitation) -> bool:
+        """Return whether this sensor joins the round, and so sends its first activations."""
         self.advance_time(now_us)
-        if isinstance(message, Invitation):
-            return self._accept_invitation(now_us, message, buffer)
-        tag, front = message.tag, self._front
-        if not isinstance(message, Gradient):
-            if tag == self._tag:
-                self._history.append(events.StepRefused(now_us, *_list_fields(tag), message.reason))
-                self._end_round()
-            return None
-        if tag != self._tag or front is None:
-            is_own = (tag.sensor, tag.relay, tag.attachment) == (
-                self._sensor,
-                self._relay,
-                self._attachment,
-            )
-            reason = "stale" if is_own else "misrouted"
-            self._environment.branch_counts[f"gradient_{reason}"] += 1
-            self._history.append(
-                events.GradientRefused(now_us, self._sensor, *_list_fields(tag)[1:], reason)
-            )
-            return None
-        front.backward(buffer)
-        self._history.append(events.StepApplied(now_us, *_list_fields(tag)))
-        tag = StepTag(
-            tag.sensor, tag.attachment, tag.relay, tag.base_version, tag.invited_us, tag.step + 1
-        )
-        if tag.step < self._environment.scenario.training.steps_per_round:
-            return self._send_step(now_us, tag, front)
-        self._end_round()
-        return FrontWeights(tag), front.get_weights()
-
-    def _accept_invitation(
-        self, now_us: int, invitation: Invitation, weights: Buffer
-    ) -> tuple[FromSensor, Buffer] | None:
-        last_version, last_invited_us = self._invited
+        tag, (last_version, last_invited_us) = invitation.tag, self._invited
         if (
-            invitation.relay != self._relay
-            or invitation.invited_us <= last_invited_us
+            tag.relay != self._relay
+            or tag.invited_us <= last_invited_us
             or invitation.expires_us < now_us
-            or invitation.version < self._version
+            or tag.base_version < self._version
             or invitation.confirmed_us < self._boot_us
         ):
-            return None
+            return False
         self.abandon_step(now_us, "replaced")
-        if invitation.version == last_version:  # a repeated round attaches anew, for unique tags
-            self._attachment = now_us // 1000
-        self._invited = (invitation.version, invitation.invited_us)
-        if invitation.version > self._version:
-            self._version = invitation.version
-            self._history.append(
-                events.SensorAdopted(now_us, self._sensor, invitation.version, invitation.digest)
+        if tag.base_version == last_version:  # a repeated round attaches anew, for unique tags
+            self.attachment = now_us // 1000
+        self._invited = (tag.base_version, tag.invited_us)
+        if tag.base_version > self._version:
+            self._version = tag.base_version
+            self._effects.history.append(
+                events.SensorAdopted(now_us, self.index, tag.base_version, invitation.digest)
             )
-        seed = self._environment.scenario.seed
-        for key in (self._sensor, invitation.invited_us):
-            seed = ((seed ^ seed >> 31) + key + 1) * SEED_MULTIPLIER % 2**63
-        self._front = self._environment.learner.start_front(weights, self._sensor, seed)
         self._expires_us = invitation.expires_us
-        tag = StepTag(
-            self._sensor,
-            self._attachment,
-            self._relay,
-            invitation.version,
-            invitation.invited_us,
-            0,
+        self._send_step(now_us, tag)
+        return True
+
+    def accept_gradient(self, now_us: int, gradient: Gradient, next_tag: StepTag | None) -> bool:
+        """Return whether this sensor applies `gradient`, and so sends step `next_tag` or its layers."""
+        self.advance_time(now_us)
+        tag, index = gradient.tag, self.index
+        attachment, history = gradient.attachments[index], self._effects.history
+        if tag != self._tag or attachment != self.attachment:
+            is_own = (tag.relay, attachment) == (self._relay, self.attachment)
+            reason = "stale" if is_own else "misrouted"
+            self._environment.branch_counts[f"gradient_{reason}"] += 1
+            history.append(
+                events.GradientRefused(
+                    now_us, index, tag.relay, attachment, tag.base_version, tag.step, reason
+                )
+            )
+            return False
+        history.append(
+            events.StepApplied(now_us, index, tag.relay, attachment, tag.base_version, tag.step)
         )
-        return self._send_step(now_us, tag, self._front)
+        if next_tag:
+            self._send_step(now_us, next_tag)
+        else:
+            self._tag, self._expires_us = None, NEVER_US
+        return True
 
-    def _send_step(
-        self, now_us: int, tag: StepTag, front: FrontSession
-    ) -> tuple[FromSensor, Buffer]:
+    def handle_refusal(self, now_us: int, refusal: StepRefusal) -> None:
+        self.advance_time(now_us)
+        if (refusal.tag, refusal.attachments[self.index]) == (self._tag, self.attachment):
+            self._fail_step(events.StepRefused, now_us, refusal.tag, refusal.reason)
+
+    def _send_step(self, now_us: int, tag: StepTag) -> None:
         self._tag, self._sent_us = tag, now_us
-        self._history.append(events.StepSent(now_us, *_list_fields(tag)))
-        activations, labels = front.forward()
-        return Activations(tag, labels), activations
+        self._effects.history.append(
+            events.StepSent(
+                now_us, self.index, tag.relay, self.attachment, tag.base_version, tag.step
+            )
+        )
 
-    def _end_round(self) -> None:
-        self._tag, self._front, self._expires_us = None, None, NEVER_US
+    def _fail_step(
+        self,
+        outcome: type[events.StepAbandoned | events.StepRefused],
+        time_us: int,
+        tag: StepTag,
+        reason: str,
+    ) -> None:
+        self._effects.history.append(
+            outcome(
+                time_us, self.index, tag.relay, self.attachment, tag.base_version, tag.step, reason
+            )
+        )
+        self._effects.computes.append(DropFront(self.index))
+        self._tag, self._expires_us = None, NEVER_US
 
 
-def _list_fields(tag: StepTag) -> tuple[int, int, int, int, int]:
-    """Return the fields of a history row that name the step."""
-    return tag.sensor, tag.relay, tag.attachment, tag.base_version, tag.step
+def deliver_message(
+    environment: Environment,
+    sensors: list[Sensor],
+    now_us: int,
+    message: ToSensor,
+    effects: TrainingEffects,
+) -> FromSensor | None:
+    """Give `message` to `sensors`, which share `effects`. Return the reply of those that have one."""
+    tag = message.tag
+    if isinstance(message, StepRefusal):
+        for sensor in sensors:
+            sensor.handle_refusal(now_us, message)
+        return None
+    if isinstance(message, Invitation):
+        attachments = {
+            sensor.index: sensor.attachment
+            for sensor in sensors
+            if sensor.accept_invitation(now_us, message)
+        }
+        seed = environment.scenario.seed
+        seeds = {index: _derive_seed(seed, index, tag.invited_us) for index in attachments}
+        effects.computes.append(StartFronts(seeds))
+        return Activations(attachments, tag) if attachments else None
+    tag = StepTag(tag.relay, tag.base_version, tag.invited_us, tag.step + 1)
+    is_last = tag.step == environment.scenario.training.steps_per_round
+    attachments = {
+        sensor.index: sensor.attachment
+        for sensor in sensors
+        if sensor.accept_gradient(now_us, message, None if is_last else tag)
+    }
+    if not attachments:
+        return None
+    effects.computes.append(StepFronts(list(attachments), is_last))
+    return FrontWeights(attachments, tag) if is_last else Activations(attachments, tag)
+
+
+def _derive_seed(seed: int, sensor: int, invited_us: int) -> int:
+    for key in (sensor, invited_us):
+        seed = ((seed ^ seed >> 31) + key + 1) * SEED_MULTIPLIER % 2**63
+    return seed

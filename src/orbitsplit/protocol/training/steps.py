@@ -1,58 +1,68 @@
-"""Messages between a relay and its sensors. A tensor travels beside its message, as a buffer."""
+"""Messages between a relay and its sensors.
 
+One object stands for the same message to or from several sensors, each on its own link. Its
+tensor is the result of a compute effect (`effects.py`), and no state machine reads it.
+"""
+
+from orbitsplit.learning.learner import Learner
 from orbitsplit.protocol.consensus.record import Value
 from orbitsplit.protocol.messages import Message
 from orbitsplit.protocol.timing import LABEL_BYTES, STEP_HEADER_BYTES
 
-Buffer = bytes | bytearray | memoryview
+UNKNOWN_ATTACHMENT = -1
 
 
 class StepTag(Value, frozen=True):
-    """Names one step. A message whose tag the receiver does not expect is refused."""
+    """With a sensor and its attachment, names one step. An unexpected tag is refused."""
 
-    sensor: int
-    attachment: int  # the millisecond at which the sensor attached, so unique across restarts
     relay: int
     base_version: int
     invited_us: int
     step: int
 
 
-class Invitation(Message, frozen=True):
-    """Starts a round on a sensor. The buffer is the front layers."""
+class StepMessage(Message, frozen=True):
+    # By sensor: the millisecond at which it attached, which is unique across restarts.
+    attachments: dict[int, int]
+    tag: StepTag
 
-    relay: int
-    version: int
+
+class Invitation(StepMessage, frozen=True):
+    """Starts a round on a sensor. The tensor is the front layers."""
+
     digest: bytes
     confirmed_us: int  # no later version had been committed by this time
-    invited_us: int
     expires_us: int
 
 
-class Gradient(Message, frozen=True):
-    tag: StepTag
+class Gradient(StepMessage, frozen=True):
+    pass
 
 
-class StepRefusal(Message, frozen=True):
-    tag: StepTag
+class StepRefusal(StepMessage, frozen=True):
     reason: str
 
 
-class Activations(Message, frozen=True):
-    tag: StepTag
-    labels: bytes
+class Activations(StepMessage, frozen=True):
+    """The tensor is the activations and labels of one batch."""
 
 
-class FrontWeights(Message, frozen=True):
+class FrontWeights(StepMessage, frozen=True):
     """The sensor's layers after its last step. `tag.step` is the number of steps."""
-
-    tag: StepTag
 
 
 ToSensor = Invitation | Gradient | StepRefusal
 FromSensor = Activations | FrontWeights
 
 
-def measure_step_message(message: ToSensor | FromSensor, buffer: Buffer, batch_size: int) -> int:
+def count_tensor_bytes(message: StepMessage, learner: Learner) -> int:
+    """Return the size of the tensor that `message` carries for each sensor."""
+    if isinstance(message, (Gradient, Activations)):
+        return learner.activation_byte_count
+    return 0 if isinstance(message, StepRefusal) else learner.front_byte_count
+
+
+def measure_step_message(message: StepMessage, learner: Learner, batch_size: int) -> int:
+    """Return the bytes that `message` occupies on each sensor's link."""
     label_bytes = batch_size * LABEL_BYTES if isinstance(message, Activations) else 0
-    return STEP_HEADER_BYTES + label_bytes + len(buffer)
+    return STEP_HEADER_BYTES + label_bytes + count_tensor_bytes(message, learner)

@@ -8,53 +8,46 @@ import random
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from orbitsplit.learning.learner import BackSession, Update
-from orbitsplit.protocol.consensus.record import VersionInfo
-from orbitsplit.protocol.context import Environment
+from orbitsplit.learning.learner import Update
+from orbitsplit.protocol.context import Environment, TrainingJob
 from orbitsplit.protocol.policies import SensorCandidate, create_generator, draw_sample, rank_option
 from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
+from orbitsplit.protocol.training.effects import FinishBack, StartBack, StepBack, TrainingEffects
 from orbitsplit.protocol.training.steps import (
+    UNKNOWN_ATTACHMENT,
     Activations,
-    Buffer,
     FromSensor,
     Gradient,
     Invitation,
     StepRefusal,
+    StepTag,
     ToSensor,
     measure_step_message,
 )
-from orbitsplit.records.events import GradientsSent, Row, TrainingFinished, TrainingStarted
+from orbitsplit.records.events import GradientsSent, TrainingFinished, TrainingStarted
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
-
-
-class TrainingJob(NamedTuple):
-    info: VersionInfo
-    file: bytes
-    confirmed_us: int
 
 
 class TrainingResult(NamedTuple):
     update: Update
     clip_count: int
+    payload_digest: bytes
 
 
-@dataclass
+@dataclass(slots=True)
 class TrainingRound:
-    job: TrainingJob
-    invited_us: int
-    back: BackSession
+    tag: StepTag  # of the replies that the relay awaits
+    step_started_us: int
     timeouts_us: list[int]  # of each step, and then of the fronts' return
-    attachments: dict[int, int | None]  # of the sensors that still take part
-    step: int = 0
-    received: dict[int, tuple[FromSensor, Buffer]] = field(default_factory=dict)
+    awaited: dict[int, int]  # attachments by sensor
+    received: dict[int, int] = field(default_factory=dict)  # likewise
+    departed: set[int] = field(default_factory=set)
     step_counts: dict[int, int] = field(default_factory=dict)  # of used activations, by sensor
     sent_byte_count: int = 0
     received_byte_count: int = 0
 
 
 class Trainer:
-    """Its effects are `sends` (sensor, compute time, message, buffer), `history` and `result`."""
-
     def __init__(self, environment: Environment, relay: int) -> None:
         self._environment = environment
         self._training = environment.scenario.training
@@ -62,145 +55,193 @@ class Trainer:
         self._round: TrainingRound | None = None
         self._previous: tuple[int, dict[int, int]] = (-1, {})  # invited_us and step_counts
         self.timeout_us = NEVER_US
-        self.earliest_result_us = 0
-        self.sends: list[tuple[int, int, ToSensor, Buffer]] = []
-        self.history: list[Row] = []
-        self.result: TrainingResult | None = None
+        self.earliest_end_us = 0  # of the round, as long as one sensor's link stays open
+        self.clip_count = 0  # of the last round that ended
+        self.effects = TrainingEffects()
 
     def is_training(self) -> bool:
         return self._round is not None
 
-    def start_round(self, now_us: int, job: TrainingJob) -> None:
+    def start_round(self, now_us: int, job: TrainingJob) -> list[int]:
+        """Return the sensors that are invited. Without one, the round has already ended."""
         environment, info = self._environment, job.info
         generator = create_generator(environment.scenario.seed, "training", self._relay, now_us)
-        sensors = self._select_sensors(now_us, generator)
-        self.history.append(TrainingStarted(now_us, self._relay, info.number, len(sensors)))
-        self.result, self.earliest_result_us = None, now_us + environment.timing.slot_us
+        sensors, paging_us = self._page_sensors(now_us, generator)
+        self.effects.history.append(TrainingStarted(now_us, self._relay, info.number, len(sensors)))
+        self.clip_count = 0
         if not sensors:
-            return
-        phases_us = compute_step_durations(
-            environment.scenario,
-            environment.learner,
-            float(environment.sensors.kbit_s[sensors].min()),
-            int(environment.sensors.step_us[sensors].max()),
-        ).list_phases(self._training.steps_per_round)
-        timeouts_us = [compute_step_timeout_us(environment.scenario, phase) for phase in phases_us]
-        back = environment.learner.start_back(job.file, generator.getrandbits(63))
-        self._round = TrainingRound(job, now_us, back, timeouts_us, dict.fromkeys(sensors))
-        self.earliest_result_us = now_us + sum(map(min, phases_us, timeouts_us))
-        self.timeout_us = now_us + timeouts_us[0]
-        invitation = Invitation(
-            self._relay,
-            info.number,
-            info.digest,
-            job.confirmed_us,
-            now_us,
-            now_us + sum(timeouts_us),
+            return sensors
+        tag = StepTag(self._relay, info.number, now_us, 0)
+        attachments = dict.fromkeys(sensors, UNKNOWN_ATTACHMENT)
+        timeouts_us = self._list_timeouts(sensors)
+        self._round = TrainingRound(tag, now_us + paging_us, timeouts_us, dict(attachments))
+        self.timeout_us = now_us + paging_us + timeouts_us[0]
+        fastest_us = self._list_phases(sensors, is_slowest=False)
+        self.earliest_end_us = now_us + min(
+            sum(fastest_us), compute_step_timeout_us(environment.scenario, fastest_us[0])
         )
-        for sensor in sensors:
-            self._send_message(self._round, sensor, 0, invitation, back.front)
+        self.effects.computes.append(
+            StartBack(job.file, generator.getrandbits(63), sensors, now_us)
+        )
+        expires_us = now_us + paging_us + sum(timeouts_us)
+        invitation = Invitation(attachments, tag, info.digest, job.confirmed_us, expires_us)
+        self._send_message(self._round, paging_us, invitation)
+        return sensors
 
-    def handle_message(self, now_us: int, message: FromSensor, buffer: Buffer) -> None:
-        current, tag = self._round, message.tag
-        if current is None or tag.invited_us != current.invited_us:
+    def handle_message(self, now_us: int, message: FromSensor) -> None:
+        current, tag, attachments = self._round, message.tag, message.attachments
+        if current is None or tag.invited_us != current.tag.invited_us:
             invited_us, step_counts = self._previous
             if tag.invited_us == invited_us:
-                self._refuse_message(message, "late", step_counts)
+                self._refuse_message(message, attachments, "late", step_counts)
             return
-        current.received_byte_count += measure_step_message(
-            message, buffer, self._training.batch_size
-        )
-        if (tag.relay, tag.base_version) != (self._relay, current.job.info.number):
-            self._refuse_message(message, "misrouted", {})
-        elif tag.sensor not in current.attachments or tag.step != current.step:
-            self._refuse_message(message, "late", current.step_counts)
-        elif current.attachments[tag.sensor] not in (None, tag.attachment):
-            self._refuse_message(message, "wrong_attachment", {})
-        else:
-            current.attachments[tag.sensor] = tag.attachment
-            current.received[tag.sensor] = (message, buffer)
-            if len(current.received) == len(current.attachments):
-                self.complete_step(now_us)
+        current.received_byte_count += self._measure_message(message)
+        if (tag.relay, tag.base_version) != (self._relay, current.tag.base_version):
+            self._refuse_message(message, attachments, "misrouted", {})
+            return
+        if tag.step != current.tag.step:
+            self._refuse_message(message, attachments, "late", current.step_counts)
+            return
+        for sensor, attachment in attachments.items():
+            expected = current.awaited.get(sensor)
+            if expected in (attachment, UNKNOWN_ATTACHMENT):
+                del current.awaited[sensor]
+                current.received[sensor] = attachment
+            elif current.received.get(sensor) != attachment:
+                reason = "late" if expected is None else "wrong_attachment"
+                self._refuse_message(message, {sensor: attachment}, reason, current.step_counts)
+        if not current.awaited:
+            self.complete_step(now_us)
+
+    def handle_departure(self, now_us: int, sensor: int) -> None:
+        """Stop waiting for `sensor`, whose link the link layer has found closed."""
+        current = self._round
+        if current is None:
+            return
+        current.departed.add(sensor)
+        if current.awaited.pop(sensor, None) is None:
+            return
+        if not current.awaited:
+            self.complete_step(now_us)
+            return
+        current.timeouts_us = self._list_timeouts([*current.awaited, *current.received])
+        self.timeout_us = current.step_started_us + current.timeouts_us[current.tag.step]
 
     def complete_step(self, now_us: int) -> None:
         """Take the step with the sensors that have replied, and leave the others out."""
         current = self._round
         if current is None:
             return
-        received, current.received = dict(sorted(current.received.items())), {}
-        current.attachments = {sensor: current.attachments[sensor] for sensor in received}
-        if not received or current.step == self._training.steps_per_round:
-            self._finish_round(
-                now_us, current, {sensor: buffer for sensor, (_, buffer) in received.items()}
-            )
+        tag, received = current.tag, dict(sorted(current.received.items()))
+        sensors = list(received)
+        if not sensors or tag.step == self._training.steps_per_round:
+            self._finish_round(now_us, current, sensors)
             return
-        batches = [
-            (sensor, buffer, message.labels)
-            for sensor, (message, buffer) in received.items()
-            if isinstance(message, Activations)
-        ]
+        self.effects.computes.append(StepBack(sensors))
         compute_us = to_microseconds(self._environment.learner.relay_step_s)
-        tags = [message.tag for message, _ in received.values()]
-        for tag, gradient in zip(tags, current.back.step(batches), strict=True):
-            current.step_counts[tag.sensor] = current.step + 1
-            self._send_message(current, tag.sensor, compute_us, Gradient(tag), gradient)
-        attachments = [tag.attachment for tag in tags]
-        self.history.append(
+        self._send_message(current, compute_us, Gradient(received, tag))
+        self.effects.history.append(
             GradientsSent(
-                now_us,
-                self._relay,
-                current.job.info.number,
-                current.step,
-                list(received),
-                attachments,
+                now_us, self._relay, tag.base_version, tag.step, sensors, list(received.values())
             )
         )
-        current.step += 1
-        self.timeout_us = now_us + current.timeouts_us[current.step]
+        current.step_counts.update(dict.fromkeys(sensors, tag.step + 1))
+        remaining = {
+            sensor: received[sensor] for sensor in sensors if sensor not in current.departed
+        }
+        if not remaining:
+            self._finish_round(now_us, current, [])
+            return
+        if current.awaited or current.departed:  # no step waits as long as a dropped sensor needs
+            current.timeouts_us = self._list_timeouts(list(remaining))
+        current.tag = StepTag(tag.relay, tag.base_version, tag.invited_us, tag.step + 1)
+        current.awaited, current.received, current.step_started_us = remaining, {}, now_us
+        self.timeout_us = now_us + current.timeouts_us[tag.step + 1]
 
-    def _finish_round(self, now_us: int, current: TrainingRound, fronts: dict[int, Buffer]) -> None:
-        batch_size, clip_count = self._training.batch_size, 0
-        if fronts:
-            clip_count = sum(current.step_counts.values()) * batch_size
-            weighted = [
-                (sensor, front, current.step_counts[sensor] * batch_size)
-                for sensor, front in fronts.items()
-            ]
-            self.result = TrainingResult(current.back.finish_round(weighted), clip_count)
-        self.history.append(
+    def _finish_round(self, now_us: int, current: TrainingRound, fronts: list[int]) -> None:
+        """Every completed step counts, because it changed the back layers."""
+        batch_size, step_counts = self._training.batch_size, current.step_counts
+        clip_counts = {sensor: step_counts[sensor] * batch_size for sensor in fronts or step_counts}
+        self.effects.computes.append(FinishBack(clip_counts, bool(fronts)))
+        self.clip_count = sum(step_counts.values()) * batch_size
+        self.effects.history.append(
             TrainingFinished(
                 now_us,
                 self._relay,
-                current.job.info.number,
-                clip_count,
+                current.tag.base_version,
+                self.clip_count,
                 current.sent_byte_count,
                 current.received_byte_count,
             )
         )
-        self._previous = (current.invited_us, current.step_counts)
+        self._previous = (current.tag.invited_us, step_counts)
         self._round, self.timeout_us = None, NEVER_US
 
     def _refuse_message(
-        self, message: FromSensor, reason: str, step_counts: dict[int, int]
-    ) -> None:
-        tag = message.tag
-        # A copy of activations that were used is not refused: the gradient is that step's outcome.
-        if isinstance(message, Activations) and tag.step >= step_counts.get(tag.sensor, 0):
-            self.sends.append((tag.sensor, 0, StepRefusal(tag, reason), b""))
-
-    def _send_message(
         self,
-        current: TrainingRound,
-        sensor: int,
-        compute_us: int,
-        message: ToSensor,
-        buffer: Buffer,
+        message: FromSensor,
+        attachments: dict[int, int],
+        reason: str,
+        step_counts: dict[int, int],
     ) -> None:
-        current.sent_byte_count += measure_step_message(message, buffer, self._training.batch_size)
-        self.sends.append((sensor, compute_us, message, buffer))
+        # A copy of activations that were used is not refused: the gradient is that step's outcome.
+        unused = {
+            sensor: attachment
+            for sensor, attachment in attachments.items()
+            if message.tag.step >= step_counts.get(sensor, 0)
+        }
+        if unused and isinstance(message, Activations):
+            self.effects.sends.append((0, StepRefusal(unused, message.tag, reason)))
 
-    def _select_sensors(self, now_us: int, generator: random.Random) -> list[int]:
-        environment, count = self._environment, self._training.sensors_per_round
+    def _send_message(self, current: TrainingRound, compute_us: int, message: ToSensor) -> None:
+        current.sent_byte_count += self._measure_message(message)
+        self.effects.sends.append((compute_us, message))
+
+    def _measure_message(self, message: ToSensor | FromSensor) -> int:
+        return len(message.attachments) * measure_step_message(
+            message, self._environment.learner, self._training.batch_size
+        )
+
+    def _list_timeouts(self, sensors: list[int]) -> list[int]:
+        scenario = self._environment.scenario
+        phases_us = self._list_phases(sensors, is_slowest=True)
+        return [compute_step_timeout_us(scenario, phase_us) for phase_us in phases_us]
+
+    def _list_phases(self, sensors: list[int], is_slowest: bool) -> list[int]:
+        environment = self._environment
+        rates_kbit_s = environment.sensors.kbit_s[sensors].tolist()
+        steps_us = environment.sensors.step_us[sensors].tolist()
+        return compute_step_durations(
+            environment.scenario,
+            environment.learner,
+            min(rates_kbit_s) if is_slowest else max(rates_kbit_s),
+            max(steps_us) if is_slowest else min(steps_us),
+        ).list_phases(self._training.steps_per_round)
+
+    def _page_sensors(self, now_us: int, generator: random.Random) -> tuple[list[int], int]:
+        """Return the selected sensors that answer the radio's page, and how long paging takes.
+
+        A sensor that left unannounced costs a link timeout, and another is drawn instead.
+        """
+        mobility, count = self._environment.mobility, self._training.sensors_per_round
+        candidates = self._list_candidates(now_us)
+        sensors: list[int] = []
+        paging_us = 0
+        while True:
+            paged = self._select_sensors(candidates, count - len(sensors), generator)
+            present = [
+                sensor
+                for sensor in paged
+                if mobility.get_attachment(sensor, now_us)[0] == self._relay
+            ]
+            sensors += present
+            if len(present) == len(paged):
+                return sorted(sensors), paging_us
+            candidates = [sensor for sensor in candidates if sensor not in paged]
+            paging_us += self._environment.timing.link_timeout_us
+
+    def _list_candidates(self, now_us: int) -> list[int]:
+        environment = self._environment
         traits, clip_counts = environment.sensors, environment.partition.clip_counts
         attached = environment.mobility.list_attached(self._relay, now_us)
         eligible = [
@@ -210,6 +251,13 @@ class Trainer:
         ]
         if traits.has_duty_cycle:
             eligible = [sensor for sensor in eligible if traits.is_awake(sensor, now_us)]
+        return eligible
+
+    def _select_sensors(
+        self, eligible: list[int], count: int, generator: random.Random
+    ) -> list[int]:
+        environment = self._environment
+        traits, clip_counts = environment.sensors, environment.partition.clip_counts
         selector = environment.policies.selector
         if selector is None:
             return draw_sample(generator, eligible, count)

@@ -14,23 +14,23 @@ from typing import Any
 
 import msgspec
 
+from orbitsplit.backends import frames
 from orbitsplit.backends.spawner import Spawner
 from orbitsplit.backends.transport import Connection
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.simulation import control
-from orbitsplit.simulation.control import Command, NodeRanges
-from orbitsplit.simulation.host import CommandLog
+from orbitsplit.simulation.control import Command, CommandLog, NodeRanges
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
 IDLE_INTERVAL_S = 0.25
 SILENT_TIMEOUT_FACTOR = 10  # a process that is not stopped may just be training a large model
-_decode = msgspec.msgpack.Decoder(control.CoordinatorFrame).decode
+_decode = msgspec.msgpack.Decoder(frames.CoordinatorFrame).decode
 
 
-class ProcessFleet:
+class ProcessBackend:
     def __init__(
         self, world: World, placement: Placement, spawner: Spawner, handle_idle: Callable[[], None]
     ) -> None:
@@ -65,7 +65,7 @@ class ProcessFleet:
             if connection := self._connections.get(host):
                 tokens, self._tokens[host] = self._tokens[host], []
                 self._awaited.add(host)
-                connection.send_frame(control.Grant(time_us, horizon_us, tokens))
+                connection.send_frame(frames.Grant(time_us, horizon_us, tokens))
         self._collect_reports()
         observations, self._observations = self._observations, []
         return observations
@@ -84,7 +84,7 @@ class ProcessFleet:
         for host, connection in self._connections.items():
             self._awaited.add(host)
             connection.send_frame(
-                control.CommandBatch(time_us, commands if host in installed_hosts else shared)
+                frames.CommandBatch(time_us, commands if host in installed_hosts else shared)
             )
         self._collect_reports()
 
@@ -106,7 +106,7 @@ class ProcessFleet:
         self.apply_commands(time_us, [])  # nothing more is on its way to the dead
         hosts, self._dead_hosts = self._dead_hosts, []
         for tokens in self._tokens:
-            tokens[:] = [token for token in tokens if control.get_token_sender(token) not in hosts]
+            tokens[:] = [token for token in tokens if frames.get_token_sender(token) not in hosts]
         self._replace_hosts(hosts)
         moved_hosts = self._spawner.take_moved_hosts()
         ranges = {host: self._placement.list_ranges(host) for host in hosts}
@@ -121,7 +121,7 @@ class ProcessFleet:
     def release_hosts(self) -> list[socket.socket]:
         """After `EndJob`, return the stream to each host, or none if a host has died."""
         self._awaited.update(self._connections)
-        self._broadcast_frame(control.Release(), self._connections)
+        self._broadcast_frame(frames.Release(), self._connections)
         self._collect_reports()
         hosts = [] if self._dead_hosts else sorted(self._connections)
         return [self._connections.pop(host).detach_stream() for host in hosts]
@@ -160,7 +160,7 @@ class ProcessFleet:
         self._collect_reports()
 
     def _announce_change(self, changed_host: int, hosts: Iterable[int], is_alive: bool) -> None:
-        self._broadcast_frame(control.PeerChanged(changed_host, is_alive, self._time_us), hosts)
+        self._broadcast_frame(frames.PeerChanged(changed_host, is_alive, self._time_us), hosts)
 
     def _broadcast_frame(self, frame: control.Frame, hosts: Iterable[int]) -> None:
         for host in hosts:
@@ -186,12 +186,12 @@ class ProcessFleet:
 
     def _handle_frame(self, host: int, header: memoryview, payload: memoryview) -> None:
         frame = _decode(header)
-        if isinstance(frame, control.HostFailure):
+        if isinstance(frame, frames.HostFailure):
             raise JobError(frame.message)
         self._awaited.discard(host)
         self._schedule_host(host, frame.wake_us)
         for destination, arrival_us in frame.batches:
-            self._tokens[destination].append(control.create_token(host, self._time_us))
+            self._tokens[destination].append(frames.create_token(host, self._time_us))
             self._schedule_host(destination, arrival_us)
         self._observations += frame.observations
 

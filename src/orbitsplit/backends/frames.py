@@ -1,0 +1,99 @@
+"""Frames between a job's coordinator and its hosts, and between hosts."""
+
+from orbitsplit.protocol.messages import DetachedBody, SatelliteMessage
+from orbitsplit.protocol.observations import Observation
+from orbitsplit.simulation.cell import Deliveries, Replies
+from orbitsplit.simulation.control import AnyEnvelope, Command, Frame
+
+TOKEN_SENDER_BITS = 16
+INLINE = -1  # instead of an offset in shared memory: the bytes follow the frame's header
+
+
+def create_token(sender: int, time_us: int) -> int:
+    """Return the number that names the batch that host `sender` sends in one slot."""
+    return (time_us // 1000) << TOKEN_SENDER_BITS | sender
+
+
+def get_token_sender(token: int) -> int:
+    return token & ((1 << TOKEN_SENDER_BITS) - 1)
+
+
+# Coordinator to host.
+
+
+class CommandBatch(Frame):
+    """The host replies once everything that it has sent so far has left the process."""
+
+    time_us: int
+    commands: list[Command]
+
+
+class Grant(Frame):
+    time_us: int
+    horizon_us: int  # no fault touches a relay or sensor before this time
+    tokens: list[int]  # the batches that must have arrived first
+
+
+class Release(Frame):
+    """The job has ended. The host reports, and then serves nothing until it gets another job."""
+
+
+class PeerChanged(Frame):
+    """Host `index` has died or, with `is_alive`, has been replaced."""
+
+    index: int
+    is_alive: bool
+    time_us: int  # of the latest slot that was granted
+
+
+# Host to coordinator.
+
+
+class Report(Frame):
+    wake_us: int
+    batches: list[tuple[int, int]]  # destination host and earliest arrival
+    observations: list[tuple[int, Observation]]  # with the node that made each
+
+
+class HostFailure(Frame):
+    message: str
+
+
+# Host to host.
+
+
+class EnvelopeBatch(Frame):
+    token: int
+    envelopes: list[AnyEnvelope]
+
+
+class PacketBody(Frame):
+    key: DetachedBody
+    body: SatelliteMessage
+
+
+class SensorBatch(Frame):
+    """A cell's exchange with one host's sensors."""
+
+    sender: int
+    relay: int
+    exchange: tuple[int, int]  # the cell's boot time and counter
+    global_us: int
+    deliveries: Deliveries
+    offsets: dict[int, int]  # by sensor: that of its slot in the arena, or INLINE
+    inline_lengths: dict[int, int]  # by sensor: the slots in the frame's payload
+
+
+class SensorReplies(Frame):
+    """Every SensorBatch has this answer, even if it is empty: that lets the cell advance."""
+
+    sender: int
+    relay: int
+    exchange: tuple[int, int]
+    replies: Replies
+    inline_lengths: dict[int, int]
+
+
+PeerFrame = EnvelopeBatch | PacketBody | SensorBatch | SensorReplies
+HostFrame = CommandBatch | Grant | Release | PeerChanged | PeerFrame
+CoordinatorFrame = Report | HostFailure

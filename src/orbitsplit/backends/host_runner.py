@@ -1,0 +1,75 @@
+"""Runs one job's `Host` in a process: it grants slots, and carries out what the host returns."""
+
+from orbitsplit.backends.exchanges import Exchanges, PeerSender
+from orbitsplit.backends.frames import EnvelopeBatch, Report, create_token
+from orbitsplit.backends.shared_buffers import Region
+from orbitsplit.simulation.control import AnyEnvelope, Command, CommandLog
+from orbitsplit.simulation.drivers import RelayDriver
+from orbitsplit.simulation.host import Host, SlotResult
+from orbitsplit.simulation.placement import Placement
+from orbitsplit.simulation.storage import Storage
+from orbitsplit.simulation.world import World
+
+
+class HostRunner:
+    def __init__(
+        self,
+        world: World,
+        placement: Placement,
+        index: int,
+        storage: Storage,
+        command_log: CommandLog,
+        peers: PeerSender,
+        region: Region | None,
+    ) -> None:
+        self._node_hosts = placement.node_hosts
+        self._index = index
+        self._peers = peers
+        self.host = Host(world, placement, index, storage, command_log)
+        self.exchanges = Exchanges(world, placement, index, self.host, peers, region)
+        self._unsettled: list[RelayDriver] = []
+        self._slot = SlotResult([], [], [])
+        self._unsent: dict[int, list[AnyEnvelope]] = {}
+
+    def begin_slot(self, time_us: int, horizon_us: int) -> None:
+        self._unsettled = self.host.begin_slot(time_us, horizon_us)
+        for driver in self._unsettled:
+            self.exchanges.schedule_cell(driver)
+
+    def is_ready(self) -> bool:
+        """Return whether every cell that the slot waits for is settled."""
+        unsettled = self._unsettled
+        while unsettled and not self.exchanges.is_cell_busy(unsettled[-1]):
+            unsettled.pop()
+        return not unsettled
+
+    def run_slot(self) -> Report:
+        """Handle the slot's events. `flush_slot` must follow."""
+        self._slot = slot = self.host.run_slot()
+        unsent = self._unsent
+        for envelope in slot.envelopes:
+            unsent.setdefault(self._node_hosts[envelope.destination], []).append(envelope)
+        if self._index in unsent:
+            self.host.add_envelopes(unsent.pop(self._index))
+        batches = [
+            (host, min([envelope.arrival_us for envelope in envelopes]))
+            for host, envelopes in unsent.items()
+        ]
+        return Report(self.host.get_wake_us(), batches, slot.observations)
+
+    def flush_slot(self) -> None:
+        """Write the slot's history and stores, and then send."""
+        for driver, effects in self._slot.effects:
+            driver.write_effects(effects)
+            if isinstance(driver, RelayDriver) and effects.training_job:
+                self.exchanges.schedule_cell(driver)
+        token = create_token(self._index, self.host.now_us)
+        for host, envelopes in self._unsent.items():
+            self._peers.send_frame(host, EnvelopeBatch(token, envelopes), ())
+        self._slot, self._unsent = SlotResult([], [], []), {}
+
+    def apply_commands(self, time_us: int, commands: list[Command]) -> Report:
+        for command in commands:
+            self.host.apply_commands(time_us, [command])
+            self.exchanges.remove_stopped_cells()
+        return Report(self.host.get_wake_us(), [], [])

@@ -1,0 +1,68 @@
+"""The backend that runs every node in the caller's own process."""
+
+import functools
+import os
+from collections.abc import Collection, Sequence
+from typing import Any
+
+from orbitsplit.backends.descriptions import describe_process
+from orbitsplit.backends.frames import PeerFrame
+from orbitsplit.backends.host_runner import HostRunner
+from orbitsplit.backends.transport import Buffer
+from orbitsplit.protocol.observations import Observation
+from orbitsplit.simulation.control import Command, NodeRanges
+from orbitsplit.simulation.placement import place_nodes
+from orbitsplit.simulation.storage import Storage
+from orbitsplit.simulation.world import World
+
+
+class NoPeers:
+    def send_frame(self, host: int, frame: PeerFrame, buffers: Sequence[Buffer]) -> None:
+        raise RuntimeError(f"a single host cannot send to host {host}")
+
+    def shares_memory(self, host: int) -> bool:
+        return False
+
+
+class InProcessBackend:
+    def __init__(self, world: World, storage: Storage) -> None:
+        self._world = world
+        self._storage = storage
+        self._placement = place_nodes(world, 1)
+        self.runner = HostRunner(world, self._placement, 0, storage, [], NoPeers(), None)
+
+    def get_wake_us(self) -> int:
+        return self.runner.host.get_wake_us()
+
+    def run_slot(self, time_us: int, horizon_us: int) -> list[tuple[int, Observation]]:
+        runner = self.runner
+        runner.begin_slot(time_us, horizon_us)
+        self._run_cells()
+        report = runner.run_slot()
+        runner.flush_slot()
+        self._run_cells()
+        return report.observations
+
+    def apply_commands(self, time_us: int, commands: list[Command]) -> None:
+        self.runner.apply_commands(time_us, commands)
+
+    def kill_processes(self, time_us: int, nodes: Collection[int]) -> None:
+        """No node has a process of its own."""
+
+    def replace_dead_hosts(self, time_us: int) -> list[tuple[NodeRanges, str]]:
+        return []
+
+    def describe_processes(self) -> list[dict[str, Any]]:
+        return [self._description]
+
+    def close(self) -> None:
+        self._storage.close()
+
+    def _run_cells(self) -> None:
+        exchanges = self.runner.exchanges
+        while exchanges.has_work():
+            exchanges.run_work()
+
+    @functools.cached_property
+    def _description(self) -> dict[str, Any]:
+        return describe_process(self._world, self._placement, 0, os.getpid())
