@@ -14,6 +14,9 @@ from tests.protocol.harness import (
     run_job,
 )
 
+from orbitsplit.backends.recovery import recover_versions
+from orbitsplit.backends.storage import Database
+from orbitsplit.errors import JobError
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.archive.holder import ArchiveHolder
 from orbitsplit.protocol.archive.index import ArchiveIndex
@@ -149,6 +152,19 @@ def test_two_versions_under_one_number_violate_an_invariant(world):
     holder.handle_message(AGGREGATOR, create_poll(1, create_version(0)))
     with pytest.raises(InvariantError, match="one number"):
         holder.handle_message(1, m.ArchiveCopy(create_version(0, b"other weights")))
+
+
+def test_recover_writes_a_later_shard_from_a_disk_without_a_record(world, tmp_path):
+    holder, context, _ = create_holder(world)
+    for number in (2, 3, 6):
+        holder.handle_message(1, m.ArchiveCopy(create_version(number)))
+    database = Database(tmp_path / "nodes" / "satellite-0")
+    database.commit(context.take_effects().stores, needs_sync=True)
+    database.release_descriptors()
+    with pytest.raises(JobError, match=r"versions \[0, 1, 4, 5\]"):
+        recover_versions(tmp_path, tmp_path / "recovered")
+    files = [path.read_bytes() for path in sorted(tmp_path.glob("recovered/*.safetensors"))]
+    assert files == [b"weights 2", b"weights 3", b"weights 6"]
 
 
 def test_the_holders_in_a_record_of_format_1_become_shard_0(world):

@@ -1,17 +1,19 @@
 """Reads the satellites' disks alone: for a cold start, and to rebuild the versions."""
 
+import functools
 from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
-from orbitsplit.backends.storage import DATABASE_NAME, open_for_reading
+from orbitsplit.backends.storage import DATABASE_NAME, list_stored_keys, open_for_reading
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.protocol.consensus.record import decode_manifest
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.stored import (
     Reader,
     StoredVersion,
+    parse_version_keys,
     read_archived_info,
     read_blob,
     read_record,
@@ -24,16 +26,9 @@ from orbitsplit.units import to_seconds
 
 def list_satellite_disks(run_directory: Path) -> list[Reader]:
     """Return a reader of each satellite's disk. It holds no file open between reads."""
-
-    def create_reader(directory: Path) -> Reader:
-        def read(key: str) -> bytes | None:
-            with open_for_reading(directory) as read_open:
-                return read_open(key)
-
-        return read
-
-    paths = sorted(run_directory.glob(f"nodes/satellite-*/{DATABASE_NAME}"))
-    return [create_reader(path.parent) for path in paths]
+    return [
+        functools.partial(_read_value, directory) for directory in _list_directories(run_directory)
+    ]
 
 
 def find_highest_record(disks: list[Reader]) -> Write | None:
@@ -50,8 +45,11 @@ def find_highest_record(disks: list[Reader]) -> Write | None:
     return None
 
 
-def read_versions(disks: list[Reader]) -> Iterator[StoredVersion]:
-    """Yield every version in order. Raise JobError after the last if one has no copy left."""
+def read_versions(disks: list[Reader], last_archived: int = 0) -> Iterator[StoredVersion]:
+    """Yield every version in order. Raise JobError after the last if one has no copy left.
+
+    The search continues past a missing version up to the record's latest, or to `last_archived`.
+    """
     highest = find_highest_record(disks)
     recorded = {
         info.number: StoredVersion(
@@ -65,7 +63,7 @@ def read_versions(disks: list[Reader]) -> Iterator[StoredVersion]:
         version = _find_archived(disks, number) or recorded.get(number)
         if version:
             yield version
-        elif number < max(recorded, default=0):
+        elif number < max((*recorded, last_archived)):
             missing.append(number)
         else:
             break
@@ -113,7 +111,8 @@ def recover_versions(run_directory: Path, output_directory: Path) -> int:
         raise InputError(f"the output directory {output_directory} exists and is not empty")
     output_directory.mkdir(parents=True, exist_ok=True)
     version_count = 0
-    for version in read_versions(list_satellite_disks(run_directory)):
+    last_archived = max(map(_find_last_archived, _list_directories(run_directory)), default=0)
+    for version in read_versions(list_satellite_disks(run_directory), last_archived):
         write_version(output_directory, version)
         version_count += 1
     return version_count
@@ -126,3 +125,23 @@ def _find_archived(disks: list[Reader], number: int) -> StoredVersion | None:
             disks.insert(0, disks.pop(index))
             return version
     return None
+
+
+def _list_directories(run_directory: Path) -> list[Path]:
+    return [
+        path.parent for path in sorted(run_directory.glob(f"nodes/satellite-*/{DATABASE_NAME}"))
+    ]
+
+
+def _read_value(directory: Path, key: str) -> bytes | None:
+    with open_for_reading(directory) as read:
+        return read(key)
+
+
+def _find_last_archived(directory: Path) -> int:
+    """Return the highest version whose entry on the disk is intact, or 0."""
+    with open_for_reading(directory) as read:
+        for number in sorted(parse_version_keys(list_stored_keys(directory)), reverse=True):
+            if info := read_archived_info(read, number):
+                return info.number
+    return 0

@@ -186,8 +186,7 @@ def _create_directory(directory: Path) -> None:
 
 
 @contextlib.contextmanager
-def open_for_reading(directory: Path) -> Iterator[Reader]:
-    """Yield a reader of a disk that no node is using. What is corrupt or absent reads as None."""
+def _connect_read_only(directory: Path) -> Iterator[sqlite3.Connection | None]:
     path = directory / DATABASE_NAME
     with contextlib.ExitStack() as stack:
         connection = None
@@ -197,6 +196,23 @@ def open_for_reading(directory: Path) -> Iterator[Reader]:
             if path.exists():
                 connection = sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", uri=True)
                 stack.callback(connection.close)
+        yield connection
+
+
+def list_stored_keys(directory: Path) -> list[str]:
+    """Return the keys of a disk that no node is using, as far as they are readable."""
+    keys = []
+    with _connect_read_only(directory) as connection, contextlib.suppress(sqlite3.DatabaseError):
+        for (key,) in connection.execute("SELECT key FROM entries") if connection else ():
+            if isinstance(key, str):
+                keys.append(key)
+    return keys
+
+
+@contextlib.contextmanager
+def open_for_reading(directory: Path) -> Iterator[Reader]:
+    """Yield a reader of a disk that no node is using. What is corrupt or absent reads as None."""
+    with _connect_read_only(directory) as connection:
 
         def read(key: str) -> bytes | None:
             row = None

@@ -16,6 +16,7 @@ from orbitsplit.protocol.consensus.record import (
 
 Reader = Callable[[str], bytes | None]
 _BLOB_KEY = re.compile("blob/([0-9a-f]{64})")
+_VERSION_KEY = re.compile("version/([0-9]{6,})")
 
 
 class StoredVersion(Value, frozen=True):
@@ -35,6 +36,11 @@ def parse_blob_keys(keys: Iterable[str]) -> list[bytes]:
 
 def format_version_key(number: int) -> str:
     return f"version/{number:06d}"
+
+
+def parse_version_keys(keys: Iterable[str]) -> list[int]:
+    """Return the numbers of those `keys` that name an archived version."""
+    return [int(match[1]) for match in map(_VERSION_KEY.fullmatch, keys) if match]
 
 
 def read_blob(read: Reader, digest: bytes) -> bytes | None:

@@ -127,7 +127,7 @@ class Fault(Section):
         tuple[str, ...],
         Meta(
             min_length=1,
-            description="A node's name, `aggregator`, `successor`, `replica` (another one, drawn by the seed), `archive` (an archive holder), `plane:N`, `region:NAME` (its relays), `sensors:NAME` (a region's sensors), `satellites`, `relays` or `sensors`.",
+            description="A node's name, `aggregator`, `successor`, `replica` (another one, drawn by the seed), `archive` (a holder of one shard), `plane:N`, `region:NAME` (its relays), `sensors:NAME` (a region's sensors), `satellites`, `relays` or `sensors`.",
         ),
     ] = ("aggregator",)
     count: Annotated[
