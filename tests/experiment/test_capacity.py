@@ -83,10 +83,11 @@ def test_job_that_fits_keeps_its_processes():
     assert [fit_process_count(LAB_SIZE, limit, machine) for limit in (None, 1, 7)] == [312, 1, 7]
 
 
-def test_lab_fleet_with_a_huge_model_is_refused_with_the_figures():
+def test_lab_fleet_with_a_huge_model_is_packed_or_refused_with_the_figures():
     size = JobSize(80, 200, 84_500_000, 312, 16_384, 80)
-    with pytest.raises(InputError, match=r"needs about 284\.\d GB .* allows 100\.0 GB"):
-        check_memory(size, Resources(998, 32, 85 * 10**9))
+    assert 1 < fit_process_count(size, None, Resources(998, 32, 100 * 10**9)) < 32
+    with pytest.raises(InputError, match=r"needs about 61\.\d GB .* allows 20\.0 GB"):
+        check_memory(size, Resources(998, 32, 17 * 10**9))
 
 
 def test_too_few_processes_for_any_job_names_the_limit(monkeypatch):
@@ -114,7 +115,7 @@ def test_job_and_plan_fit_a_limit(monkeypatch, tiny_path, tmp_path, function_nam
 def test_job_beyond_the_memory_is_refused(monkeypatch, tiny_path, tmp_path, launch):
     allowance = Allowance(400 * 10**6, "the cgroup's memory.max")
     monkeypatch.setattr(capacity, "read_memory_allowance", lambda: allowance)
-    with pytest.raises(InputError, match=r"needs about .* GB of memory .* allows 400\.0 MB"):
+    with pytest.raises(InputError, match=r"needs about .*B of memory .* allows 400\.0 MB"):
         launch(tiny_path, tmp_path / "out", overrides={"model.hidden_units": [1024, 1024]})
     assert not (tmp_path / "out").exists()
 

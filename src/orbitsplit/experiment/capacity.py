@@ -2,6 +2,7 @@
 
 import bisect
 import functools
+import math
 import shutil
 from collections.abc import Iterable
 from pathlib import Path
@@ -36,7 +37,9 @@ TASK_BYTE_COUNT = 300 * MIB
 PROCESS_BYTE_COUNT = 7 * MIB
 ACTIVATION_COPIES_PER_STEP = 3
 PYTORCH_ACTIVATION_COPIES_PER_STEP = 8
-MODEL_COPIES_PER_NODE = 12
+# Nodes of one process share the bytes of the models that they send each other.
+MIN_MODEL_COPIES_PER_NODE = 2
+MAX_MODEL_COPIES_PER_NODE = 12
 USABLE_MEMORY_FRACTION = 0.85
 
 
@@ -71,7 +74,10 @@ def estimate_job_resources(size: JobSize, process_count: int, machine: Resources
     """Return what a job occupies with its nodes in `process_count` processes."""
     if size.is_central:
         return Resources(JOB_SERVICE_PROCESS_COUNT, 1.0, TASK_BYTE_COUNT)
-    model_count = MODEL_COPIES_PER_NODE * (size.satellite_count + size.relay_count)
+    copies_per_node = MIN_MODEL_COPIES_PER_NODE + (
+        MAX_MODEL_COPIES_PER_NODE - MIN_MODEL_COPIES_PER_NODE
+    ) * math.sqrt(process_count / size.default_process_count)
+    model_count = round(copies_per_node * (size.satellite_count + size.relay_count))
     copy_count = (
         PYTORCH_ACTIVATION_COPIES_PER_STEP if size.uses_pytorch else ACTIVATION_COPIES_PER_STEP
     )
