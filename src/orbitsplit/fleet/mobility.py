@@ -50,6 +50,8 @@ class Mobility:
             )
         self._blocks = AttachmentBlocks(scenario, source, sensors.home_relay, cache_directory)
         self._has_schedule = len(source.mobile_sensors) > 0
+        # Of one sensor that has scheduled moves.
+        self.move_rate_hz = source.moves_per_second / max(len(source.mobile_sensors), 1)
         self._home_relay = sensors.home_relay
         self.is_mobile = np.zeros(sensors.count, dtype=bool)
         self.is_mobile[source.mobile_sensors] = True

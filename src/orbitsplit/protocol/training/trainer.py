@@ -4,15 +4,15 @@ The trainer shares nothing with the rest of the relay between the start of a rou
 result, which is what lets a cell run ahead of the global clock.
 """
 
-import random
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from orbitsplit.learning.learner import Update
 from orbitsplit.protocol.context import Environment, TrainingJob
-from orbitsplit.protocol.policies import SensorCandidate, create_generator, draw_sample, rank_option
+from orbitsplit.protocol.policies import create_generator
 from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
 from orbitsplit.protocol.training.effects import FinishBack, StartBack, StepBack, TrainingEffects
+from orbitsplit.protocol.training.selection import select_sensors
 from orbitsplit.protocol.training.steps import (
     UNKNOWN_ATTACHMENT,
     Activations,
@@ -25,7 +25,7 @@ from orbitsplit.protocol.training.steps import (
     measure_step_message,
 )
 from orbitsplit.records.events import GradientsSent, TrainingFinished, TrainingStarted
-from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
+from orbitsplit.units import NEVER_US, to_microseconds
 
 
 class TrainingResult(NamedTuple):
@@ -66,7 +66,7 @@ class Trainer:
         """Return the sensors that are invited. Without one, the round has already ended."""
         environment, info = self._environment, job.info
         generator = create_generator(environment.scenario.seed, "training", self._relay, now_us)
-        sensors, paging_us = self._page_sensors(now_us, generator)
+        sensors = select_sensors(environment, self._relay, now_us, generator)
         self.effects.history.append(TrainingStarted(now_us, self._relay, info.number, len(sensors)))
         self.clip_count = 0
         if not sensors:
@@ -74,8 +74,8 @@ class Trainer:
         tag = StepTag(self._relay, info.number, now_us, 0)
         attachments = dict.fromkeys(sensors, UNKNOWN_ATTACHMENT)
         timeouts_us = self._list_timeouts(sensors)
-        self._round = TrainingRound(tag, now_us + paging_us, timeouts_us, dict(attachments))
-        self.timeout_us = now_us + paging_us + timeouts_us[0]
+        self._round = TrainingRound(tag, now_us, timeouts_us, dict(attachments))
+        self.timeout_us = now_us + timeouts_us[0]
         fastest_us = self._list_phases(sensors, is_slowest=False)
         self.earliest_end_us = now_us + min(
             sum(fastest_us), compute_step_timeout_us(environment.scenario, fastest_us[0])
@@ -83,9 +83,9 @@ class Trainer:
         self.effects.computes.append(
             StartBack(job.file, generator.getrandbits(63), sensors, now_us)
         )
-        expires_us = now_us + paging_us + sum(timeouts_us)
+        expires_us = now_us + sum(timeouts_us)
         invitation = Invitation(attachments, tag, info.digest, job.confirmed_us, expires_us)
-        self._send_message(self._round, paging_us, invitation)
+        self._send_message(self._round, 0, invitation)
         return sensors
 
     def handle_message(self, now_us: int, message: FromSensor) -> None:
@@ -217,62 +217,3 @@ class Trainer:
             min(rates_kbit_s) if is_slowest else max(rates_kbit_s),
             max(steps_us) if is_slowest else min(steps_us),
         ).list_phases(self._training.steps_per_round)
-
-    def _page_sensors(self, now_us: int, generator: random.Random) -> tuple[list[int], int]:
-        """Return the selected sensors that answer the radio's page, and how long paging takes.
-
-        A sensor that left unannounced costs a link timeout, and another is drawn instead.
-        """
-        mobility, count = self._environment.mobility, self._training.sensors_per_round
-        candidates = self._list_candidates(now_us)
-        sensors: list[int] = []
-        paging_us = 0
-        while True:
-            paged = self._select_sensors(candidates, count - len(sensors), generator)
-            present = [
-                sensor
-                for sensor in paged
-                if mobility.get_attachment(sensor, now_us)[0] == self._relay
-            ]
-            sensors += present
-            if len(present) == len(paged):
-                return sorted(sensors), paging_us
-            candidates = [sensor for sensor in candidates if sensor not in paged]
-            paging_us += self._environment.timing.link_timeout_us
-
-    def _list_candidates(self, now_us: int) -> list[int]:
-        environment = self._environment
-        traits, clip_counts = environment.sensors, environment.partition.clip_counts
-        attached = environment.mobility.list_attached(self._relay, now_us)
-        eligible = [
-            sensor
-            for sensor, clip_count in zip(attached, clip_counts[attached].tolist(), strict=True)
-            if clip_count
-        ]
-        if traits.has_duty_cycle:
-            eligible = [sensor for sensor in eligible if traits.is_awake(sensor, now_us)]
-        return eligible
-
-    def _select_sensors(
-        self, eligible: list[int], count: int, generator: random.Random
-    ) -> list[int]:
-        environment = self._environment
-        traits, clip_counts = environment.sensors, environment.partition.clip_counts
-        selector = environment.policies.selector
-        if selector is None:
-            return draw_sample(generator, eligible, count)
-        ranks = [
-            rank_option(
-                selector,
-                SensorCandidate(
-                    sensor,
-                    int(clip_counts[sensor]),
-                    float(traits.kbit_s[sensor]),
-                    to_seconds(int(traits.step_us[sensor])),
-                    bool(environment.mobility.is_mobile[sensor]),
-                    generator.random(),
-                ),
-            )
-            for sensor in eligible
-        ]
-        return sorted(sensor for _, sensor in sorted(ranks)[:count])

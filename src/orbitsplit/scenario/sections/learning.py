@@ -124,7 +124,7 @@ class Training(Section):
     selector_factory: Annotated[
         str | None,
         Meta(
-            description="`module:function` or `file.py:function`, returning a sensor selector. Absent: a uniform draw."
+            description="`module:function` or `file.py:function`, returning a sensor selector. Absent: a uniform draw, except under [heavy mobility](data.md#mobility)."
         ),
     ] = None
 
