@@ -107,6 +107,21 @@ def test_a_long_job_is_spread_over_the_constellation_in_a_small_record(world, ve
     assert len(encode(index.archive)) < 1000
 
 
+def test_a_version_stays_in_the_record_once_a_holder_is_known_to_have_restarted(world):
+    context, network = create_context(world, 0), RecordingNetwork()
+    holders = tuple(Holder(satellite, 0, 1) for satellite in (1, 2, 3))
+    record = replace(
+        create_first_write(world).record, archive=Archive(32, 1, (Shard(holders, ()),))
+    )
+    monitor = PeerMonitor(context, network)
+    index = ArchiveIndex(context, network, monitor, record)
+    assert index.count_archived(record.round.versions) == 1
+    monitor.record_reply(2, incarnation=500)
+    assert index.count_archived(record.round.versions) == 0
+    index.handle_status(2, m.ArchiveStatus(500, ((0, 1),), ()))
+    assert index.count_archived(record.round.versions) == 1
+
+
 def test_a_repair_draws_each_version_once_from_both_holders(world):
     holder, _, network = create_holder(world)
     holder.handle_message(AGGREGATOR, create_poll(VERSION_COUNT))

@@ -10,6 +10,7 @@ from orbitsplit.protocol.consensus.peers import PeerMonitor
 from orbitsplit.protocol.consensus.record import (
     ARCHIVE_COPY_COUNT,
     Holder,
+    Member,
     Record,
     Shard,
     VersionInfo,
@@ -38,6 +39,7 @@ class ArchiveIndex:
         if not self.archive.stripe_length:
             self.archive = replace(create_archive(context.environment), shards=self.archive.shards)
         self._version_count = record.round.versions[-1].number + 1  # committed so far
+        self._adopted_members = record.list_voters()
         self._recorded_versions: dict[int, tuple[int, ...]] = {}  # as each holder last reported
         self._heard_us: dict[int, int] = {}
         self._unanswered: set[int] = set()
@@ -46,12 +48,11 @@ class ArchiveIndex:
         self._push_end_us = 0  # until then, the latest version may be on its way to its holders
 
     def count_archived(self, versions: Sequence[VersionInfo]) -> int:
-        """Return the number of the first of the record's `versions` that a holder lacks."""
+        """Return the number of the first of the record's `versions` that a holder may lack."""
         for info in versions:
             index = get_shard_index(self.archive, info.number)
             if index >= len(self.archive.shards) or not all(
-                holder.version_count > info.number
-                or info.number in self._recorded_versions.get(holder.satellite, ())
+                self._has_version(holder, info.number)
                 for holder in self.archive.shards[index].holders
             ):
                 return info.number
@@ -106,6 +107,7 @@ class ArchiveIndex:
             if is_due
             or holder.satellite in self._unanswered
             or holder.version_count < self._version_count
+            or self._has_restarted(holder)
         }
         polled = sorted(self._unanswered | candidates)
         for satellite in polled:
@@ -113,6 +115,19 @@ class ArchiveIndex:
         version_count = self._version_count - (context.now_us < self._push_end_us)
         self._network.multicast(
             polled, ArchivePoll(self.archive, version_count, versions[0].number, None)
+        )
+
+    def _has_restarted(self, holder: Holder) -> bool:
+        """Return whether the holder's report is from an earlier incarnation, and so may be false."""
+        return self._monitor.has_restarted(Member(holder.satellite, holder.incarnation)) or any(
+            member.satellite == holder.satellite and member.incarnation > holder.incarnation
+            for member in self._adopted_members
+        )
+
+    def _has_version(self, holder: Holder, number: int) -> bool:
+        return not self._has_restarted(holder) and (
+            holder.version_count > number
+            or number in self._recorded_versions.get(holder.satellite, ())
         )
 
     def _push_version(self, first_recorded_version: int, latest: StoredVersion) -> None:
