@@ -146,6 +146,14 @@ def test_a_prefetch_keeps_the_upload_request_and_yields_to_a_download(fixture):
     assert replies == [(0, m.UploadGrant), (1, m.VersionPart)]
 
 
+def test_a_version_that_is_being_prefetched_is_not_sent_again(fixture):
+    fixture.announce_version(3, bytes(20 * BYTES_PER_S))
+    fixture.request_download(0, is_prefetch=True)
+    assert len(fixture.collect_replies(1)) == 1
+    fixture.request_download(0)
+    assert not fixture.collect_replies(60)
+
+
 def test_an_idle_gateway_keeps_no_version(fixture):
     fixture.announce_version(3, current_until_s=10_000)
     advance_time(fixture.context, 12 * WINDOW_S)  # its next pass

@@ -13,6 +13,7 @@ version to no relay, so that a commit reaches the ground even while every relay 
 
 import heapq
 from collections import deque
+from typing import NamedTuple
 
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.budget import Budget, WaitingRelay
@@ -25,6 +26,12 @@ from orbitsplit.protocol.policies import AdmissionRequest, rank_option
 from orbitsplit.units import compute_transmission_us, to_seconds
 
 CACHED_VERSION_COUNT = 2
+
+
+class ActiveDownload(NamedTuple):
+    request: m.DownloadRequest
+    version: int
+    end_us: int
 
 
 class Gateway:
@@ -43,7 +50,7 @@ class Gateway:
         self._current_until_us = 0  # until then, the aggregator has no later version
         self._next_query_us = 0
         self._is_query_unanswered = False
-        self._downloads: dict[int, tuple[WaitingRelay, int]] = {}  # in progress, with their end
+        self._downloads: dict[int, ActiveDownload] = {}  # by node
         self._expected_uploads_us: deque[int] = deque()  # from relays that are training
         self._prefetches: dict[int, WaitingRelay] = {}
         self._delivered_version = -1  # the latest whose last part was sent to a relay
@@ -54,15 +61,15 @@ class Gateway:
         self._postpone_eviction()
         if isinstance(message, m.DownloadRequest):
             self._prefetches.pop(node, None)
+            if self._is_in_progress(node, message):
+                return
             if message.is_prefetch:
                 self._add_request(self._prefetches, node, message, None)
                 return
         previous = self._uplink.waiting.pop(node, None) or self._downlink.waiting.pop(node, None)
         match message:
             case m.DownloadRequest():
-                download, end_us = self._downloads.get(node, (None, 0))
-                if not (download and download.request == message and context.now_us < end_us):
-                    self._add_request(self._downlink.waiting, node, message, previous)
+                self._add_request(self._downlink.waiting, node, message, previous)
             case m.UploadRequest():
                 self._add_request(self._uplink.waiting, node, message, previous)
             case m.UploadPart() if message.assembler == context.node:
@@ -116,6 +123,17 @@ class Gateway:
         self._next_query_us, self._is_query_unanswered = 0, False
         if self._downlink.waiting or self._uplink.waiting or self._prefetches:
             self._context.set_timer(self._serve_relays, self._context.now_us)
+
+    def _is_in_progress(self, node: int, request: m.DownloadRequest) -> bool:
+        """Return whether a part that answers `request` is already on its way to `node`."""
+        download = self._downloads.get(node)
+        return (
+            download is not None
+            and self._context.now_us < download.end_us
+            and download.version >= request.minimum_version
+            and download.request.partial_version == request.partial_version
+            and download.request.offset == request.offset
+        )
 
     def _postpone_eviction(self) -> None:
         context = self._context
@@ -288,7 +306,8 @@ class Gateway:
         byte_count, finish_us = self._downlink.book_transfer(relay, len(file) - offset)
         if not byte_count:
             return 0
-        self._downloads[relay.node] = (relay, finish_us + self._context.timing.link_timeout_us)
+        end_us = finish_us + self._context.timing.link_timeout_us
+        self._downloads[relay.node] = ActiveDownload(request, number, end_us)
         if offset + byte_count == len(file):
             self._delivered_version = max(self._delivered_version, number)
         next_version_us = self._current_until_us if number == self._latest_version else 0
