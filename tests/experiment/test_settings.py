@@ -37,6 +37,13 @@ def test_shortened_round_and_server_optimizer_are_reported(tiny_path, tmp_path):
     assert "adaptive; normalises its step" in result.report_path.read_text()
 
 
+def test_round_waits_for_a_fleet_whose_training_outlasts_it(repository_directory, tmp_path):
+    path = repository_directory / "tests/scenarios/slow_training.toml"
+    result = run_job(path, tmp_path / "run", process_limit=1, report=False)
+    assert result.verdict.passed
+    assert min(row["contribution_count"] for row in result.metrics[1:9]) >= 15  # of 30 relays
+
+
 def convert_to_format_1(directory):
     settings = tomllib.loads((directory / "scenario.toml").read_text())
     inputs = json.loads((directory / "inputs.json").read_text())

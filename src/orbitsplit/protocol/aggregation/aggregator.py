@@ -180,6 +180,14 @@ class Aggregator:
         if succession.is_offered():
             self._offer_handoff()
             return
+        ledger = self._ledger
+        if context.now_us >= self._get_close_us():
+            self._schedule.extend_round(
+                ledger.get_latest(),
+                context.now_us,
+                len(ledger.manifest),
+                ledger.count_training_relays(),
+            )
         if context.now_us >= self._get_close_us():
             context.emit_observation(CommitStarted(context.now_us, context.node))
             self._ledger.close_round(context.now_us)

@@ -79,6 +79,23 @@ class RoundSchedule:
             close_us = schedule_late_close(self._environment, parent.closed_us, merge_us)
             self._late_closes_us = {parent.number: close_us}
 
+    def extend_round(
+        self, parent: VersionInfo, now_us: int, merged_count: int, training_count: int
+    ) -> None:
+        """Delay a close that is due, once, if most of the fleet is about to finish its training.
+
+        `training_count` relays contributed to `parent` and not since. Where training outlasts the
+        round, the timer would otherwise commit the few relays that are out of step with them.
+        """
+        is_fleet_training = 2 * training_count >= self._environment.relays.count
+        if (
+            is_fleet_training
+            and merged_count < training_count
+            and not self._late_closes_us.get(parent.number)
+        ):
+            close_us = schedule_extended_close(self._environment, parent.closed_us, now_us)
+            self._late_closes_us = {parent.number: close_us}
+
 
 def schedule_close(environment: Environment, closed_us: int) -> int:
     """Return the earliest close of the round that opened at `closed_us`."""
@@ -110,6 +127,20 @@ def schedule_late_close(environment: Environment, closed_us: int, merge_us: int)
     if to_seconds(merge_us - window_us // 2) <= forecast.deadline_s[0] < np.inf:
         latest_us = min(latest_us, to_microseconds(forecast.deadline_s[0]) - reserve_us)
     return choose_close(environment, forecast, merge_us, close_us, latest_us)
+
+
+def schedule_extended_close(environment: Environment, closed_us: int, now_us: int) -> int:
+    """Return the close that includes trainings begun at `closed_us`, or `now_us` if none can."""
+    timing = environment.timing
+    trained_us, latest_us = closed_us + timing.expected_training_us, closed_us + timing.max_round_us
+    is_training_short = (
+        timing.expected_training_us + BURST_TICK_COUNT * timing.tick_us <= timing.round_us
+    )
+    if is_training_short or max(now_us, trained_us) >= latest_us:
+        return now_us
+    forecast = _forecast_closes(environment, closed_us, latest_us)
+    close_us = trained_us + 2 * BURST_TICK_COUNT * timing.tick_us  # the downloads, then the uploads
+    return choose_close(environment, forecast, now_us, close_us, latest_us)
 
 
 def _forecast_closes(environment: Environment, start_us: int, latest_us: int) -> Forecast:

@@ -59,6 +59,11 @@ class Ledger:
     def get_latest(self) -> VersionInfo:
         return self.versions[-1]
 
+    def count_training_relays(self) -> int:
+        """Return the number of relays whose latest contribution is in the latest version."""
+        number = self.get_latest().number
+        return sum(outcome.version == number for outcome in self._outcomes.values())
+
     def apply_submission(self, submission: Submission) -> bool:
         """Merge or refuse a new contribution. Return whether the round's state changed.
 

@@ -115,7 +115,7 @@ class Round(Section):
         float,
         Meta(
             gt=0,
-            description="A round that holds a contribution closes after this time, or earlier if the three-window promise needs it. `plan` and `run` report a shortened duration, and summary.json has it as `round_duration_s`.",
+            description="A round that holds a contribution closes after this time, or earlier if the three-window promise needs it. If training takes longer than this and most relays are about to finish, it waits for them. `plan` and `run` report a shortened duration, and summary.json has it as `round_duration_s`.",
         ),
     ] = 480.0
     max_staleness_versions: Annotated[
