@@ -132,6 +132,7 @@ SUPPORTED_LAYERS = {
     "gradient_hook": "modify(conv(), lambda m: m.weight.register_hook(clip))",
     "accumulation_hook": "modify(conv(), lambda m: m.bias.register_post_accumulate_grad_hook(clip_in_place))",
     "custom_function": "Custom(lambda _, x: ClipGradient.apply(x))",
+    "strides": "Custom(lambda _, x: x.as_strided(x.shape, (240, 120, 10, 1)))",
     "subclass": "Doubled(2, 2, 3, padding=1)",
     "instance_forward": "modify(conv(), lambda m: setattr(m, 'forward', lambda x: -Conv2d.forward(m, x)))",
     "instance_method": "modify(conv(), lambda m: setattr(m, '_conv_forward', lambda x, w, b: functional.conv2d(x, -w, b, padding=1)))",

@@ -56,7 +56,6 @@ class Reference:
         self._buffer_names = model.buffer_names
         self._steps = _draw_steps(model, images, class_count)
         self._expected: dict[bool, list[_Outputs]] = {}
-        self._is_random = False
         try:
             self._expected[False] = [self._train_module(step, False) for step in self._steps]
             attributes = _describe_attributes(module)
@@ -85,8 +84,8 @@ class Reference:
             results = _train_interleaved(model, self._steps)
         except JobError as error:
             return str(error)
-        # A random mask is drawn in memory order, so it is comparable only within one layout.
-        is_channels_last &= self._is_random
+        # A random mask is drawn in memory order, so training is comparable only within one layout.
+        # Evaluation is compared with the default layout, which exposes a layer that reads strides.
         if is_channels_last not in self._expected:
             self._expected[True] = [self._train_module(step, True) for step in self._steps]
         for outputs, expected in zip(results, self._expected[is_channels_last], strict=True):
@@ -106,10 +105,8 @@ class Reference:
 
     def _run_half(self, indices: slice, values: torch.Tensor, seed: int) -> torch.Tensor:
         seed_generators(seed)
-        state = torch.get_rng_state()
         for child in list(self._module)[indices]:
             values = child(values)
-        self._is_random |= not torch.equal(state, torch.get_rng_state())
         return values
 
     def _train_module(self, step: _Step, is_channels_last: bool) -> _Outputs:
