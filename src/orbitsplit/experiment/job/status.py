@@ -14,15 +14,15 @@ def describe_status(
     names: NodeNames, results: Results, simulation: Simulation | None, backend: Backend | None
 ) -> dict[str, Any]:
     """`simulation` is None before the start and in central training; `backend` also at the end."""
-    evaluations = results.evaluations
+    evaluations, final_version = results.evaluations, results.final_version
     aggregator = simulation.progress.get_aggregator() if simulation else None
     replicas = simulation.progress.list_replicas() if simulation else []
     commit_s = results.versions[-1]["time_s"] if results.versions else 0.0
     return {
         "time_s": to_seconds(simulation.now_us) if simulation else commit_s,
         "version": max(len(results.versions) - 1, 0),
-        "macro_recall": evaluations[-1].macro_recall if evaluations else None,
-        "evaluated_version": len(evaluations) - 1 if evaluations else None,
+        "macro_recall": None if final_version is None else evaluations[final_version].macro_recall,
+        "evaluated_version": final_version,
         "aggregator": None if aggregator is None else names.format(aggregator),
         "replicas": [names.format(node) for node in replicas],
         "waiting_for": simulation.describe_wait() if simulation and backend else None,
