@@ -16,6 +16,9 @@ It broke the released `examples/study/summarize.py`, which indexes the rows by t
 keeps every row, and `Run.training_metrics` is new. `trained_clip_count` keeps its meaning too, since it measures the
 work done.
 
+Counting a lab job's uploads from its relays' logs takes 13 ms for 3 versions. A sweep's report would do that for one job
+after another, so each job writes the counts into its summary.
+
 A commit's time is the reader's `version_adopted` row. The manifest cannot hold it: its bytes are fixed before the
 commit, and `recover` must reproduce them. When all relays lose their links from 1,000 to 8,000 s, the open round still
 commits at 1,441 s, so the longest gap is 6,590 s, to the job's end. Between relays' receptions it would be 7,070 s.

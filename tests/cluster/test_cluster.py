@@ -83,6 +83,7 @@ def test_spanning_job_has_the_digest_of_one_machine(
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     summary = read_json(tmp_path / "spanning/summary.json")
     assert summary["final_digest"] == local.summary["final_digest"]
+    assert summary["uploaded_byte_counts"] == local.summary["uploaded_byte_counts"]
     assert summary["unplanned_faults"] == []
     assert summary["cold_start_count"] == cold_start_count
     assert summary["digests_may_differ"] is False

@@ -8,6 +8,7 @@ import pytest
 
 import orbitsplit
 from orbitsplit.experiment.measures import compute_measures
+from orbitsplit.experiment.report.sweep_jobs import load_jobs
 from orbitsplit.records import events
 
 # relay-0 trains for longer than a round, so the drain commits work that was under way.
@@ -108,3 +109,7 @@ def test_sweep_counts_the_uploads_of_sensors(repository_directory, tmp_path):
         minimum = step_count * model["activation_byte_count"]
         minimum += row["contribution_count"] * model["update_byte_count"]
         assert minimum < totals[f"cut = {model['cut']}"] < 2 * minimum
+        (directory / "summary.json").unlink()  # An unfinished job's are counted from its history.
+    for job in load_jobs(tmp_path / "out"):
+        expected = totals[f"cut = {job.settings['model.cut']}"]
+        assert job.metrics[-1]["uploaded_byte_count"] == expected

@@ -13,6 +13,7 @@ import safetensors.numpy
 from orbitsplit.backends.recovery import format_manifest, write_version
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.job.evaluator import Evaluator
+from orbitsplit.experiment.measures import count_uploaded_bytes
 from orbitsplit.experiment.tensorboard import open_metric_writer
 from orbitsplit.learning.learner import Evaluation
 from orbitsplit.protocol.consensus.record import compute_digest, decode_manifest
@@ -96,6 +97,11 @@ class Results:
         id_path = self._get_id_path(created.relay, created.base_version)
         if not id_path.exists():
             write_atomically(id_path, content, sync=True)
+
+    def count_uploaded_bytes(self) -> list[int]:
+        """Return the bytes that sensors and relays had uploaded at each commit. No node is running."""
+        times_s = [version["time_s"] for version in self.versions]
+        return count_uploaded_bytes(Run(self._directory), times_s)
 
     def finish_evaluations(self) -> None:
         self.evaluator.wait_for_version(len(self.versions), self._handle_idle)

@@ -113,6 +113,8 @@ def summarize_job(
         "stop_time_s": to_seconds(min(stopped.time_us, end_us)) if stopped else None,
         "simulated_time_s": to_seconds(end_us),
         "trained_clip_count": sum(version["clip_count"] for version in versions),
+        # Counted here, in parallel with other jobs, so that a sweep's report reads no history.
+        "uploaded_byte_counts": [] if failure else results.count_uploaded_bytes(),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "max_commit_gap_s": to_seconds(
             max(later - earlier for earlier, later in itertools.pairwise(times_us))

@@ -122,8 +122,10 @@ def _load_job(name: str, directory: Path, settings: dict[str, Any]) -> JobResult
     if not (directory / "run.json").exists():
         return JobResult(name, directory, settings, state, reason, summary)
     metrics = run.training_metrics
-    byte_counts = count_uploaded_bytes(run, [row["time_s"] for row in metrics])
-    for row, byte_count in zip(metrics, byte_counts, strict=True):
+    byte_counts = summary.get("uploaded_byte_counts") or count_uploaded_bytes(
+        run, [row["time_s"] for row in metrics]
+    )
+    for row, byte_count in zip(metrics, byte_counts, strict=False):
         row["uploaded_byte_count"] = byte_count
     return JobResult(
         name,

@@ -98,4 +98,6 @@ def _format_result(checks: list[dict[str, Any]]) -> Cell:
         return Cell("violated", style="bad")
     if any(check["omissions"] for check in checks):
         return Cell("partly checked", style="warning")
+    if all(check.get("result") == "not_applicable" for check in checks):
+        return Cell("not applicable")
     return Cell("kept", style="good")
