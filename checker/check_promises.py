@@ -142,8 +142,8 @@ def main():
     elif not (directory / "summary.json").exists() or not (directory / "payloads").exists():
         parser.error(f"--run {directory} is not an ended run with record.payloads = true")
     run = RunRecords(directory)
-    if run.scenario["strategy"]["optimizer"] != "fedmuon":
-        parser.error('only strategy.optimizer = "fedmuon" can be recomputed')
+    if run.scenario["strategy"]["optimizer"] not in ("adaptive", "fedmuon"):
+        parser.error('only strategy.optimizer = "adaptive" or "fedmuon" can be recomputed')
     for check in CHECKS:
         run.counts.clear()
         violations = list(check(run))

@@ -1,6 +1,7 @@
 """One generator per promise. Each yields violation messages and updates `run.counts`."""
 
 import hashlib
+import math
 from collections import Counter, defaultdict
 from itertools import islice, pairwise
 
@@ -9,7 +10,6 @@ from durability import check_copies_through_time
 from safetensors.numpy import load_file
 from timeliness import check_commit_gaps, check_delivery, check_open_rounds
 
-SCALE = 2**20
 MIN_LEARNING_VERSION_COUNT = 6
 CONTRIBUTION_OUTCOMES = [
     f"contribution_{name}" for name in ("acknowledged", "refused", "lost", "superseded")
@@ -87,28 +87,35 @@ def compute_muon_direction(tensor):
 
 
 def check_merge_arithmetic(run):
-    """P2, P4, docs: every version equals, bit for bit, `fedmuon` of its complete payloads."""
+    """P2, P4, docs: every version equals, bit for bit, the server step on its complete payloads."""
     strategy = run.scenario["strategy"]
     learning_rate, momentum = strategy.get("learning_rate", 0.015), strategy.get("momentum", 0.5)
     parent = load_file(run.directory / "versions/000000.safetensors")
     names, moments, progress, peak_count = sorted(parent), dict.fromkeys(parent, 0.0), 0.0, 0.0
+    training = run.scenario["training"]
+    change_bound = training["learning_rate"] * training["steps_per_round"]
+    scale = 2 ** training.get(
+        "fixed_point_bits", 20 + max(0, math.floor(math.log2(0.1 / change_bound)))
+    )
     for manifest in run.manifests[1:]:
         entries, sums = manifest["contributions"], dict.fromkeys(names, 0)
         for entry in entries:
             payload = load_file(run.directory / f"payloads/{entry['id']}.safetensors")
-            values = {name: np.rint(payload[name] * SCALE).astype(np.int64) for name in names}
+            values = {name: np.rint(payload[name] * scale).astype(np.int64) for name in names}
             encoded = b"".join(values[name].astype("<i4").tobytes() for name in names)
             if hashlib.sha256(encoded).hexdigest() != entry["payload_digest"]:
                 yield f"{entry['id']}: the saved payload does not match payload_digest"
             sums = {name: sums[name] + entry["weight"] * values[name] for name in names}
         peak_count = max(len(entries), 0.9 * peak_count)
+        if strategy["optimizer"] == "adaptive" and manifest["version"] == 1:
+            peak_count = max(peak_count, len(run.relays))
         fraction = min(1, 2 * len(entries) / peak_count)
-        step = fraction * learning_rate / (1 + progress / strategy["decay_versions"])
+        step = fraction * learning_rate / (1 + progress / strategy.get("decay_versions", 2))
         progress += fraction
         actual = load_file(run.directory / f"versions/{manifest['version']:06d}.safetensors")
         for name in names:
             change = (
-                sums[name].astype(np.float64) / sum(entry["weight"] for entry in entries) / SCALE
+                sums[name].astype(np.float64) / sum(entry["weight"] for entry in entries) / scale
             )
             moment = moments[name] + fraction * (1 - momentum) * (change - moments[name])
             lookahead = moment + fraction * (1 - momentum) * (change - moment)

@@ -1,7 +1,5 @@
 """The campaign's verdict: every check of `verify`, and the protocol's stricter design rules."""
 
-from collections import defaultdict
-
 from orbitsplit.records import events
 from orbitsplit.verify import verify_run
 
@@ -64,16 +62,8 @@ def find_slow_takeovers(rows, window_us):
             yield f"takeover: {later[0]} is over W / 2 per lost satellite after {fault}"
 
 
-def find_changed_outcomes(history):
-    """Work that was acknowledged or merged is never reported as superseded."""
-    outcomes = defaultdict(set)
-    for row in select_rows(
-        history, events.ContributionAcknowledged | events.ContributionSuperseded
-    ):
-        types = outcomes[row.relay, row.base_version, row.payload_digest]
-        types.add(type(row))
-        if len(types) > 1:
-            yield f"outcome: both acknowledged and superseded: {row}"
+def follows_from_destroyed_version(violation):
+    return violation.startswith("P3") or (violation.startswith("P5") and "superseded" in violation)
 
 
 def find_repeated_adoptions(history, rows, satellite_count):
