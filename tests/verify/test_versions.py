@@ -204,7 +204,7 @@ def test_p3_missing_copy_of_old_version(builder):
 
 def test_p3_crashed_holder_counts_as_lost_until_it_returns(builder):
     builder.add_fault("crash", [3], 100, 200)
-    digests = [bytes.fromhex(builder.manifests[0]["digest"])]
+    digests = [bytes.fromhex(manifest["digest"]) for manifest in builder.manifests[:2]]
     builder.disk_rows.append(events.DiskListed(200_000_000, 3, digests))
     builder.assert_clean()
     builder.add_fault("crash", [3], 500)

@@ -1,7 +1,6 @@
 """Runs every check on a job, or on every job of a sweep."""
 
 import os
-from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
@@ -18,20 +17,20 @@ from orbitsplit.verify.merges import check_merges
 from orbitsplit.verify.outcomes import check_outcomes
 from orbitsplit.verify.progress import check_progress
 from orbitsplit.verify.run_records import RunRecords, format_time
-from orbitsplit.verify.steps import check_gradients
+from orbitsplit.verify.steps import StepChecker
 from orbitsplit.verify.verdict import Check, SweepVerdict, Verdict
 from orbitsplit.verify.versions import check_versions
 
-PROMISES: tuple[tuple[str, str, Callable[[RunRecords, Check], None]], ...] = (
-    ("P1", "One ordered chain of versions", check_versions),
-    ("P2", "Acknowledged contributions are merged once", check_merges),
-    ("P3", "Versions survive the loss of two satellites", check_copies),
-    ("P4", "A commit within three pass windows", check_progress),
-    ("P5", "One true outcome for all work", check_outcomes),
-    ("F1", "Rounds are handed off in time", check_handoffs),
-    ("F2", "Link budgets hold", check_budgets),
-    ("F3", "No stale or misrouted gradient is applied", check_gradients),
-)
+TITLES = {
+    "P1": "One ordered chain of versions",
+    "P2": "Acknowledged contributions are merged once",
+    "P3": "Versions survive the loss of two satellites",
+    "P4": "A commit within three pass windows",
+    "P5": "One true outcome for all work",
+    "F1": "Rounds are handed off in time",
+    "F2": "Link budgets hold",
+    "F3": "No stale or misrouted gradient is applied",
+}
 # A worker's peak memory is about this many times the size of its job's logs, plus the base.
 _MEMORY_PER_LOG_BYTE = 20
 _WORKER_BASE_BYTE_COUNT = 100 * 2**20
@@ -44,17 +43,24 @@ def verify_path(path: str | os.PathLike[str]) -> Verdict | SweepVerdict:
 def verify_run(path: str | os.PathLike[str]) -> Verdict:
     """Judge one job. Raise InputError if `path` is not a readable run directory."""
     records = RunRecords(load_run(path))
-    checks = []
-    for promise, title, run_check in PROMISES:
-        check = Check(promise, title)
-        if records.scenario.training.scheme == "central" and promise != "P1":
+    checks = {promise: Check(promise, title) for promise, title in TITLES.items()}
+    check_versions(records, checks["P1"])
+    if records.scenario.training.scheme == "central":
+        for check in list(checks.values())[1:]:
             check.applies = False
             check.notes.append("does not apply to training.scheme = 'central', which has no fleet")
-        else:
-            run_check(records, check)
-        checks.append(check)
-    _report_log_gaps(records, checks)
-    return Verdict(str(path), records.state, checks)
+    else:
+        steps = StepChecker(records)
+        check_merges(records, checks["P2"])
+        check_copies(records, checks["P3"])
+        check_progress(records, checks["P4"])
+        check_outcomes(records, checks["P5"])
+        steps.check_outcomes(checks["P5"])
+        check_handoffs(records, checks["F1"])
+        check_budgets(records, checks["F2"])
+        steps.check_gradients(checks["F3"])
+    _report_log_gaps(records, list(checks.values()))
+    return Verdict(str(path), records.state, list(checks.values()))
 
 
 def _report_log_gaps(records: RunRecords, checks: list[Check]) -> None:

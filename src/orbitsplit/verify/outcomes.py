@@ -13,7 +13,6 @@ from msgspec.structs import astuple
 from orbitsplit.records import events
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.verify.run_records import PayloadKey, RunRecords, format_time, get_payload_key
-from orbitsplit.verify.steps import check_step_outcomes
 from orbitsplit.verify.verdict import Check
 
 _OUTCOME_NAMES: dict[type[events.ContributionRow], str] = {
@@ -62,7 +61,6 @@ def check_outcomes(records: RunRecords, check: Check) -> None:
     )
     check.measures.update(contribution_counts=dict(counts), refusal_counts=dict(refusal_counts))
     check.applies = bool(counts)
-    check_step_outcomes(records, check)
 
 
 def _check_unsent_work(records: RunRecords, check: Check) -> None:

@@ -6,7 +6,6 @@ Of `summary.json`, only `status` is used, and only to decide whether work may st
 import bisect
 import hashlib
 from collections import defaultdict
-from collections.abc import Callable, Iterator
 from functools import cached_property
 from operator import attrgetter, itemgetter
 from typing import Any, TypeVar
@@ -31,11 +30,6 @@ from orbitsplit.verify.verdict import RunState
 
 RowType = TypeVar("RowType", bound=events.Row)
 PayloadKey = tuple[str, str]  # contribution id and payload digest in hex
-StepKey = tuple[int, int, int, int, int]
-
-get_step_key: Callable[[events.StepRow], StepKey] = attrgetter(
-    "sensor", "relay", "attachment", "base_version", "step"
-)
 
 
 class RunFacts(msgspec.Struct):
@@ -231,20 +225,6 @@ class RunRecords:
         for row in self.get_rows(events.UploadSent):
             uploads[get_payload_key(row)].append(row)
         return dict(uploads)
-
-    @cached_property
-    def step_sent_times_us(self) -> dict[StepKey, int]:
-        return {get_step_key(row): row.time_us for row in self.get_rows(events.StepSent)}
-
-    @cached_property
-    def gradient_times_us(self) -> dict[StepKey, int]:
-        return dict(self.list_gradients())
-
-    def list_gradients(self) -> Iterator[tuple[StepKey, int]]:
-        """Yield each activation message that a relay used, and the time of its gradient."""
-        for row in self.get_rows(events.GradientsSent):
-            for sensor, attachment in zip(row.sensors, row.attachments, strict=False):
-                yield (sensor, row.relay, attachment, row.base_version, row.step), row.time_us
 
     def find_latest_version(self, time_us: int) -> int:
         """Return the last version whose round had closed by `time_us`."""

@@ -1,211 +1,255 @@
-"""Sensors' steps: each has one outcome (P5), and only matching gradients are applied (F3)."""
+"""Sensors' steps: each has one outcome (P5), and only matching gradients are applied (F3).
 
-import bisect
-from collections import Counter, defaultdict
-from operator import attrgetter
+The checks work on columns, and loop only over the rows that they report.
+"""
 
-from orbitsplit.records import events
+from collections.abc import Callable
+from functools import cached_property
+
+import numpy as np
+
+from orbitsplit.records.events import GradientsSent
 from orbitsplit.units import NEVER_US
-from orbitsplit.verify.run_records import RunRecords, StepKey, format_time, get_step_key
+from orbitsplit.verify.links import BoolArray, IntArray
+from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.step_tables import Steps, load_step_tables, number_tuples
 from orbitsplit.verify.verdict import Check
 
-_OUTCOME_NAMES: dict[type[events.StepRow], str] = {
-    events.StepApplied: "applied",
-    events.StepRefused: "refused",
-    events.StepAbandoned: "abandoned",
-}
 # Only the sensor observes these causes, so the record can neither confirm nor contradict them.
 _UNOBSERVABLE_REASONS = ("timeout", "replaced", "asleep")
-_get_time_us = attrgetter("time_us")
+_ABSENT = -1  # in place of a time or an index
 
 
-def check_step_outcomes(records: RunRecords, check: Check) -> None:
-    sent_times_us = records.step_sent_times_us
-    sent_rows = records.get_rows(events.StepSent)
-    if len(sent_times_us) < len(sent_rows):
-        for key, count in Counter(map(get_step_key, sent_rows)).items():
-            if count > 1:
-                check.add_violation(f"{_describe_step(key)} was sent {count} times")
-    open_times_us = dict(sent_times_us)
-    counts = {}
-    for row_type, name in _OUTCOME_NAMES.items():
-        rows = records.get_rows(row_type)
-        counts[name] = len(rows)
-        for key, row in zip(map(get_step_key, rows), rows, strict=True):
-            sent_us = open_times_us.pop(key, None)
-            if sent_us is None and key in sent_times_us:
-                check.add_violation(f"{_describe_step(key)} has a second outcome: {name}")
-            elif sent_us is None or sent_us > row.time_us:
+class StepChecker:
+    def __init__(self, records: RunRecords) -> None:
+        self._records = records
+        self._tables = tables = load_step_tables(records)
+        self._sent_times_us = self._index_times(tables.sent)
+        self._gradient_times_us = self._index_times(tables.used)
+
+    def check_outcomes(self, check: Check) -> None:
+        tables, sent = self._tables, self._tables.sent
+        self._report_repeats(check, sent, "{} was sent {} times")
+        has_outcome = np.zeros(tables.key_count, np.bool_)
+        outcomes = {
+            "applied": tables.applied,
+            "refused": tables.refused,
+            "abandoned": tables.abandoned,
+        }
+        for name, steps in outcomes.items():
+            sent_us = self._sent_times_us[steps.key]
+            is_second = (sent_us != _ABSENT) & (has_outcome[steps.key] | self._mark_repeats(steps))
+            is_unsent = (sent_us == _ABSENT) | (sent_us > steps.time_us)
+            for index in _list_indices(is_second):
+                check.add_violation(f"{steps.describe_row(index)} has a second outcome: {name}")
+            for index in _list_indices(is_unsent & ~is_second):
                 check.add_violation(
-                    f"{_describe_step(key)} was {name} at {format_time(row.time_us)}, "
-                    "but had not been sent"
+                    f"{steps.describe_row(index)} was {name} at "
+                    f"{format_time(steps.time_us[index])}, but had not been sent"
                 )
-    counts["open"] = len(open_times_us)
-    if records.is_finished:
-        for key, sent_us in open_times_us.items():
+            has_outcome[steps.key] = True
+        is_first = ~self._mark_repeats(sent)
+        is_open = is_first & ~has_outcome[sent.key]
+        for index in _list_indices(is_open & self._records.is_finished):
             check.add_violation(
-                f"{_describe_step(key)} was sent at {format_time(sent_us)} and has no outcome"
+                f"{sent.describe_row(index)} was sent at {format_time(sent.time_us[index])} "
+                "and has no outcome"
             )
-    _check_step_reasons(records, check)
-    check.notes.append(
-        f"{len(sent_times_us):,} steps"
-        + "".join(f", {count:,} {name}" for name, count in counts.items() if count)
-    )
-    check.measures["step_counts"] = counts
-
-
-def check_gradients(records: RunRecords, check: Check) -> None:
-    sent_times_us, gradient_times_us = records.step_sent_times_us, records.gradient_times_us
-    _check_used_activations(records, check)
-    last_gradients_us = {row.relay: row.time_us for row in records.get_rows(events.GradientsSent)}
-    moves, replaced_times_us = _index_moves(records), _index_replacements(records)
-    applied_rows = records.get_rows(events.StepApplied)
-    applied_keys: set[StepKey] = set()
-    unlogged_count = 0
-    for key, row in zip(map(get_step_key, applied_rows), applied_rows, strict=True):
-        sent_us, gradient_us = sent_times_us.get(key), gradient_times_us.get(key)
-        objection, has_log_gap = None, False
-        if key in applied_keys:
-            objection = "it had already been applied"
-        elif sent_us is None:
-            objection = "the sensor sent no activations with those tags"
-        elif gradient_us is None:
-            # The log of a live job's relay may have been read before that of its sensor.
-            if records.is_finished or row.time_us < last_gradients_us.get(row.relay, 0):
-                objection = "the relay sent no gradient with those tags"
-                has_log_gap = records.interruptions.has_relay_gap(row.relay, sent_us, row.time_us)
-            else:
-                unlogged_count += 1
-        elif not sent_us <= gradient_us <= row.time_us:
-            objection = (
-                f"the activations were sent at {format_time(sent_us)} "
-                f"and the gradient at {format_time(gradient_us)}"
-            )
-        elif row.time_us > replaced_times_us.get((row.sensor, row.base_version), -1):
-            objection = "its base_version was not the version that the sensor had adopted"
-        elif row.sensor in moves:
-            objection = _find_move_objection(moves[row.sensor], sent_us, row)
-        if objection:
-            check.add_finding(
-                f"the gradient of {_describe_step(key)} was applied at "
-                f"{format_time(row.time_us)}, but {objection}",
-                has_log_gap,
-            )
-        applied_keys.add(key)
-
-    refused_count = len(records.get_rows(events.GradientRefused))
-    moving_step_count = sum(map(moves.__contains__, map(attrgetter("sensor"), applied_rows)))
-    check.notes.append(f"{len(applied_rows):,} gradients applied, {refused_count:,} refused")
-    if moves:
+        self._check_refusal_reasons(check)
+        self._check_abandonment_reasons(check)
+        counts = {name: len(steps.key) for name, steps in outcomes.items()}
+        counts["open"] = int(is_open.sum())
         check.notes.append(
-            f"{len(moves):,} of {records.names.sensor_count:,} sensors moved, "
-            f"and applied {moving_step_count:,} of them"
+            f"{int(is_first.sum()):,} steps"
+            + "".join(f", {count:,} {name}" for name, count in counts.items() if count)
         )
-    if unlogged_count:
-        check.omissions.append(f"{unlogged_count:,} gradients after the end of their relay's log")
-    check.measures.update(
-        applied_count=len(applied_rows),
-        refused_count=refused_count,
-        moving_sensor_count=len(moves),
-        moving_sensor_applied_count=moving_step_count,
-    )
+        check.applies |= len(sent.key) > 0
+        check.measures["step_counts"] = counts
 
+    def check_gradients(self, check: Check) -> None:
+        records, tables, applied = self._records, self._tables, self._tables.applied
+        self._check_used_activations(check)
+        sent_us = self._sent_times_us[applied.key]
+        gradient_us = self._gradient_times_us[applied.key]
+        is_unreported = np.ones(len(applied.key), np.bool_)
 
-def _check_used_activations(records: RunRecords, check: Check) -> None:
-    """Require that relays used each activation message once, and only those that were sent."""
-    rows, gradient_times_us = records.get_rows(events.GradientsSent), records.gradient_times_us
-    if len(gradient_times_us) < sum(len(row.sensors) for row in rows):
-        for key, count in Counter(key for key, _ in records.list_gradients()).items():
-            if count > 1:
-                check.add_violation(f"the relay used {_describe_step(key)} {count} times")
-    if records.is_finished:
-        for key in sorted(gradient_times_us.keys() - records.step_sent_times_us.keys()):
+        def report_rows(
+            is_wrong: BoolArray, describe: Callable[[int], str], needs_relay_row: bool = False
+        ) -> None:
+            for index in _list_indices(is_wrong & is_unreported):
+                time_us = int(applied.time_us[index])
+                check.add_finding(
+                    f"the gradient of {applied.describe_row(index)} was applied at "
+                    f"{format_time(time_us)}, but {describe(index)}",
+                    needs_relay_row
+                    and records.interruptions.has_relay_gap(
+                        int(applied.relay[index]), int(sent_us[index]), time_us
+                    ),
+                )
+            is_unreported[is_wrong] = False
+
+        report_rows(self._mark_repeats(applied), lambda _: "it had already been applied")
+        report_rows(sent_us == _ABSENT, lambda _: "the sensor sent no activations with those tags")
+        is_unlogged = is_unreported & (gradient_us == _ABSENT) & self._mark_after_relay_logs()
+        is_unreported &= ~is_unlogged
+        report_rows(
+            gradient_us == _ABSENT, lambda _: "the relay sent no gradient with those tags", True
+        )
+        report_rows(
+            (gradient_us < sent_us) | (applied.time_us < gradient_us),
+            lambda index: (
+                f"the activations were sent at {format_time(sent_us[index])} "
+                f"and the gradient at {format_time(gradient_us[index])}"
+            ),
+        )
+        report_rows(
+            applied.time_us > self._find_replacement_times_us(applied),
+            lambda _: "its base_version was not the version that the sensor had adopted",
+        )
+        move_us, relay, attachment = self._find_last_moves(applied.sensor, applied.time_us - 1)
+        report_rows(
+            move_us > sent_us, lambda _: "the sensor had moved since it sent the activations"
+        )
+        # A restart or a repeated round also attaches anew, with a higher number and without a move.
+        report_rows(
+            (applied.attachment < attachment)
+            | ((applied.attachment == attachment) & (applied.relay != relay)),
+            lambda index: (
+                f"the sensor had moved to relay-{relay[index]} with attachment {attachment[index]}"
+            ),
+        )
+
+        moving_sensors = np.unique(tables.moves[1])
+        moving_step_count = int(np.isin(applied.sensor, moving_sensors).sum())
+        applied_count, refused_count = len(applied.key), tables.refused_gradient_count
+        check.notes.append(f"{applied_count:,} gradients applied, {refused_count:,} refused")
+        if len(moving_sensors):
+            check.notes.append(
+                f"{len(moving_sensors):,} of {records.names.sensor_count:,} sensors moved, "
+                f"and applied {moving_step_count:,} of them"
+            )
+        if unlogged_count := int(is_unlogged.sum()):
+            check.omissions.append(
+                f"{unlogged_count:,} gradients after the end of their relay's log"
+            )
+        check.applies = bool(applied_count or refused_count)
+        check.measures.update(
+            applied_count=applied_count,
+            refused_count=refused_count,
+            moving_sensor_count=len(moving_sensors),
+            moving_sensor_applied_count=moving_step_count,
+        )
+
+    def _check_used_activations(self, check: Check) -> None:
+        """Require that relays used each activation message once, and only those that were sent."""
+        records, used = self._records, self._tables.used
+        self._report_repeats(check, used, "the relay used {} {} times")
+        is_unsent = (self._sent_times_us[used.key] == _ABSENT) & ~self._mark_repeats(used)
+        for index in _list_indices(is_unsent & records.is_finished):
             check.add_finding(
-                f"the relay used {_describe_step(key)}, which was never sent",
-                records.interruptions.has_sensor_gap(key[0], gradient_times_us[key]),
+                f"the relay used {used.describe_row(index)}, which was never sent",
+                records.interruptions.has_sensor_gap(
+                    int(used.sensor[index]), int(used.time_us[index])
+                ),
             )
 
-
-def _check_step_reasons(records: RunRecords, check: Check) -> None:
-    for refusal in records.get_rows(events.StepRefused):
-        key = get_step_key(refusal)
-        if not refusal.reason:
-            check.add_violation(f"{_describe_step(key)} was refused without a reason")
-        elif key in records.gradient_times_us:
+    def _check_refusal_reasons(self, check: Check) -> None:
+        refused, reasons = self._tables.refused, self._tables.refusal_reasons
+        for index in _list_indices(reasons == ""):
+            check.add_violation(f"{refused.describe_row(index)} was refused without a reason")
+        is_used = self._gradient_times_us[refused.key] != _ABSENT
+        for index in _list_indices(is_used & (reasons != "")):
             check.add_violation(
-                f"{_describe_step(key)} was refused as {refusal.reason!r}, but the relay used it"
+                f"{refused.describe_row(index)} was refused as {reasons[index]!r}, "
+                "but the relay used it"
             )
-    moves = _index_moves(records)
-    first_sensor = records.names.satellite_count + records.names.relay_count
-    for row in records.get_rows(events.StepAbandoned):
-        key = get_step_key(row)
-        sent_us = records.step_sent_times_us.get(key, 0)
-        has_log_gap = False
-        if row.reason == "moved":
-            move = _find_last_move(moves.get(row.sensor, []), row.time_us)
-            is_true = move is not None and move.time_us >= sent_us
-        elif row.reason == "crash":
+
+    def _check_abandonment_reasons(self, check: Check) -> None:
+        records, steps, reasons = (
+            self._records,
+            self._tables.abandoned,
+            self._tables.abandonment_reasons,
+        )
+        sent_us = np.maximum(self._sent_times_us[steps.key], 0)
+        is_true = np.isin(reasons, _UNOBSERVABLE_REASONS)
+        is_true |= (reasons == "moved") & (
+            self._find_last_moves(steps.sensor, steps.time_us)[0] >= sent_us
+        )
+        is_true |= (reasons == "job_ended") & (
+            (steps.time_us >= records.stop_us) | (not records.is_finished)
+        )
+        first_sensor = records.names.satellite_count + records.names.relay_count
+        for index in _list_indices(~is_true):
+            work = int(steps.relay[index]), int(steps.base_version[index])
+            start_us, time_us = int(sent_us[index]), int(steps.time_us[index])
+            is_crash = reasons[index] == "crash"
             # A cell runs ahead, so an unplanned crash can be dated before a step that it ended.
-            started_us = records.training_starts_us.get((row.relay, row.base_version), sent_us)
-            is_true = records.faults.has_crashed(
-                first_sensor + row.sensor, min(started_us, sent_us) - records.slot_us, row.time_us
-            )
-            has_log_gap = records.has_work_gap(row.relay, row.base_version, sent_us)
-        elif row.reason == "job_ended":
-            is_true = not records.is_finished or row.time_us >= records.stop_us
-        else:
-            is_true = row.reason in _UNOBSERVABLE_REASONS
-        if not is_true:
+            if is_crash and records.faults.has_crashed(
+                first_sensor + int(steps.sensor[index]),
+                min(records.training_starts_us.get(work, start_us), start_us) - records.slot_us,
+                time_us,
+            ):
+                continue
             check.add_finding(
-                f"{_describe_step(key)} was abandoned as {row.reason!r} at "
-                f"{format_time(row.time_us)}, but the record shows no such cause",
-                has_log_gap,
+                f"{steps.describe_row(index)} was abandoned as {reasons[index]!r} at "
+                f"{format_time(time_us)}, but the record shows no such cause",
+                is_crash and records.has_work_gap(*work, start_us),
             )
 
+    def _index_times(self, steps: Steps) -> IntArray:
+        """Return the time of a row of `steps` by key."""
+        times_us = np.full(self._tables.key_count, _ABSENT)
+        times_us[steps.key] = steps.time_us
+        return times_us
 
-def _index_moves(records: RunRecords) -> dict[int, list[events.SensorMoved]]:
-    moves = defaultdict(list)
-    for row in sorted(records.get_rows(events.SensorMoved), key=_get_time_us):
-        moves[row.sensor].append(row)
-    return dict(moves)
+    def _mark_repeats(self, steps: Steps) -> BoolArray:
+        """Return which rows have the key of an earlier row."""
+        indices = np.arange(len(steps.key))
+        first_indices = np.full(self._tables.key_count, len(indices))
+        np.minimum.at(first_indices, steps.key, indices)
+        is_repeat: BoolArray = first_indices[steps.key] != indices
+        return is_repeat
+
+    def _report_repeats(self, check: Check, steps: Steps, template: str) -> None:
+        counts = np.bincount(steps.key)[steps.key]
+        for index in _list_indices((counts > 1) & ~self._mark_repeats(steps)):
+            check.add_violation(template.format(steps.describe_row(index), counts[index]))
+
+    def _mark_after_relay_logs(self) -> BoolArray:
+        """The log of a live job's relay may have been read before that of its sensor."""
+        applied = self._tables.applied
+        if self._records.is_finished:
+            return np.zeros(len(applied.key), np.bool_)
+        last_us = {row.relay: row.time_us for row in self._records.get_rows(GradientsSent)}
+        relays, indices = np.unique(applied.relay, return_inverse=True)
+        ends_us = np.array([last_us.get(relay, 0) for relay in relays.tolist()], np.int64)
+        return applied.time_us >= ends_us[indices]
+
+    def _find_replacement_times_us(self, steps: Steps) -> IntArray:
+        """Return when each row's sensor replaced its base version: NEVER_US, or -1 if it had none."""
+        adoptions = self._tables.adoptions
+        time_us, sensor, version = adoptions[:, np.argsort(adoptions[1], kind="stable")]
+        is_replaced = (sensor[1:] == sensor[:-1]) & (version[1:] > version[:-1])
+        ends_us = np.full(len(sensor), NEVER_US)
+        ends_us[:-1][is_replaced] = time_us[1:][is_replaced]
+        keys = number_tuples(np.hstack(([sensor, version], [steps.sensor, steps.base_version])))
+        last_indices = np.full(len(keys), _ABSENT)
+        np.maximum.at(last_indices, keys[: len(sensor)], np.arange(len(sensor)))
+        return np.append(ends_us, _ABSENT)[last_indices[keys[len(sensor) :]]]
+
+    def _find_last_moves(self, sensors: IntArray, times_us: IntArray) -> IntArray:
+        """Return the time, relay and attachment of each sensor's last move by its time, or -1."""
+        moves = self._sorted_moves
+        # NumPy orders complex numbers by real part, then imaginary part: by sensor, then time.
+        indices = np.searchsorted(moves[1] + 1j * moves[0], sensors + 1j * times_us, "right") - 1
+        return np.where(moves[1, indices] == sensors, moves[[0, 2, 3]][:, indices], _ABSENT)
+
+    @cached_property
+    def _sorted_moves(self) -> IntArray:
+        """The moves by sensor and time, after one of no sensor, so that every search has a result."""
+        moves = np.hstack((np.full((4, 1), _ABSENT), self._tables.moves))
+        return moves[:, np.lexsort((moves[0], moves[1]))]
 
 
-def _find_last_move(moves: list[events.SensorMoved], time_us: int) -> events.SensorMoved | None:
-    index = bisect.bisect_right(moves, time_us, key=_get_time_us)
-    return moves[index - 1] if index else None
-
-
-def _find_move_objection(
-    moves: list[events.SensorMoved], sent_us: int, row: events.StepApplied
-) -> str | None:
-    move = _find_last_move(moves, row.time_us - 1)
-    if move is None:
-        return None
-    if move.time_us > sent_us:
-        return "the sensor had moved since it sent the activations"
-    # A restart or a repeated round also attaches anew, with a higher number and without a move.
-    if row.attachment < move.attachment or (
-        row.attachment == move.attachment and row.relay != move.relay
-    ):
-        return f"the sensor had moved to relay-{move.relay} with attachment {move.attachment}"
-    return None
-
-
-def _index_replacements(records: RunRecords) -> dict[tuple[int, int], int]:
-    """Return, by sensor and adopted version, when the sensor adopted a higher one, or NEVER_US."""
-    replaced_times_us: dict[tuple[int, int], int] = {}
-    versions: dict[int, int] = {}
-    for row in records.get_rows(events.SensorAdopted):
-        if (version := versions.get(row.sensor, row.version)) < row.version:
-            replaced_times_us[row.sensor, version] = row.time_us
-        replaced_times_us[row.sensor, row.version] = NEVER_US
-        versions[row.sensor] = row.version
-    return replaced_times_us
-
-
-def _describe_step(key: StepKey) -> str:
-    sensor, relay, attachment, base_version, step = key
-    return (
-        f"step {step} of sensor-{sensor} "
-        f"(relay-{relay}, attachment {attachment}, base_version {base_version})"
-    )
+def _list_indices(is_selected: BoolArray) -> list[int]:
+    return np.flatnonzero(is_selected).tolist()
