@@ -10,6 +10,7 @@ and satellites 1 to 3 store each version as it commits.
 import hashlib
 import itertools
 import json
+import math
 import sqlite3
 from contextlib import closing
 from types import SimpleNamespace
@@ -39,7 +40,12 @@ class RunBuilder:
     """The content of a run directory as mutable attributes; `write_files` stores it."""
 
     def __init__(
-        self, directory, round_starts_s=(0, 200, 400, 600), settings=None, upload_times_s=None
+        self,
+        directory,
+        round_starts_s=(0, 200, 400, 600),
+        settings=None,
+        upload_times_s=None,
+        shape=(50,),
     ):
         """`upload_times_s` overrides the time of the uploads, by base version."""
         self._upload_times_s = upload_times_s or {}
@@ -48,7 +54,8 @@ class RunBuilder:
         self.status = "finished"
         self.history, self.transmissions, self.sums, self.manifests = [], [], {}, []
         self.disk_rows = []
-        self.version_files = [safetensors.numpy.save({"weight": np.ones(50, np.float32)})]
+        self._value_count = math.prod(shape)
+        self.version_files = [safetensors.numpy.save({"weight": np.ones(shape, np.float32)})]
         self.facts = {
             "format_version": FORMAT_VERSION,
             "satellite_count": SATELLITE_COUNT,
@@ -102,6 +109,10 @@ class RunBuilder:
                 to_microseconds(start_s), 0, kind, nodes, "empty", end_us, rate_factor
             )
         )
+
+    def replace_last_version(self, file):
+        self.version_files[-1] = file
+        self.manifests[-1]["digest"] = compute_digest(file).hex()
 
     def pop_row(self, row_type):
         """Remove and return the last row of `row_type` in the history."""
@@ -200,7 +211,11 @@ class RunBuilder:
                     events.StepSent(get_time(15), sensor, relay, 0, base, 0),
                     events.StepApplied(get_time(25), sensor, relay, 0, base, 0),
                 ]
-            change = np.random.default_rng([relay, base]).normal(0, 0.01, 50).astype(np.float32)
+            change = (
+                np.random.default_rng([relay, base])
+                .normal(0, 0.01, self._value_count)
+                .astype(np.float32)
+            )
             update, clip_count = merger.encode_change(change), 16 + relay
             key = (relay, base, compute_digest(update.payload))
             satellite = 0 if start_s < 240 else 1

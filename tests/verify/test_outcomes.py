@@ -1,10 +1,12 @@
 """P5 and F3 on a constructed run."""
 
+import numpy as np
 import pytest
 from msgspec.structs import astuple, replace
 
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
+from orbitsplit.verify.step_tables import number_tuples
 
 OTHER_DIGEST = bytes(32)
 
@@ -204,3 +206,8 @@ def test_f3_gradient_for_a_version_that_is_not_adopted(create_builder):
     skipped.pop_row(events.SensorAdopted)
     for builder, version in ((replaced, 1), (skipped, 2)):
         builder.assert_violation("F3", f"base_version {version}) was applied")
+
+
+def test_step_keys_do_not_overflow():
+    columns = np.array([[2**40, 0, 2**40, 2**40], [2**62, 5, 2**62, 0], [7, 7, 7, 2**50]])
+    assert number_tuples(columns).tolist() == [2, 0, 2, 1]

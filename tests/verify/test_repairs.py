@@ -77,6 +77,18 @@ def test_copy_deleted_before_its_replacement_is_stored(builder):
     builder.assert_clean()
 
 
+def test_rolled_back_disk_counts_as_lost_although_it_held_the_version_again(builder):
+    digests = [get_digest(builder, 0)]
+    lose_copy(builder, 300)
+    builder.disk_rows += [
+        events.DiskChanged(265 * SECOND_US, 3, [], digests),
+        events.DiskChanged(550 * SECOND_US, 4, digests, []),
+    ]
+    builder.assert_clean()
+    builder.disk_rows[-1].time_us += 1
+    builder.assert_violation("P3", "the copy lost at 250 s was due by 550 s")
+
+
 def test_run_without_the_disks_log_is_only_partly_checked(builder):
     builder.facts["format_version"], builder.disk_rows = 1, []
     assert builder.assert_clean().get_check("P3").result == "partial"

@@ -213,11 +213,17 @@ def print_history(
 
 
 @app.command("verify")
-def print_verdict(path: RunOrSweepPath, as_json: JsonFlag = False) -> None:
+def print_verdict(
+    path: RunOrSweepPath,
+    as_json: JsonFlag = False,
+    exact: Annotated[
+        bool, typer.Option("--exact", help="Also recompute large matrices, in cubic time.")
+    ] = False,
+) -> None:
     """Check every promise; exit with 1 on a violation."""
     from orbitsplit.verify import verify_path
 
-    verdict = verify_path(path)
+    verdict = verify_path(path, exact)
     print(_format_json(verdict.to_dict()) if as_json else verdict.format_text())
     raise typer.Exit(get_exit_status([], not verdict.passed))
 

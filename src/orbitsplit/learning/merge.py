@@ -5,6 +5,7 @@ int64 sum that does not depend on arrival order. Tensors are concatenated in nam
 docs/learning.md specifies the arithmetic.
 """
 
+import copy
 import functools
 import math
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -70,7 +71,9 @@ class Merger:
         initial_version_file: Buffer,
         buffer_names: Collection[str],
         relay_count: int,
+        strategy: MergeStrategy | None = None,
     ) -> None:
+        """`strategy` replaces the scenario's, for an audit."""
         tensors = parse_tensors(initial_version_file)
         self.layout = Layout(tensors, list(tensors))
         self._settings = scenario.strategy
@@ -100,7 +103,9 @@ class Merger:
         self._max_clip_count = (
             training.sensors_per_round * training.steps_per_round * training.batch_size
         )
-        self._create_strategy = _load_strategy_factory(scenario)
+        self._create_strategy = (
+            functools.partial(copy.copy, strategy) if strategy else _load_strategy_factory(scenario)
+        )
         self._has_custom_weights = hasattr(self._create_strategy(), "get_weight")
         # Runs of format 1, which have no `staleness_scales_step`, may hold this combination.
         is_weighted = self._settings.weighting != "clips" or self._settings.staleness_exponent

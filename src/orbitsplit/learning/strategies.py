@@ -1,5 +1,6 @@
 """Merge strategies: how the mean of a round's contributions becomes the next version."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -123,6 +124,7 @@ class FedMuon:
     momentum: float
     decay_versions: float
     expects_all_relays: bool = False  # in version 1, which has no earlier peak
+    orthogonalize: Callable[[Array], Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
         return _create_zeros(parameters, "first") | {
@@ -143,7 +145,9 @@ class FedMuon:
         for name, change in mean_change.items():
             first = state[f"first.{name}"].astype(np.float64)
             first = first + blend * (change - first)
-            parameters[name] += step_size * _compute_direction(first + blend * (change - first))
+            parameters[name] += step_size * _compute_direction(
+                first + blend * (change - first), self.orthogonalize or orthogonalize_matrix
+            )
             state[f"first.{name}"] = first.astype(np.float32)
         state["progress"] = np.array(progress + participation)
         state["peak_count"] = np.array(float(peak_count))
@@ -185,7 +189,7 @@ def orthogonalize_matrix(matrix: Array) -> Array:
     return result
 
 
-def _compute_direction(momentum: Array) -> Array:
+def _compute_direction(momentum: Array, orthogonalize: Callable[[Array], Array]) -> Array:
     """Return a step of root mean square 1, or less for a fan-in above `FULL_STEP_FAN_IN`."""
     if not np.any(momentum * momentum):
         return np.zeros_like(momentum)
@@ -193,7 +197,7 @@ def _compute_direction(momentum: Array) -> Array:
     if momentum.ndim >= 2:
         matrix = momentum.reshape(len(momentum), -1)
         gain = min(1.0, np.sqrt(FULL_STEP_FAN_IN / matrix.shape[1]))
-        momentum = orthogonalize_matrix(matrix).reshape(momentum.shape)
+        momentum = orthogonalize(matrix).reshape(momentum.shape)
     direction: Array = gain / np.sqrt(np.mean(momentum * momentum)) * momentum
     return direction
 

@@ -7,6 +7,7 @@ A corrupt length can make any frame look like the last, so the reader searches f
 A power loss can damage any frame that was not synced; the log then ends before that frame.
 """
 
+import itertools
 import os
 import struct
 import zlib
@@ -98,9 +99,13 @@ def read_rows(path: Path, synced_byte_count: int | None = None) -> Iterator[Row]
 
 def decode_rows(path: Path, data: bytes) -> Iterator[Row]:
     """Yield the rows of `data`, the content of the log that errors call `path`."""
+    return itertools.chain.from_iterable(_decode_frames(path, data))
+
+
+def _decode_frames(path: Path, data: bytes) -> Iterator[list[Row]]:
     for payload, end in _split_frames(path, data):
         try:
-            yield from _DECODER.decode(payload)
+            yield _DECODER.decode(payload)
         except msgspec.DecodeError as error:
             raise InputError(f"{path}: invalid row before byte {end}: {error}") from error
 

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import itertools
 import json
 import os
 import tomllib
@@ -177,9 +178,15 @@ class Run:
 
     def _read_logs(self, pattern: str) -> Iterator[Row]:
         watermark = read_watermark(self.path)
-        for path in sorted(self.path.glob(pattern)):
-            name = str(path.relative_to(self.path))
-            yield from read_rows(path, watermark.byte_counts.get(name, 0) if watermark else None)
+
+        def read_log(path: Path) -> Iterator[Row]:
+            if watermark is None:
+                return read_rows(path)
+            return read_rows(path, watermark.byte_counts.get(str(path.relative_to(self.path)), 0))
+
+        return itertools.chain.from_iterable(
+            map(read_log, sorted(self.path.glob(pattern), key=str))
+        )
 
 
 def is_drain_version(

@@ -1,7 +1,9 @@
 """Runs every check on a job, or on every job of a sweep."""
 
+import gc
 import os
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -36,12 +38,30 @@ _MEMORY_PER_LOG_BYTE = 20
 _WORKER_BASE_BYTE_COUNT = 100 * 2**20
 
 
-def verify_path(path: str | os.PathLike[str]) -> Verdict | SweepVerdict:
-    return verify_sweep(path) if is_sweep_directory(Path(path)) else verify_run(path)
+def verify_path(path: str | os.PathLike[str], exact: bool = False) -> Verdict | SweepVerdict:
+    return (
+        verify_sweep(path, exact=exact)
+        if is_sweep_directory(Path(path))
+        else verify_run(path, exact)
+    )
 
 
-def verify_run(path: str | os.PathLike[str]) -> Verdict:
-    """Judge one job. Raise InputError if `path` is not a readable run directory."""
+def verify_run(path: str | os.PathLike[str], exact: bool = False) -> Verdict:
+    """Judge one job. Raise InputError if `path` is not a readable run directory.
+
+    With `exact`, large matrices are recomputed too, which takes as long as it did in the job.
+    """
+    # The rows form no cycles, and each collection would traverse the lists that hold them.
+    was_collecting = gc.isenabled()
+    gc.disable()
+    try:
+        return _run_checks(path, exact)
+    finally:
+        if was_collecting:
+            gc.enable()
+
+
+def _run_checks(path: str | os.PathLike[str], is_exact: bool) -> Verdict:
     records = RunRecords(load_run(path))
     checks = {promise: Check(promise, title) for promise, title in TITLES.items()}
     check_versions(records, checks["P1"])
@@ -51,7 +71,7 @@ def verify_run(path: str | os.PathLike[str]) -> Verdict:
             check.notes.append("does not apply to training.scheme = 'central', which has no fleet")
     else:
         steps = StepChecker(records)
-        check_merges(records, checks["P2"])
+        check_merges(records, checks["P2"], is_exact)
         check_copies(records, checks["P3"])
         check_progress(records, checks["P4"])
         check_outcomes(records, checks["P5"])
@@ -85,7 +105,9 @@ def _report_log_gaps(records: RunRecords, checks: list[Check]) -> None:
         check.omissions.append(omission)
 
 
-def verify_sweep(path: str | os.PathLike[str], process_limit: int | None = None) -> SweepVerdict:
+def verify_sweep(
+    path: str | os.PathLike[str], process_limit: int | None = None, exact: bool = False
+) -> SweepVerdict:
     """Judge every job of a sweep, by default on all cores of the CPU affinity."""
     if not is_sweep_directory(Path(path)):
         raise InputError(f"{path} is not a sweep directory: it has no jobs/")
@@ -94,12 +116,13 @@ def verify_sweep(path: str | os.PathLike[str], process_limit: int | None = None)
     if not started:
         raise InputError(f"{path}: no job in jobs/ has started, so there is nothing to verify")
     process_count = min(len(started), process_limit or _count_default_workers(started))
+    verify_job = partial(_verify_job, is_exact=exact)
     if process_count == 1:
-        results = list(map(_verify_job, started))
+        results = list(map(verify_job, started))
     else:
         # Forking needs no importable `__main__`, so this also works in a script without a guard.
         with ProcessPoolExecutor(process_count, mp_context=get_context("fork")) as executor:
-            results = list(executor.map(_verify_job, started))
+            results = list(executor.map(verify_job, started))
     named_results = [(job.name, result) for job, result in zip(started, results, strict=True)]
     return SweepVerdict(
         str(path),
@@ -113,9 +136,9 @@ def _has_records(directory: Path) -> bool:
     return (directory / "run.json").exists() or any(directory.glob("versions/*"))
 
 
-def _verify_job(directory: Path) -> Verdict | str:
+def _verify_job(directory: Path, is_exact: bool) -> Verdict | str:
     try:
-        return verify_run(directory)
+        return verify_run(directory, is_exact)
     except InputError as error:
         return str(error)
 

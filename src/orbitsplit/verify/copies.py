@@ -5,17 +5,13 @@ import sqlite3
 import tempfile
 from collections import defaultdict
 from collections.abc import Collection
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
-from orbitsplit.system_limits import count_workers
 from orbitsplit.verify.faults import list_third_losses
 from orbitsplit.verify.repairs import REQUIRED_COPY_COUNT, check_repairs
 from orbitsplit.verify.run_records import RunRecords, compute_digest
 from orbitsplit.verify.verdict import Check
-
-_MAX_THREAD_COUNT = 8
 
 
 def check_copies(records: RunRecords, check: Check) -> None:
@@ -76,18 +72,14 @@ def _find_holders(
     holders: defaultdict[str, set[int]],
 ) -> list[int]:
     """Add the satellites that hold each digest to `holders`. Return those with damaged disks."""
-    paths = [
-        records.run.path / "nodes" / records.names.format(satellite) / "node.sqlite"
-        for satellite in satellites
-    ]
     damaged_satellites = []
-    with ThreadPoolExecutor(min(_MAX_THREAD_COUNT, count_workers())) as executor:
-        results = executor.map(lambda path: _read_disk(path, digests), paths)
-        for satellite, (intact_digests, is_damaged) in zip(satellites, results, strict=True):
-            for digest in intact_digests:
-                holders[digest].add(satellite)
-            if is_damaged:
-                damaged_satellites.append(satellite)
+    for satellite in satellites:
+        path = records.run.path / "nodes" / records.names.format(satellite) / "node.sqlite"
+        intact_digests, is_damaged = _read_disk(path, digests)
+        for digest in intact_digests:
+            holders[digest].add(satellite)
+        if is_damaged:
+            damaged_satellites.append(satellite)
     return damaged_satellites
 
 
@@ -101,7 +93,7 @@ def _read_disk(path: Path, digests: Collection[str]) -> tuple[list[str], bool]:
         return [], False
     log_path = path.with_name(f"{path.name}-wal")
     if not log_path.exists():
-        return _read_blobs(f"{path.resolve().as_uri()}?immutable=1", digests)
+        return _read_blobs(f"{path.absolute().as_uri()}?immutable=1", digests)
     with tempfile.TemporaryDirectory(prefix="orbitsplit-verify-") as directory:
         try:
             for source in (path, log_path):
@@ -118,6 +110,11 @@ def _read_blobs(uri: str, digests: Collection[str]) -> tuple[list[str], bool]:
     except sqlite3.Error:
         return [], True
     with closing(connection):
+        try:
+            keys = {key for (key,) in connection.execute("SELECT key FROM entries")}
+            digests = [digest for digest in digests if f"blob/{digest}" in keys]
+        except sqlite3.Error:  # Single values may still be readable.
+            is_damaged = True
         for digest in digests:
             try:
                 query = "SELECT value FROM entries WHERE key = ?"

@@ -11,10 +11,18 @@ from threadpoolctl import threadpool_limits
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.checksums import CHECKSUM_COUNT, combine_checksums, compute_checksums
-from orbitsplit.learning.merge import Merger, build_merger
+from orbitsplit.learning.layout import parse_tensors
+from orbitsplit.learning.merge import Merger
+from orbitsplit.learning.strategies import MergeStrategy
 from orbitsplit.records import events
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.units import to_microseconds
+from orbitsplit.verify.large_matrices import (
+    MAX_RECOMPUTED_RANK,
+    build_audit_strategy,
+    has_matching_step,
+    is_large_matrix,
+)
 from orbitsplit.verify.run_records import (
     Manifest,
     RunRecords,
@@ -25,7 +33,8 @@ from orbitsplit.verify.run_records import (
 from orbitsplit.verify.verdict import Check
 
 
-def check_merges(records: RunRecords, check: Check) -> None:
+def check_merges(records: RunRecords, check: Check, is_exact: bool) -> None:
+    """With `is_exact`, recompute every byte, however long the strategy takes."""
     manifests = [manifest for number, manifest in records.manifests.items() if number > 0]
     versions_by_id: dict[str, int] = {}
     for manifest in manifests:
@@ -33,10 +42,19 @@ def check_merges(records: RunRecords, check: Check) -> None:
     acknowledged_count, open_count = _check_acknowledgements(records, check, versions_by_id)
 
     _check_duplicate_work(records, check)
-    merger = _load_merger(records, check) if manifests else None
+    strategy = None if is_exact else build_audit_strategy(records.scenario.strategy)
+    merger = _load_merger(records, check, strategy) if manifests else None
+    is_approximate = bool(strategy and merger) and _has_large_matrix(records)
+    if is_approximate:
+        check.omissions.append(
+            f"the exact bytes of matrices with over {MAX_RECOMPUTED_RANK} rows and columns: only "
+            "their steps' norms and singular vectors were (`verify --exact` recomputes them)"
+        )
     # As in the job: the rounding of a matrix product depends on the number of BLAS threads.
     with threadpool_limits(1):
-        audited_count, recomputed_count = _audit_versions(records, check, merger, manifests)
+        audited_count, recomputed_count = _audit_versions(
+            records, check, merger, manifests, is_approximate
+        )
     check.notes.append(
         f"{acknowledged_count:,} acknowledged, {len(versions_by_id):,} merged, "
         f"checksums of {audited_count} versions audited, {recomputed_count} recomputed"
@@ -53,7 +71,11 @@ def check_merges(records: RunRecords, check: Check) -> None:
 
 
 def _audit_versions(
-    records: RunRecords, check: Check, merger: Merger | None, manifests: list[Manifest]
+    records: RunRecords,
+    check: Check,
+    merger: Merger | None,
+    manifests: list[Manifest],
+    is_approximate: bool,
 ) -> tuple[int, int]:
     """Return the numbers of versions whose checksums and whose bytes could be compared."""
     # The strategy's state is not stored, so recomputation must start at version 1.
@@ -69,7 +91,9 @@ def _audit_versions(
         if state is None or merged_sum is None or manifest.version != expected_version:
             state = None
             continue
-        state = _recompute_version(records, check, merger, manifest, merged_sum, state)
+        state = _recompute_version(
+            records, check, merger, manifest, merged_sum, state, is_approximate
+        )
         recomputed_count += state is not None
     if merger and recomputed_count < len(manifests):
         check.omissions.append(
@@ -167,15 +191,24 @@ def _check_acknowledgements(
     return len(acknowledged_keys), len(open_keys)
 
 
-def _load_merger(records: RunRecords, check: Check) -> Merger | None:
-    initial_file, manifest = records.read_version_file(0), records.manifests.get(0)
-    if initial_file is None or manifest is None or compute_digest(initial_file) != manifest.digest:
+def _has_large_matrix(records: RunRecords) -> bool:
+    tensors = parse_tensors(records.read_intact_version(0) or b"")
+    return any(
+        is_large_matrix(tensors[name]) for name in tensors.keys() - records.facts.buffer_names
+    )
+
+
+def _load_merger(
+    records: RunRecords, check: Check, strategy: MergeStrategy | None
+) -> Merger | None:
+    initial_file = records.read_intact_version(0)
+    if initial_file is None:
         reason = "version 0 is missing or corrupt"
     else:
         facts = records.facts
         try:
-            return build_merger(
-                records.scenario, initial_file, facts.buffer_names, facts.relay_count
+            return Merger(
+                records.scenario, initial_file, facts.buffer_names, facts.relay_count, strategy
             )
         except InputError as error:
             reason = f"the strategy cannot be loaded ({error})"
@@ -239,18 +272,26 @@ def _recompute_version(
     manifest: Manifest,
     merged_sum: NDArray[np.int64],
     state: bytes,
+    is_approximate: bool,
 ) -> bytes | None:
     """Return the strategy's next state, or None if the version cannot be computed at all."""
     version, entries = manifest.version, manifest.contributions
-    parent_file = records.read_version_file(version - 1)
-    if parent_file is None or compute_digest(parent_file) != manifest.parent_digest:
+    parent_file = records.read_intact_version(version - 1)
+    if parent_file is None or records.manifests[version - 1].digest != manifest.parent_digest:
         return None  # P1 reports this.
     try:
         version_file, next_state = merger.commit(parent_file, state, merged_sum, entries, version)
     except (JobError, ValueError) as error:
         check.add_violation(f"version {version} cannot be recomputed: {error}")
         return None
-    if compute_digest(version_file) != manifest.digest:
+    if is_approximate:
+        stored_file = records.read_intact_version(version)  # Otherwise P1 reports it.
+        is_correct = stored_file is None or has_matching_step(
+            parent_file, version_file, stored_file
+        )
+    else:
+        is_correct = compute_digest(version_file) == manifest.digest
+    if not is_correct:
         factory = records.scenario.strategy.factory
         hint = f" (or strategy.factory = {factory!r} has changed since the job)" if factory else ""
         check.add_violation(f"version {version} does not follow from its parent and sum{hint}")

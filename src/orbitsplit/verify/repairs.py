@@ -33,7 +33,7 @@ class CopyState(NamedTuple):
     start_us: int
     end_us: int
     holders: frozenset[int]
-    loss_times_us: list[int]  # of the satellites that lost it and have not regained it, sorted
+    loss_times_us: list[int]  # the latest of each satellite that has lost it, sorted
 
 
 def check_repairs(records: RunRecords, check: Check, reported_versions: Collection[int]) -> None:
@@ -68,8 +68,10 @@ def check_repairs(records: RunRecords, check: Check, reported_versions: Collecti
                 due_us = history.find_repair_deadline_us(loss_us, state)
                 message += f", but the copy lost at {format_time(loss_us)} was due by {format_time(due_us)}"
             if due_us < state.end_us:
+                first_us = max(due_us, state.start_us)
+                has_log_gap = records.interruptions.has_gap(first_us, first_us)
                 if version not in reported_versions:
-                    check.add_finding(message, records.interruptions.has_gap(due_us, due_us))
+                    check.add_finding(message, has_log_gap)
                 break
     if longest_us:
         check.notes.append(f"the longest repair took {to_seconds(longest_us):.0f} s")
@@ -120,7 +122,6 @@ class _CopyHistory:
             for _, satellite, change in changes:
                 if change == "stored":
                     holders.add(satellite)
-                    loss_times_us.pop(satellite, None)
                 else:
                     holders.discard(satellite)
                 if change == "lost":

@@ -5,6 +5,7 @@ Of `summary.json`, only `status` is used, and only to decide whether work may st
 
 import bisect
 import hashlib
+import itertools
 from collections import defaultdict
 from functools import cached_property
 from operator import attrgetter, itemgetter
@@ -85,6 +86,7 @@ class RunRecords:
         watermark = None if self.is_finished else read_watermark(run.path)
         self.manifests: dict[int, Manifest] = {}
         self.manifest_errors: list[str] = []
+        self._file_digests: dict[int, str | None] = {}
         self._read_manifests()
         link_rows = list(run.read_link_rows())
         self.transmissions: Transmissions = collect_transmissions(
@@ -95,8 +97,8 @@ class RunRecords:
             key=attrgetter("time_us"),
         )
         self._rows: defaultdict[type, list[Any]] = defaultdict(list)
-        for row in run.read_history():
-            self._rows[type(row)].append(row)
+        for row_type, rows in itertools.groupby(run.read_history(), type):
+            self._rows[row_type] += rows
         for row in sorted(run.read_events(), key=lambda row: row.time_us):
             self._rows[type(row)].append(row)
 
@@ -260,6 +262,19 @@ class RunRecords:
             return self.run.get_version_path(version).read_bytes()
         except FileNotFoundError:
             return None
+
+    def compute_version_digest(self, version: int) -> str | None:
+        """Return the SHA-256 of the file in `versions/`, or None if it is absent."""
+        if version not in self._file_digests:
+            data = self.read_version_file(version)
+            self._file_digests[version] = None if data is None else compute_digest(data)
+        return self._file_digests[version]
+
+    def read_intact_version(self, version: int) -> bytes | None:
+        """Return the file in `versions/` if it has the digest of its manifest."""
+        manifest = self.manifests.get(version)
+        is_intact = manifest and self.compute_version_digest(version) == manifest.digest
+        return self.read_version_file(version) if is_intact else None
 
     def _read_manifests(self) -> None:
         for path in self.run.list_manifest_paths():

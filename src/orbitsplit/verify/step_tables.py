@@ -96,9 +96,8 @@ def _rank_values(values: IntArray) -> IntArray:
 
 
 def _collect_columns(rows: Sequence[events.Row], *fields: str) -> IntArray:
-    return np.stack(
-        [np.fromiter(map(attrgetter(field), rows), np.int64, len(rows)) for field in fields]
-    )
+    values = itertools.chain.from_iterable(map(attrgetter(*fields), rows))
+    return np.fromiter(values, np.int64, len(rows) * len(fields)).reshape(-1, len(fields)).T.copy()
 
 
 def _expand_gradients(rows: list[events.GradientsSent]) -> IntArray:

@@ -230,12 +230,13 @@ class StepChecker:
         adoptions = self._tables.adoptions
         time_us, sensor, version = adoptions[:, np.argsort(adoptions[1], kind="stable")]
         is_replaced = (sensor[1:] == sensor[:-1]) & (version[1:] > version[:-1])
-        ends_us = np.full(len(sensor), NEVER_US)
+        ends_us: IntArray = np.full(len(sensor), NEVER_US)
         ends_us[:-1][is_replaced] = time_us[1:][is_replaced]
         keys = number_tuples(np.hstack(([sensor, version], [steps.sensor, steps.base_version])))
         last_indices = np.full(len(keys), _ABSENT)
         np.maximum.at(last_indices, keys[: len(sensor)], np.arange(len(sensor)))
-        return np.append(ends_us, _ABSENT)[last_indices[keys[len(sensor) :]]]
+        ends_us = np.append(ends_us, _ABSENT)
+        return np.take(ends_us, last_indices[keys[len(sensor) :]])
 
     def _find_last_moves(self, sensors: IntArray, times_us: IntArray) -> IntArray:
         """Return the time, relay and attachment of each sensor's last move by its time, or -1."""

@@ -3,8 +3,9 @@
 from collections.abc import Iterable
 
 from orbitsplit.records import events
+from orbitsplit.units import to_microseconds
 from orbitsplit.verify.measures import Adoption
-from orbitsplit.verify.run_records import RunRecords, compute_digest, format_time
+from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
 
@@ -39,10 +40,10 @@ def _check_chain(records: RunRecords, check: Check) -> None:
     if records.is_finished and not manifests:
         check.add_violation("versions/ holds no manifest")
     for number, manifest in manifests.items():
-        data = records.read_version_file(number)
-        if data is None:
+        digest = records.compute_version_digest(number)
+        if digest is None:
             check.add_violation(f"version {number} has a manifest but no safetensors file")
-        elif (digest := compute_digest(data)) != manifest.digest:
+        elif digest != manifest.digest:
             check.add_violation(
                 f"the file of version {number} has SHA-256 {digest}, "
                 f"but its manifest says {manifest.digest}"
@@ -72,6 +73,7 @@ def _check_adoptions(
 ) -> int:
     """Return the number of clients. Adds versions without a manifest to `digests`."""
     manifests = records.manifests
+    close_times_us = {number: to_microseconds(item.time_s) for number, item in manifests.items()}
     last_rows: dict[str, Adoption] = {}
     for client, row in adoptions:
         digest = row.digest.hex()
@@ -86,7 +88,7 @@ def _check_adoptions(
                 f"{client} adopted version {row.version} with digest {digest}, "
                 f"but its digest is {digests[row.version]}"
             )
-        elif row.version > records.find_latest_version(row.time_us) and row.version in manifests:
+        elif row.time_us < close_times_us.get(row.version, 0):
             check.add_violation(
                 f"{client} adopted version {row.version} at {format_time(row.time_us)}, "
                 f"before its round closed at {manifests[row.version].time_s} s"

@@ -16,6 +16,7 @@ from orbitsplit.contacts.rows import Rows, concatenate_contacts, select_rows
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US, to_seconds
+from orbitsplit.verify.cycle import compute_cycle_costs
 
 MAX_HORIZON_US = 24 * BLOCK_US
 MAX_CONTACT_COUNT = 1_500_000  # shortens the horizon of a large fleet
@@ -30,7 +31,7 @@ class RelayCycles:
 
     covered_fraction: FloatArray
     longest_gap_s: FloatArray
-    shortest_cycle_s: FloatArray  # fetch, train, upload and fetch again, on idle links
+    shortest_cycle_s: FloatArray  # fetch, train, upload and a quorum write, on idle links
     longest_wait_s: FloatArray  # fetch, train and upload, sharing the satellites' budgets
     covered_interval_fraction: float  # half of the relays get contact in the first W of 3W
     eligible_interval_fraction: float  # and one of those completes its cycle within 3W
@@ -101,6 +102,10 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
     version_bytes, update_bytes = len(learner.initial_version), learner.update_byte_count
     horizon_s, window_s = to_seconds(horizon_us), to_seconds(world.timing.pass_window_us)
     training_s = to_seconds(world.timing.training_us)
+    costs = compute_cycle_costs(
+        world.scenario, max(world.plan.hop_diameter, 1), links.crosslink_kbit_s, update_bytes
+    )
+    round_trip_s, goodput_fraction = to_seconds(costs.round_trip_us), costs.goodput_fraction
     start_s = np.linspace(0, max(horizon_s - 3 * window_s, 0), START_SAMPLE_COUNT)
     covered_counts, has_cycle = np.zeros(len(start_s)), np.zeros(len(start_s), dtype=bool)
     columns = np.empty((4, relay_count))
@@ -108,9 +113,11 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
         uplink, downlink = uplinks.build_capacity(relay), downlinks.build_capacity(relay)
         shared_uplink = uplinks.build_capacity(relay, is_shared=True)
         shared_downlink = downlinks.build_capacity(relay, is_shared=True)
-        trained_s = downlink.compute_end_s(start_s, version_bytes) + training_s
-        uploaded_s = uplink.compute_end_s(trained_s, update_bytes)
-        cycle_s = downlink.compute_end_s(uploaded_s, version_bytes) - start_s
+        fetched_s = downlink.compute_end_s(start_s + round_trip_s, version_bytes / goodput_fraction)
+        uploaded_s = uplink.compute_end_s(
+            fetched_s + training_s + round_trip_s, update_bytes / goodput_fraction
+        )
+        cycle_s = uploaded_s + to_seconds(costs.quorum_write_us) - start_s
         # The two directions queue concurrently, so the slower one determines the wait.
         shared_uploaded_s = shared_uplink.compute_end_s(start_s, update_bytes)
         shared_fetched_s = shared_downlink.compute_end_s(start_s, version_bytes)

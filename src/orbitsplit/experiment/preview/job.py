@@ -122,8 +122,8 @@ def _assess_promise(
     elif cycles.eligible_interval_fraction == 0:
         fastest = f"{shortest_s:,.0f} s" if np.isfinite(shortest_s) else "more than the horizon"
         reasons.append(
-            f"no relay can fetch, train ({to_seconds(timing.training_us):,.0f} s), upload and "
-            f"fetch again within 3W = {3 * window_s:,.0f} s while half of the relays have contact "
+            f"no relay can fetch, train ({to_seconds(timing.training_us):,.0f} s) and upload, "
+            f"with a quorum write, within 3W = {3 * window_s:,.0f} s while half of the relays have contact "
             f"(the fastest needs {fastest}); raise the rates in [links], lower "
             "training.steps_per_round or use a smaller model"
         )
