@@ -10,7 +10,10 @@ from msgspec.structs import replace
 
 from orbitsplit.records import events
 from orbitsplit.records.log import encode_frame, read_rows
+from orbitsplit.records.run import load_run
 from orbitsplit.verify import verify_run
+
+SPARSE_COVERAGE = ("constellation.min_elevation_deg=40", "constellation.min_pass_s=30")
 
 
 def run_tiny_job(repository_directory, directory, *overrides):
@@ -59,20 +62,29 @@ def test_clean_run_has_no_violation(run):
 
 
 def test_handoffs_are_in_time_across_coverage_gaps(repository_directory, tmp_path):
-    overrides = ("constellation.min_elevation_deg=40", "constellation.min_pass_s=30")
+    overrides = (*SPARSE_COVERAGE, "stop.max_versions=10")
     check = verify_run(run_tiny_job(repository_directory, tmp_path, *overrides)).get_check("F1")
     assert check.passed, check.violations
     assert check.measures["timely_handoff_count"] >= 2
 
 
-def test_work_destroyed_before_it_is_sent_is_lost(repository_directory, clean_run, tmp_path):
-    rows = read_rows(clean_run / "history/relay-0.log")
-    crash_s = next(row.time_us for row in rows if type(row) is events.TrainingFinished) / 10**6 + 1
-    fault = f'{{kind="crash", at_s={crash_s}, targets=["relay-0"], duration_s=600, disk="empty"}}'
-    run_tiny_job(repository_directory, tmp_path, f"faults=[{fault}]")
-    rows = read_rows(tmp_path / "history/relay-0.log")
-    assert [row.payload_digest for row in rows if type(row) is events.ContributionLost] == [b""]
-    assert list_violated(tmp_path) == set()
+def test_work_destroyed_before_it_is_sent_is_lost(repository_directory, tmp_path):
+    overrides = (*SPARSE_COVERAGE, "training.sensor_step_s=150")  # It ends after the pass.
+    run = load_run(run_tiny_job(repository_directory, tmp_path / "clean", *overrides))
+    rows = sorted(run.read_history(), key=lambda row: row.time_us)
+    trained = next(row for row in rows if type(row) is events.TrainingFinished)
+    crash_s, name = trained.time_us / 10**6 + 1, f"relay-{trained.relay}"
+    fault = f'{{kind="crash", at_s={crash_s}, targets=["{name}"], duration_s=600, disk="empty"}}'
+    directory = run_tiny_job(
+        repository_directory, tmp_path / "crash", *overrides, f"faults=[{fault}]"
+    )
+    lost = [
+        (row.base_version, row.payload_digest)
+        for row in read_rows(directory / f"history/{name}.log")
+        if type(row) is events.ContributionLost and row.reason == "crash"
+    ]
+    assert lost == [(trained.base_version, b"")]
+    assert list_violated(directory) == set()
 
 
 def test_dropped_contribution(run):
