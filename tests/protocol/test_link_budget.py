@@ -1,0 +1,46 @@
+"""The refusal of crosslinks that cannot carry a round within a pass."""
+
+import re
+from pathlib import Path
+
+import pytest
+from tests.protocol.harness import create_ring_scenario
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.launcher import plan_job, run_job
+from orbitsplit.experiment.sweep import run_sweep
+
+SCENARIO_PATH = Path(__file__).parent / "cases" / "handoff_livelock.toml"
+
+
+def plan_rate(kbit_s):
+    preview = plan_job(SCENARIO_PATH, overrides={"links.crosslink_kbit_s": kbit_s})
+    return " ".join(preview["three_window_promise"]["reasons"])
+
+
+def test_run_is_refused_with_the_rate_at_which_plan_stops_reporting_it(tmp_path):
+    with pytest.raises(InputError, match=r"links\.crosslink_kbit_s = 5 is too slow") as error:
+        run_job(SCENARIO_PATH, tmp_path / "run", overrides={"links.crosslink_kbit_s": 5})
+    assert not (tmp_path / "run").exists()
+    min_kbit_s = int(re.search(r"below (\d+) kbit/s", str(error.value))[1])
+    assert "too slow" in plan_rate(min_kbit_s - 1)
+    assert "too slow" not in plan_rate(min_kbit_s)
+
+
+def test_sweep_is_refused_before_any_job_starts(tmp_path):
+    path = tmp_path / "sweep.toml"
+    rates = [*range(1000, 1040), 5]  # more values than a sweep builds worlds for
+    path.write_text(f'base = "{SCENARIO_PATH}"\n[grid]\n"links.crosslink_kbit_s" = {rates}\n')
+    with pytest.raises(InputError, match=r"links\.crosslink_kbit_s = 5 is too slow"):
+        run_sweep(path, tmp_path / "sweep")
+    assert not list(tmp_path.glob("sweep/jobs/*/run.json"))
+
+
+def test_rates_of_a_contact_plan_are_refused_unless_the_scenario_allows_them(tmp_path):
+    settings = {"model.conv_channels": [16, 64], "stop.max_versions": 1}
+    scenario = create_ring_scenario(tmp_path, crosslink_kbit_s=7, overrides=settings)
+    with pytest.raises(InputError, match=r"constellation\.path, of at most 7 kbit/s"):
+        run_job(scenario, tmp_path / "run", process_limit=1)
+    overrides = {"links.allow_insufficient_rate": True}
+    result = run_job(scenario, tmp_path / "run", overrides=overrides, process_limit=1, report=False)
+    assert result.summary["status"] == "finished"
