@@ -242,7 +242,7 @@ class Aggregator:
                 self._replicator.record.get_position(),
                 successor.region,
                 successor.end_us,
-                max(self.stall_detector.stall_count - 1, 0),
+                self.stall_detector.stall_count,
             )
             self._network.send(successor.satellite, handoff, "handoff")
         context.set_timer(self._advance_round, succession.resend_us)
@@ -286,6 +286,8 @@ class Aggregator:
         self._next_write_us = 2 * context.now_us - self._write_started_us
         if previous:
             _check_succeeding_version(previous, record)
+            if not set(previous.list_blob_digests()).issuperset(record.list_blob_digests()):
+                self.stall_detector.record_transfer(context.now_us - self._write_started_us)
         self._report_write(record)
         replicas = tuple(member.satellite for member in record.members)
         if previous is None:

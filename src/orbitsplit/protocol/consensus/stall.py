@@ -1,8 +1,8 @@
 """Detects an aggregator that answers, but whose links no longer carry its bulk traffic.
 
 Heartbeats cannot show this, so the aggregator judges itself: by its transfers to the replicas and,
-when it has none, by a link test. The timeout doubles with each resignation in a row, so that a
-constellation whose links are all slow still finishes its writes.
+when it has none, by a link test. The timeout doubles with each resignation and halves
+with each quick transfer, so that a constellation whose links are all slow still finishes its writes.
 """
 
 from orbitsplit.protocol.consensus.peers import PeerMonitor
@@ -28,7 +28,6 @@ class StallDetector:
         self._monitor = monitor
         self._replicator = replicator
         self.stall_count = stall_count
-        self._timeout_us = context.timing.stall_timeout_us << stall_count
         self._next_test_us = 0
         self._test_deadline_us = NEVER_US
         self._test_receivers: set[Member] = set()
@@ -40,7 +39,7 @@ class StallDetector:
             return
         context.count_branch("link_test")
         start_us = max(context.now_us, replicator.queue_end_us)
-        self._next_test_us = self._test_deadline_us = start_us + self._timeout_us
+        self._next_test_us = self._test_deadline_us = start_us + self._get_timeout_us()
         self._test_receivers = set()
         byte_count = min(
             context.timing.part_byte_count, context.environment.learner.update_byte_count
@@ -53,9 +52,15 @@ class StallDetector:
         if self._replicator.record.has_quorum(self._test_receivers):
             self._test_deadline_us = NEVER_US
 
+    def record_transfer(self, duration_us: int) -> None:
+        """Note that a quorum stored new blobs within `duration_us`."""
+        timing = self._context.timing
+        if self.stall_count and duration_us < timing.write_us + self._get_timeout_us() // 8:
+            self.stall_count -= 1
+
     def detect_stall(self) -> bool:
         """Return whether this aggregator has stalled. Suspect the replicas that alone have."""
-        record, stalled = self._replicator.record, self._replicator.list_stalled(self._timeout_us)
+        record, stalled = self._replicator.record, self._replicator.list_stalled(self._get_timeout_us())
         if self._context.now_us > self._test_deadline_us:
             return True
         if not self._replicator.has_quorum() and not record.has_quorum(
@@ -70,3 +75,6 @@ class StallDetector:
                 self._monitor.suspect_slow(member.satellite)
                 self.start_link_test()
         return False
+
+    def _get_timeout_us(self) -> int:
+        return self._context.timing.stall_timeout_us << self.stall_count
