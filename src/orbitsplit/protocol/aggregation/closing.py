@@ -8,7 +8,7 @@ in order of importance:
    left for a relay's cycle without the protocol's own round trips.
 2. Relays can fetch the version before a coverage gap, and so train during it.
 
-Each should also hold if a takeover delays the commit. Every choice is a pure function of the plan
+Each should also hold if a takeover intervenes. Every choice is a pure function of the plan
 and its arguments, so a new aggregator repeats it.
 """
 
@@ -214,17 +214,19 @@ def choose_close(
     is_candidate = (close_s >= to_seconds(earliest_us)) & (close_s <= to_seconds(latest_us))
     is_candidate[nearest] = True
 
-    after_takeover = forecast.delay_samples(timing.takeover_us)
-    next_commit_s = forecast.merge_s + to_seconds(timing.write_us)
-    is_safe = next_commit_s <= forecast.deadline_s
-    conditions = [is_safe]
+    # The delays that the next round's first contribution should survive, least first.
+    delays_us = [0, timing.takeover_us, 2 * timing.takeover_us]
     if environment.scenario.round.max_staleness_versions == 0:
-        # A relay first finishes its training on the older version, and that work is refused.
-        after_training = forecast.delay_samples(timing.expected_training_us)
-        conditions.append(next_commit_s[after_training] <= forecast.deadline_s)
-    conditions.append(is_safe[after_takeover])
+        # A relay first finishes its work on the older version, and that work is refused.
+        cycle_s = min((forecast.merge_s - close_s).min(), to_seconds(timing.pass_window_us))
+        delays_us += [timing.expected_training_us, to_microseconds(cycle_s)]
+    next_commit_s = forecast.merge_s + to_seconds(timing.write_us)
+    conditions = [
+        next_commit_s[forecast.delay_samples(delay_us)] <= forecast.deadline_s
+        for delay_us in sorted(delays_us)
+    ]
     is_delivered = forecast.delivery_s <= forecast.deadline_s[0]
-    conditions += [*is_delivered, *is_delivered[:, after_takeover]]
+    conditions += [*is_delivered, *is_delivered[:, forecast.delay_samples(timing.takeover_us)]]
     for condition in conditions:
         if (is_candidate & condition).any():
             is_candidate &= condition
