@@ -17,14 +17,20 @@ WINDOW_S = 120
 
 
 def create_ring_scenario(
-    directory, satellite_count=12, relay_count=3, crosslink_kbit_s=2000, end_s=6000, overrides=()
+    directory,
+    satellite_count=12,
+    relay_count=3,
+    crosslink_kbit_s=2000,
+    end_s=6000,
+    overrides=(),
+    ground_kbit_s=64,
 ):
     """Satellite i is over every relay from i * WINDOW_S on, modulo `satellite_count`."""
     rows = contact_plans.format_ring(satellite_count, end_s, crosslink_kbit_s)
     for index, start_s in enumerate(range(0, end_s, WINDOW_S)):
         for relay in range(relay_count):
             names = (f"satellite-{index % satellite_count}", f"relay-{relay}")
-            rows += contact_plans.format_contact(*names, start_s, start_s + WINDOW_S, 64)
+            rows += contact_plans.format_contact(*names, start_s, start_s + WINDOW_S, ground_kbit_s)
     contact_plans.write_contact_plan(directory / "plan.csv", rows)
     region = {"name": "r0", "latitude_deg": 0, "longitude_deg": 0, "relay_count": relay_count}
     settings = COMMON_SETTINGS | {
@@ -40,12 +46,16 @@ def create_ring_scenario(
     return apply_overrides(load_scenario(None, settings), dict(overrides))
 
 
-def run_job(scenario, duration_s, profile="scheduled"):
-    """Run until `duration_s`, commit two more versions, drain, and judge every promise."""
+def create_trial(scenario, duration_s, profile="scheduled"):
     specification = TrialSpecification(
         profile, scenario, duration_s, 0, 0, 0, math.inf, True, killable_relay_count=0
     )
-    trial = Trial(scenario.seed, lambda *_: specification)
+    return Trial(scenario.seed, lambda *_: specification)
+
+
+def run_job(scenario, duration_s, profile="scheduled"):
+    """Run until `duration_s`, commit two more versions, drain, and judge every promise."""
+    trial = create_trial(scenario, duration_s, profile)
     trial.run()
     return trial
 

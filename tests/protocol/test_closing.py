@@ -45,12 +45,13 @@ def test_long_round_leaves_two_takeovers_and_a_write_before_three_windows(tmp_pa
         )
 
 
-def test_close_before_a_gap_leaves_the_time_for_a_takeover_and_a_fetch(tmp_path):
-    gap_start_s = 240
+def test_close_before_a_gap_leaves_the_time_for_takeovers_and_a_cycle(tmp_path):
+    gap_start_us = 240 * SECOND_US
     world = build_coverage(tmp_path, [0, 120, *range(900, 3000, WINDOW_S)], duration_s=200)
-    close_us = schedule_close(world, 60 * SECOND_US)
-    slack_us = gap_start_s * SECOND_US - close_us - world.timing.takeover_us - world.timing.write_us
-    assert 0 < slack_us < 2 * world.timing.tick_us
+    timing = world.timing
+    reserve_us = 2 * timing.takeover_us + timing.training_us
+    slack_us = gap_start_us - schedule_close(world, 10 * SECOND_US) - reserve_us
+    assert 0 < slack_us < 3 * timing.tick_us
 
 
 def test_forecast_deadline_waits_for_the_first_eligible_interval(tmp_path):

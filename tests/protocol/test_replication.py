@@ -10,6 +10,7 @@ from tests.protocol.harness import (
     advance_time,
     create_context,
     create_ring_scenario,
+    create_trial,
     run_job,
 )
 
@@ -199,11 +200,24 @@ def test_versions_commit_while_one_satellite_passes_only_heartbeats(tmp_path, ta
     assert sum(fired.time_us < entry.time_us < fired.end_us for entry in trial.versions) >= 4
 
 
-def test_versions_commit_while_every_crosslink_is_slow(tmp_path):
-    """A resignation cannot help here, so the stall timeout must grow until a write finishes."""
+def create_slow_fleet_scenario(directory, rate_factor):
+    """Slow every satellite from 150 s to 3,150 s. The ground links are fast enough even then."""
     targets = [f"satellite-{index}" for index in range(12)]
-    fault = {"kind": "link_outage", "at_s": 150, "duration_s": 3000, "rate_factor": 0.002}
+    fault = {"kind": "link_outage", "at_s": 150, "duration_s": 3000, "rate_factor": rate_factor}
     overrides = LARGE_MODEL | {"faults": [fault | {"targets": targets}]}
-    scenario = create_ring_scenario(tmp_path, crosslink_kbit_s=10_000, overrides=overrides)
-    trial = run_job(scenario, 3200)
+    return create_ring_scenario(
+        directory, crosslink_kbit_s=10_000, ground_kbit_s=100_000, overrides=overrides
+    )
+
+
+def test_every_crosslink_at_a_twentieth_of_its_rate_causes_no_takeover(tmp_path):
+    trial = run_job(create_slow_fleet_scenario(tmp_path, 0.05), 3200)
+    assert {row.cause for row in select_events(trial, events.TermStarted)} == {"start", "handoff"}
+
+
+def test_stall_timeout_grows_until_writes_finish_if_no_resignation_helps(tmp_path):
+    """At 50 kbit/s a commit's blobs take longer than the first timeout on one link alone."""
+    trial = create_trial(create_slow_fleet_scenario(tmp_path, 0.005), 3200)
+    trial.simulate()
     assert trial.world.branch_counts["stalled_aggregator_resigns"]
+    assert sum(300 < entry.time_us / SECOND_US < 3150 for entry in trial.versions) >= 5

@@ -60,7 +60,10 @@ class StallDetector:
 
     def detect_stall(self) -> bool:
         """Return whether this aggregator has stalled. Suspect the replicas that alone have."""
-        record, stalled = self._replicator.record, self._replicator.list_stalled(self._get_timeout_us())
+        record, stalled = (
+            self._replicator.record,
+            self._replicator.list_stalled(self._get_timeout_us()),
+        )
         if self._context.now_us > self._test_deadline_us:
             return True
         if not self._replicator.has_quorum() and not record.has_quorum(
