@@ -1,6 +1,6 @@
 """Measures one job through the command line, and prints a line of JSON.
 
-    python benchmarks/job_benchmark.py ../shared/scenarios/lab.toml --versions 20
+    python benchmarks/job_benchmark.py benchmarks/scenarios/lab.toml --versions 20
 
 The steady state runs from the commit of version 2 to that of version `--versions`, and includes
 kernel time. Training is the forward and backward passes, the optimiser's steps and evaluation.
@@ -21,7 +21,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import psutil
-from run_benchmark import measure_pss
+from common import add_setting_options, measure_pss
 
 from orbitsplit.records.run import Run
 
@@ -119,11 +119,11 @@ def main() -> None:
     )
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--versions", type=int, default=20)
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    add_setting_options(parser)
     parser.add_argument("--processes", type=int)
     arguments = parser.parse_args()
     figures = measure_job(
-        arguments.scenario, arguments.versions, arguments.set, arguments.processes
+        arguments.scenario, arguments.versions, arguments.settings, arguments.processes
     )
     print(json.dumps(figures))
 

@@ -12,6 +12,7 @@ import math
 import tomllib
 from pathlib import Path
 
+from common import SCENARIO_DIRECTORY, add_setting_options
 from job_benchmark import measure_job
 
 THREEFOLD_SETTINGS = (
@@ -63,7 +64,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--scenarios", type=Path, default=Path("../shared/scenarios"))
+    parser.add_argument("--scenarios", type=Path, default=SCENARIO_DIRECTORY)
+    add_setting_options(parser)
     parser.add_argument("--versions", type=int, default=5)
     parser.add_argument("--plot", nargs=2, type=Path, metavar=("RESULTS", "IMAGE"))
     arguments = parser.parse_args()
@@ -73,7 +75,10 @@ def main() -> None:
     for scale, (name, factor, settings) in FLEETS.items():
         path = arguments.scenarios / name
         figures = measure_job(
-            path, arguments.versions, [format_regions(path, factor), *settings], None
+            path,
+            arguments.versions,
+            [format_regions(path, factor), *settings, *arguments.settings],
+            None,
         )
         print(json.dumps({"scale": scale} | figures), flush=True)
 
