@@ -117,6 +117,16 @@ def test_cycle_includes_a_quorum_write_and_half_a_window_per_loss(
     assert list_violated_rules(builder) == rules
 
 
+@pytest.mark.parametrize(("finish_s", "rules"), [(455, [2]), (465, [])])
+def test_cycle_takes_as_long_as_the_sensors_really_did(late, finish_s, rules):
+    remove_late_contacts(late, [0, 1])
+    late.facts["training_duration_s"] = 30.0
+    for row in late.history:
+        if isinstance(row, events.TrainingFinished) and row.base_version == 2:
+            row.time_us = (finish_s + 9) * 10**6  # It began 9 s after the earliest fetch.
+    assert list_violated_rules(late) == rules
+
+
 def test_contact_with_crashed_satellite_does_not_count(late):
     late.add_fault("crash", [1], 420, 1100)
     assert list_violated_rules(late) == []

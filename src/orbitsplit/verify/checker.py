@@ -1,6 +1,5 @@
 """Runs every check on a job, or on every job of a sweep."""
 
-import gc
 import os
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -51,17 +50,6 @@ def verify_run(path: str | os.PathLike[str], exact: bool = False) -> Verdict:
 
     With `exact`, large matrices are recomputed too, which takes as long as it did in the job.
     """
-    # The rows form no cycles, and each collection would traverse the lists that hold them.
-    was_collecting = gc.isenabled()
-    gc.disable()
-    try:
-        return _run_checks(path, exact)
-    finally:
-        if was_collecting:
-            gc.enable()
-
-
-def _run_checks(path: str | os.PathLike[str], is_exact: bool) -> Verdict:
     records = RunRecords(load_run(path))
     checks = {promise: Check(promise, title) for promise, title in TITLES.items()}
     check_versions(records, checks["P1"])
@@ -71,7 +59,7 @@ def _run_checks(path: str | os.PathLike[str], is_exact: bool) -> Verdict:
             check.notes.append("does not apply to training.scheme = 'central', which has no fleet")
     else:
         steps = StepChecker(records)
-        check_merges(records, checks["P2"], is_exact)
+        check_merges(records, checks["P2"], exact)
         check_copies(records, checks["P3"])
         check_progress(records, checks["P4"])
         check_outcomes(records, checks["P5"])

@@ -5,16 +5,25 @@ from dataclasses import dataclass
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import compute_transmission_us, round_up, to_microseconds
 
+# A round trip's request and reply, and the header that names the payload's digest.
+ROUND_TRIP_BYTE_COUNT = 256
+
 
 @dataclass(frozen=True)
 class CycleCosts:
     round_trip_us: int  # between a relay and a satellite, once per transfer
-    goodput_fraction: float  # of a ground link's rate, after the retransmission of lost chunks
     quorum_write_us: int
+    # What a transfer takes of a ground link, with its round trip and the lost chunks.
+    fetch_byte_count: float
+    upload_byte_count: float
 
 
 def compute_cycle_costs(
-    scenario: Scenario, hop_count: int, crosslink_kbit_s: float, update_byte_count: int
+    scenario: Scenario,
+    hop_count: int,
+    crosslink_kbit_s: float,
+    version_byte_count: int,
+    update_byte_count: int,
 ) -> CycleCosts:
     """A quorum write takes one contribution over `hop_count` crosslinks, and a reply back."""
     links = scenario.links
@@ -26,7 +35,10 @@ def compute_cycle_costs(
         update_byte_count, crosslink_kbit_s
     )
     return CycleCosts(
-        _compute_round_trip_us(scenario, "relay"), 1 - loss_fraction, hop_count * hop_us
+        _compute_round_trip_us(scenario, "relay"),
+        hop_count * hop_us,
+        (version_byte_count + ROUND_TRIP_BYTE_COUNT) / (1 - loss_fraction),
+        (update_byte_count + ROUND_TRIP_BYTE_COUNT) / (1 - loss_fraction),
     )
 
 

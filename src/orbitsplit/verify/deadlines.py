@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbitsplit.records.events import DEFECTS, ContributionRefused
+from orbitsplit.records.events import DEFECTS, ContributionRefused, TrainingFinished
 from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
@@ -109,7 +109,7 @@ class Deadlines:
             start_us = commit_us + loss_count * window_us // 2
             ends_us = sorted(
                 self._links.get_links(relay)[0].find_transfer_end_us(
-                    start_us, self._records.facts.version_byte_count
+                    start_us, self._costs.fetch_byte_count
                 )
                 for relay in range(self._records.names.relay_count)
             )
@@ -161,7 +161,7 @@ class Deadlines:
         facts, faults = self._records.facts, self._records.faults
         training_us = to_microseconds(facts.training_duration_s)
         downlink, uplink = self._links.get_links(relay)
-        time_us = downlink.find_transfer_end_us(time_us, facts.version_byte_count)
+        time_us = downlink.find_transfer_end_us(time_us, self._costs.fetch_byte_count)
         interruptions = [
             (fault.time_us, fault.end_us)
             for fault in faults.list_node_faults(facts.satellite_count + relay)
@@ -170,7 +170,12 @@ class Deadlines:
         for first_us, last_us in sorted(interruptions + self._sensor_outages):
             if first_us < time_us + training_us and time_us < last_us:
                 time_us = last_us
-        return uplink.find_transfer_end_us(time_us + training_us, facts.update_byte_count)
+        trained_us = time_us + training_us
+        # Slow, absent or silent sensors would have delayed this training as they did a real one.
+        for first_us, last_us in self._training_periods[relay]:
+            if first_us < time_us + training_us and time_us < last_us:
+                trained_us = max(trained_us, last_us - max(first_us - time_us, 0))
+        return uplink.find_transfer_end_us(trained_us, self._costs.upload_byte_count)
 
     @cached_property
     def _costs(self) -> CycleCosts:
@@ -183,6 +188,7 @@ class Deadlines:
             records.scenario,
             max(1, *count_hops(neighbors, origin).values()),
             records.crosslink_kbit_s,
+            records.facts.version_byte_count,
             records.facts.update_byte_count,
         )
 
@@ -232,6 +238,21 @@ class Deadlines:
             if is_disconnecting(fault)
             and sum(node >= first_sensor for node in fault.nodes) == names.sensor_count
         ]
+
+    @cached_property
+    def _training_periods(self) -> list[list[Interval]]:
+        """By relay, its work on each base that took over the planned time, without a crash."""
+        records = self._records
+        training_us = to_microseconds(records.facts.training_duration_s)
+        periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
+        for row in records.get_rows(TrainingFinished):
+            start_us = records.training_starts_us.get((row.relay, row.base_version), row.time_us)
+            node = records.names.satellite_count + row.relay
+            if row.time_us - start_us > training_us and not records.faults.has_crashed(
+                node, start_us, row.time_us
+            ):
+                periods[row.relay].append((start_us, row.time_us))
+        return periods
 
     @cached_property
     def _diverged_periods(self) -> list[list[Interval]]:

@@ -133,7 +133,7 @@ class GroundLinks:
         return self._links[relay]
 
     def _build_link(self, contacts: Contacts, budget_kbit_s: float) -> Link:
-        kbit_s = np.minimum(contacts.kbit_s, budget_kbit_s) * self._costs.goodput_fraction
+        kbit_s = np.minimum(contacts.kbit_s, budget_kbit_s)
         windows = zip(
             contacts.start_us.tolist(), contacts.end_us.tolist(), kbit_s.tolist(), strict=True
         )

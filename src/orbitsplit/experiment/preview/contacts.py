@@ -103,9 +103,13 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
     horizon_s, window_s = to_seconds(horizon_us), to_seconds(world.timing.pass_window_us)
     training_s = to_seconds(world.timing.training_us)
     costs = compute_cycle_costs(
-        world.scenario, max(world.plan.hop_diameter, 1), links.crosslink_kbit_s, update_bytes
+        world.scenario,
+        max(world.plan.hop_diameter, 1),
+        links.crosslink_kbit_s,
+        version_bytes,
+        update_bytes,
     )
-    round_trip_s, goodput_fraction = to_seconds(costs.round_trip_us), costs.goodput_fraction
+    round_trip_s = to_seconds(costs.round_trip_us)
     start_s = np.linspace(0, max(horizon_s - 3 * window_s, 0), START_SAMPLE_COUNT)
     covered_counts, has_cycle = np.zeros(len(start_s)), np.zeros(len(start_s), dtype=bool)
     columns = np.empty((4, relay_count))
@@ -113,9 +117,9 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
         uplink, downlink = uplinks.build_capacity(relay), downlinks.build_capacity(relay)
         shared_uplink = uplinks.build_capacity(relay, is_shared=True)
         shared_downlink = downlinks.build_capacity(relay, is_shared=True)
-        fetched_s = downlink.compute_end_s(start_s + round_trip_s, version_bytes / goodput_fraction)
+        fetched_s = downlink.compute_end_s(start_s + round_trip_s, costs.fetch_byte_count)
         uploaded_s = uplink.compute_end_s(
-            fetched_s + training_s + round_trip_s, update_bytes / goodput_fraction
+            fetched_s + training_s + round_trip_s, costs.upload_byte_count
         )
         cycle_s = uploaded_s + to_seconds(costs.quorum_write_us) - start_s
         # The two directions queue concurrently, so the slower one determines the wait.

@@ -1,4 +1,4 @@
-# What `verify` may excuse
+# What `verify` may exempt
 
 ## Problem
 
@@ -37,8 +37,8 @@ and the independent checker's job. With a fault or loss as the cause, no handoff
   aggregator would have to close before the gap, and relays and gateways assume that no round
   closes early. sparse-coverage.md has the repair.
 
-Still taken from the run on trust: W and the training duration in `run.json`. P3 is judged on the
-final disks, and a relay's wait is reported but not compared with a bound.
+Still taken from the run on trust: W and the training duration in `run.json`. A relay's wait is
+reported but not compared with a bound. verdict-rules.md replaces the rows on P4, and adds P3 through time.
 
 ## Cost
 
