@@ -72,7 +72,7 @@ def test_coverage_and_wait_follow_from_a_contact_plan(tmp_path):
     assert region["covered_fraction"] == pytest.approx(0.4)
     assert region["longest_gap_s"] == PERIOD_S - PASS_S
     # At worst, the pass ends just as the relay asks for a version or finishes training.
-    expected_s = PERIOD_S - PASS_S + preview["training_s"] + 2  # and two round trips of 1 s
+    expected_s = PERIOD_S - PASS_S + preview["training_s"]
     assert preview["waits"]["longest_wait_s"] == pytest.approx(expected_s, abs=1)
     assert preview["waits"]["relays_over_staleness_limit"] == []
     # A start in the first 200 s of a gap has no contact within W.

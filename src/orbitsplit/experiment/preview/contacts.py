@@ -118,10 +118,13 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
         shared_uplink = uplinks.build_capacity(relay, is_shared=True)
         shared_downlink = downlinks.build_capacity(relay, is_shared=True)
         fetched_s = downlink.compute_end_s(start_s + round_trip_s, costs.fetch_byte_count)
-        uploaded_s = uplink.compute_end_s(
+        submitted_s = uplink.compute_end_s(
             fetched_s + training_s + round_trip_s, costs.upload_byte_count
         )
-        cycle_s = uploaded_s + to_seconds(costs.quorum_write_us) - start_s
+        cycle_s = submitted_s + to_seconds(costs.quorum_write_us) - start_s
+        # The wait for inclusion counts only the model's bytes.
+        trained_s = downlink.compute_end_s(start_s, version_bytes) + training_s
+        uploaded_s = uplink.compute_end_s(trained_s, update_bytes)
         # The two directions queue concurrently, so the slower one determines the wait.
         shared_uploaded_s = shared_uplink.compute_end_s(start_s, update_bytes)
         shared_fetched_s = shared_downlink.compute_end_s(start_s, version_bytes)

@@ -58,7 +58,7 @@ def build_job_verdict_table(verdict: Verdict) -> Table:
             "Promise": Cell(check["promise"]),
             "Check": Cell(check["title"]),
             "Verdict": _format_result([check]),
-            "Evidence": Cell("; ".join([check["detail"], *check["violations"][:MAX_SHOWN_COUNT]])),
+            "Detail": Cell("; ".join([check["detail"], *check["violations"][:MAX_SHOWN_COUNT]])),
         }
         for check in verdict["checks"]
     ]
