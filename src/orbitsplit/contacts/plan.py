@@ -131,6 +131,14 @@ class ContactPlan:
             ]
         return passes
 
+    def is_coverage_continuous(self, start_us: int, end_us: int) -> bool:
+        """Return whether some region has a satellite in view at every time in the range."""
+        for region_pass in self.list_region_passes(start_us, end_us):
+            if region_pass.start_us > start_us:
+                return False
+            start_us = max(start_us, region_pass.end_us)
+        return start_us >= end_us
+
     def list_ground_contacts(self, start_us: int, end_us: int) -> Rows:
         """Return the uplinks and downlinks that overlap the range."""
         batches = [

@@ -28,7 +28,7 @@ class Timing:
     round_us: int  # from one round's close to the next, where coverage allows
     max_round_us: int  # leaves the time for two takeovers and the commit within three windows
     tick_us: int  # between an aggregator's writes or heartbeats
-    # Relays collect a trained round, and gateways finished uploads, at the multiples of this
+    # Gateways collect finished uploads, and relays release the clock, at the multiples of this
     # period, so that their events share slots.
     poll_us: int
     crosslink_kbit_s: float  # the plan's median

@@ -95,6 +95,7 @@ class SatelliteLinks(Links):
         self._region_qualities = [
             get_link_quality(links, "relay", region) for region in world.relays.region_names
         ]
+        self._poll_period = (-1, 0)  # the index of a pass window, and the period in it
         self._has_contact_faults = bool(
             links.contact_failure_fraction or links.contact_early_end_fraction
         )
@@ -105,7 +106,7 @@ class SatelliteLinks(Links):
             outgoing_us = min(outgoing_us, channel.next_event_us)
         incoming_us = self._uplink.next_event_us
         if self._uplink.has_only("upload"):
-            incoming_us = round_up(incoming_us, self._world.timing.poll_us)
+            incoming_us = round_up(incoming_us, self._get_poll_us(incoming_us))
         event_us = min(outgoing_us - self._slot_us, incoming_us)
         return event_us if event_us < NEVER_US // 2 else NEVER_US
 
@@ -177,6 +178,16 @@ class SatelliteLinks(Links):
                 self._complete_transfers(now_us, channel.advance_time(slot_end_us))
         self._remove_empty_channels()
 
+    def _get_poll_us(self, time_us: int) -> int:
+        """After a gap in all coverage a version may be overdue, so an upload waits for no poll."""
+        world, window_us = self._world, self._world.timing.pass_window_us
+        index = time_us // window_us
+        if index != self._poll_period[0] and time_us < NEVER_US:
+            start_us, end_us = max(index - 2, 1) * window_us, (index + 1) * window_us
+            is_covered = world.plan.is_coverage_continuous(start_us, end_us)
+            self._poll_period = (index, world.timing.poll_us if is_covered else self._slot_us)
+        return self._poll_period[1] or self._slot_us
+
     def _remove_empty_channels(self) -> None:
         if self._crosslinks:
             self._crosslinks = {
@@ -235,7 +246,7 @@ class SatelliteLinks(Links):
             if not delays_us:
                 self._report_undelivered(now_us, source, destination, transfer.message)
             is_polled = transfer.kind == "upload" and source >= self._satellite_count
-            period_us = self._world.timing.poll_us if is_polled else self._slot_us
+            period_us = self._get_poll_us(finish_us) if is_polled else self._slot_us
             for index, delay_us in enumerate(delays_us):
                 arrival_us = round_up(finish_us + transfer.light_us + delay_us, period_us)
                 arrival_us += index * self._slot_us

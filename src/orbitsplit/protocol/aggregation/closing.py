@@ -1,8 +1,8 @@
 """When a round closes, so that versions commit as the three-window promise (P4) requires.
 
-Every close leaves a reserve for two takeovers and the commit before its deadline. Within that
-limit it is chosen from the contact plan, as near to `round.duration_s` as these conditions allow,
-in order of importance:
+A close leaves a reserve for two takeovers and the commit before its deadline, unless the first
+condition below needs that time. It is chosen from the contact plan, as near to `round.duration_s`
+as these conditions allow, in order of importance:
 
 1. The next round can commit in time. A version must not arrive when a pass has just enough time
    left for a relay's cycle without the protocol's own round trips.
@@ -102,13 +102,13 @@ def schedule_close(environment: Environment, closed_us: int) -> int:
     timing = environment.timing
     close_us = closed_us + timing.round_us
     end_us = close_us + timing.round_us + timing.expected_training_us
-    if _is_coverage_continuous(environment, closed_us, end_us):
+    if environment.plan.is_coverage_continuous(closed_us, end_us):
         return close_us
-    latest_us = min(close_us + timing.round_us // 2, closed_us + timing.max_round_us)
-    forecast = _forecast_closes(environment, closed_us, latest_us)
+    deadline_us = closed_us + 3 * timing.pass_window_us
+    forecast = _forecast_closes(environment, closed_us, deadline_us)
     # A round that has just opened cannot close before its first contribution.
     earliest_us = to_microseconds(min(forecast.merge_s[0], to_seconds(close_us)))
-    return choose_close(environment, forecast, earliest_us, close_us, latest_us)
+    return choose_close(environment, forecast, earliest_us, close_us, deadline_us)
 
 
 def schedule_late_close(environment: Environment, closed_us: int, merge_us: int) -> int:
@@ -117,16 +117,12 @@ def schedule_late_close(environment: Environment, closed_us: int, merge_us: int)
     # After an outage, uploads arrive in a burst. One of them alone makes a poor version.
     close_us = merge_us + BURST_TICK_COUNT * timing.tick_us
     window_us = timing.pass_window_us
-    reserve_us = 3 * window_us - timing.max_round_us
     deadline_us = max(closed_us + 3 * window_us, merge_us + window_us)  # an open round's
-    latest_us = min(close_us + timing.round_us // 2, deadline_us - reserve_us)
-    if latest_us <= merge_us:
-        return merge_us
-    forecast = _forecast_closes(environment, max(closed_us, merge_us - 4 * window_us), latest_us)
+    forecast = _forecast_closes(environment, max(closed_us, merge_us - 4 * window_us), deadline_us)
     # A deadline long past means that a fault has made the plan's intervals ineligible.
     if to_seconds(merge_us - window_us // 2) <= forecast.deadline_s[0] < np.inf:
-        latest_us = min(latest_us, to_microseconds(forecast.deadline_s[0]) - reserve_us)
-    return choose_close(environment, forecast, merge_us, close_us, latest_us)
+        deadline_us = min(deadline_us, to_microseconds(forecast.deadline_s[0]))
+    return choose_close(environment, forecast, merge_us, close_us, deadline_us)
 
 
 def schedule_extended_close(environment: Environment, closed_us: int, now_us: int) -> int:
@@ -138,15 +134,14 @@ def schedule_extended_close(environment: Environment, closed_us: int, now_us: in
     )
     if is_training_short or max(now_us, trained_us) >= latest_us:
         return now_us
-    forecast = _forecast_closes(environment, closed_us, latest_us)
+    deadline_us = closed_us + 3 * timing.pass_window_us
+    forecast = _forecast_closes(environment, closed_us, deadline_us)
     close_us = trained_us + 2 * BURST_TICK_COUNT * timing.tick_us  # the downloads, then the uploads
-    return choose_close(environment, forecast, now_us, close_us, latest_us)
+    return choose_close(environment, forecast, now_us, close_us, deadline_us)
 
 
-def _forecast_closes(environment: Environment, start_us: int, latest_us: int) -> Forecast:
-    return compute_forecast(
-        environment, start_us, latest_us + 2 * environment.timing.pass_window_us
-    )
+def _forecast_closes(environment: Environment, start_us: int, deadline_us: int) -> Forecast:
+    return compute_forecast(environment, start_us, deadline_us + environment.timing.pass_window_us)
 
 
 def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Forecast:
@@ -204,11 +199,14 @@ def choose_close(
     forecast: Forecast,
     earliest_us: int,
     preferred_us: int,
-    latest_us: int,
+    deadline_us: int,
 ) -> int:
-    """Return the close in the range that meets the most important conditions, near `preferred_us`."""
+    """Return the close from `earliest_us` on, for a commit that is due by `deadline_us`."""
     timing, close_s = environment.timing, forecast.close_s
-    preferred_us = max(min(preferred_us, latest_us), earliest_us)
+    reserved_us = deadline_us - (3 * timing.pass_window_us - timing.max_round_us)
+    preferred_us = max(min(preferred_us, reserved_us), earliest_us)
+    usual_us = max(min(preferred_us + timing.round_us // 2, reserved_us), earliest_us)
+    latest_us = deadline_us - 3 * timing.write_us - timing.offer_timeout_us
     distances_s = np.abs(close_s - to_seconds(preferred_us))
     nearest = distances_s.argmin()
     is_candidate = (close_s >= to_seconds(earliest_us)) & (close_s <= to_seconds(latest_us))
@@ -225,23 +223,20 @@ def choose_close(
         next_commit_s[forecast.delay_samples(delay_us)] <= forecast.deadline_s
         for delay_us in sorted(delays_us)
     ]
+    # Only a next round that would be late without any fault may take from the reserve.
+    is_usual = close_s <= to_seconds(usual_us)
+    is_usual[nearest] = True
+    conditions.insert(1, is_usual)
     is_delivered = forecast.delivery_s <= forecast.deadline_s[0]
     conditions += [*is_delivered, *is_delivered[:, forecast.delay_samples(timing.takeover_us)]]
     for condition in conditions:
         if (is_candidate & condition).any():
             is_candidate &= condition
+        if not (is_candidate & is_usual).any():
+            break  # take no more of the reserve than necessary
     if is_candidate[nearest]:
         return preferred_us
     return to_microseconds(float(close_s[is_candidate][distances_s[is_candidate].argmin()]))
-
-
-def _is_coverage_continuous(environment: Environment, start_us: int, end_us: int) -> bool:
-    """Return whether some region has a satellite in view at every time in the range."""
-    for region_pass in environment.plan.list_region_passes(start_us, end_us):
-        if region_pass.start_us > start_us:
-            return False
-        start_us = max(start_us, region_pass.end_us)
-    return start_us >= end_us
 
 
 def _build_links(environment: Environment, contacts: Rows, horizon_us: int) -> list[GroundLinks]:
