@@ -11,6 +11,7 @@ from tests.protocol.harness import (
 )
 
 from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.access.gateway import Gateway
 from orbitsplit.protocol.access.submitter import Submitter
 from orbitsplit.protocol.consensus.record import Term, VersionInfo, compute_digest
@@ -115,6 +116,19 @@ def test_a_partial_download_resumes_with_its_own_version(fixture):
     fixture.request_download(0, partial=(3, 2))
     ((_, part),) = fixture.collect_replies()
     assert (part.info.number, part.offset, part.data) == (3, 2, b"ird")
+
+
+@pytest.mark.parametrize(("pass_fraction", "part_count"), [(0.8, 1), (0.98, 2)])
+def test_a_version_that_barely_fits_the_pass_is_sent_whole(fixture, pass_fraction, part_count):
+    file = bytes(round(pass_fraction * WINDOW_S * BYTES_PER_S))
+    fixture.announce_version(3, file)
+    fixture.request_download(0)
+    download = Download()
+    results = [
+        download.add_part(download.convert_tail(part) if isinstance(part, m.VersionTail) else part)
+        for _, part in fixture.collect_replies()
+    ]
+    assert results == [None] * (part_count - 1) + [file]
 
 
 def test_a_repeated_request_is_served_again_only_after_a_loss(fixture):

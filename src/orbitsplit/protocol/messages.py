@@ -96,6 +96,13 @@ class VersionPart(Message, frozen=True):
     next_version_us: int  # no later version is scheduled before this time
 
 
+class VersionTail(Message, frozen=True):
+    """The last bytes of the version whose part came just before. It omits that part's header."""
+
+    number: int
+    data: bytes
+
+
 class UploadGrant(Message, frozen=True):
     payload_digest: bytes
     offset: int
@@ -326,7 +333,7 @@ RelayMessage = (
     DownloadRequest | UploadRequest | CancelRequest | UploadPart | CancelUpload
     | Submission | BootQuery
 )  # fmt: skip
-GatewayMessage = VersionPart | UploadGrant | OutcomeReply | BootReply
+GatewayMessage = VersionPart | VersionTail | UploadGrant | OutcomeReply | BootReply
 LinkMessage = RelayMessage | GatewayMessage | Packet
 
 FRAME_OVERHEAD_BYTES = 24

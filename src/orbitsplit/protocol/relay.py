@@ -63,6 +63,8 @@ class Relay:
         match message:
             case m.VersionPart():
                 self._receive_version(message)
+            case m.VersionTail() if part := self._download.convert_tail(message):
+                self._receive_version(part)
             case m.UploadGrant():
                 self._upload_part(sender, message)
             case m.OutcomeReply():

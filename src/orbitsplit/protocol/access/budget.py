@@ -35,16 +35,38 @@ class Budget:
         """Return when to grant again, early enough that the link does not fall idle."""
         return self.booked_until_us - self._context.timing.tick_us // 4
 
-    def book_transfer(self, relay: WaitingRelay, byte_count: int) -> tuple[int, int]:
-        """Book as much of `byte_count` as fits the pass. Return that count and when it ends."""
+    def book_transfer(
+        self, relay: WaitingRelay, byte_count: int, link_free_us: int = 0
+    ) -> tuple[int, int]:
+        """Book as much of `byte_count` as fits the pass. Return that count and when it ends.
+
+        The relay's own link carries an earlier transfer until `link_free_us`.
+        """
         check_invariant(byte_count > 0, "a relay requests a transfer without any byte")
         timing = self._context.timing
-        start_us = max(self.booked_until_us, self._context.now_us)
+        booked_us = max(self.booked_until_us, self._context.now_us)
+        start_us = max(booked_us, link_free_us)
         available_us = relay.pass_end_us - start_us - 2 * timing.link_timeout_us
         kbit_s = min(relay.kbit_s, self.kbit_s) * RATE_MARGIN
         if compute_transmission_us(byte_count, kbit_s) > available_us:
             if available_us < timing.tick_us // 2:
                 return 0, start_us
             byte_count = int(available_us * kbit_s / 8000)
-        self.booked_until_us = start_us + compute_transmission_us(byte_count, self.kbit_s)
+        self.booked_until_us = booked_us + compute_transmission_us(byte_count, self.kbit_s)
         return byte_count, start_us + compute_transmission_us(byte_count, kbit_s)
+
+    def book_margin(
+        self, relay: WaitingRelay, booked_count: int, byte_count: int, link_free_us: int
+    ) -> int:
+        """Extend the last booking from `booked_count` to `byte_count` bytes, without any margin.
+
+        Return when the transfer ends, or 0 if it does not fit the pass even so.
+        """
+        booked_us = compute_transmission_us(booked_count, self.kbit_s)
+        start_us = max(self.booked_until_us - booked_us, self._context.now_us)
+        link_us = compute_transmission_us(byte_count, min(relay.kbit_s, self.kbit_s))
+        finish_us = max(start_us, link_free_us) + link_us
+        if finish_us >= relay.pass_end_us:
+            return 0
+        self.booked_until_us = start_us + compute_transmission_us(byte_count, self.kbit_s)
+        return finish_us

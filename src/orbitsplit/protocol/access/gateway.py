@@ -31,7 +31,8 @@ CACHED_VERSION_COUNT = 2
 class ActiveDownload(NamedTuple):
     request: m.DownloadRequest
     version: int
-    end_us: int
+    end_offset: int
+    finish_us: int
 
 
 class Gateway:
@@ -54,7 +55,6 @@ class Gateway:
         self._expected_uploads_us: deque[int] = deque()  # from relays that are training
         self._prefetches: dict[int, WaitingRelay] = {}
         self._delivered_version = -1  # the latest whose last part was sent to a relay
-        self._prefetch_end_us = 0
 
     def handle_message(self, node: int, message: m.RelayMessage) -> None:
         context = self._context
@@ -85,9 +85,9 @@ class Gateway:
 
     def handle_undelivered(self, node: int, message: m.GatewayMessage) -> None:
         """Let a relay whose download was lost ask again at once. It repeats anything else."""
-        if isinstance(message, m.VersionPart):
+        if isinstance(message, m.VersionPart | m.VersionTail):
             self._downloads.pop(node, None)
-            self._delivered_version, self._prefetch_end_us = -1, 0
+            self._delivered_version = -1
             if self._prefetches:
                 self._context.set_timer(self._serve_relays, self._context.now_us)
 
@@ -127,13 +127,15 @@ class Gateway:
     def _is_in_progress(self, node: int, request: m.DownloadRequest) -> bool:
         """Return whether a part that answers `request` is already on its way to `node`."""
         download = self._downloads.get(node)
-        return (
-            download is not None
-            and self._context.now_us < download.end_us
-            and download.version >= request.minimum_version
-            and download.request.partial_version == request.partial_version
-            and download.request.offset == request.offset
-        )
+        if (
+            download is None
+            or self._context.now_us >= download.finish_us + self._context.timing.link_timeout_us
+            or download.version < request.minimum_version
+        ):
+            return False
+        if request.partial_version == download.version:
+            return request.offset < download.end_offset
+        return request.partial_version == download.request.partial_version
 
     def _postpone_eviction(self) -> None:
         context = self._context
@@ -215,7 +217,7 @@ class Gateway:
             self._query_version()
 
     def _serve_prefetches(self) -> bool:
-        """Serve the relay that can finish first, if any is needed. Return whether to query."""
+        """Serve the fastest relays until one gets the whole version. Return whether to query."""
         context, timing = self._context, self._context.timing
         expired_us = context.now_us - timing.request_timeout_us - timing.link_timeout_us
         self._prefetches = {
@@ -233,13 +235,13 @@ class Gateway:
             request = relay.request
             if self._delivered_version >= self._latest_version:
                 break
-            if context.now_us < self._prefetch_end_us:
-                context.advance_timer(self._serve_relays, self._prefetch_end_us)
+            if self._downlink.is_full():
+                context.advance_timer(self._serve_relays, self._downlink.get_refill_us())
                 break
             if isinstance(request, m.DownloadRequest) and self._has_version_for(request):
                 context.count_branch("version_prefetched")
                 del self._prefetches[relay.node]
-                self._prefetch_end_us = self._start_download(relay, request)
+                self._start_download(relay, request)
         if self._prefetches:
             context.advance_timer(self._serve_relays, self._current_until_us)
         return False
@@ -303,15 +305,26 @@ class Gateway:
         ):
             number, offset = request.partial_version, request.offset
         info, file = self._versions[number]
-        byte_count, finish_us = self._downlink.book_transfer(relay, len(file) - offset)
-        if not byte_count:
+        context, previous = self._context, self._downloads.get(relay.node)
+        link_free_us = previous.finish_us if previous else 0
+        rest_count = len(file) - offset
+        byte_count, finish_us = self._downlink.book_transfer(relay, rest_count, link_free_us)
+        end_offset, tail = offset + byte_count, b""
+        if byte_count < rest_count and (
+            tail_us := self._downlink.book_margin(relay, byte_count, rest_count, link_free_us)
+        ):
+            # A message is lost whole if the pass ends first, so the tail is a message of its own.
+            end_offset, finish_us = end_offset if byte_count else len(file), tail_us
+            tail = file[end_offset:]
+        if end_offset == offset:
             return 0
-        end_us = finish_us + self._context.timing.link_timeout_us
-        self._downloads[relay.node] = ActiveDownload(request, number, end_us)
-        if offset + byte_count == len(file):
+        sent_offset = end_offset + len(tail)
+        self._downloads[relay.node] = ActiveDownload(request, number, sent_offset, finish_us)
+        if sent_offset == len(file):
             self._delivered_version = max(self._delivered_version, number)
         next_version_us = self._current_until_us if number == self._latest_version else 0
-        data = file[offset : offset + byte_count]
-        part = m.VersionPart(info, len(file), offset, data, next_version_us)
-        self._context.send(relay.node, part, "version")
+        part = m.VersionPart(info, len(file), offset, file[offset:end_offset], next_version_us)
+        context.send(relay.node, part, "version")
+        if tail:
+            context.send(relay.node, m.VersionTail(number, tail), "version")
         return finish_us
