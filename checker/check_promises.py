@@ -1,18 +1,14 @@
-"""Run a job with faults through the public CLI, and check every promise from its records."""
+"""Check every promise from the records of an ended run, through the public CLI and files."""
 
 import argparse
-import contextlib
 import csv
 import json
 import math
 import os
-import random
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
-import time
 import tomllib
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -21,36 +17,11 @@ from pathlib import Path
 from promise_checks import CHECKS, compute_digest
 
 COMMAND = [sys.executable, "-m", "orbitsplit"]
-JOB_TIMEOUT_S = 900
 
 
 def run_command(*arguments, check=True):
     command = [*COMMAND, *map(str, arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=300, check=check).stdout
-
-
-def run_job_with_kills(directory, seed):
-    """Run the scenario, and SIGKILL the aggregator, a relay and a sensor host every 4 versions."""
-    scenario_path = Path(__file__).with_name("scenario.toml")
-    options = ["--output", directory, "--set", f"seed={seed}", "--no-verify", "--no-report"]
-    generator, kill_version, deadline = random.Random(seed), 3, time.monotonic() + JOB_TIMEOUT_S
-    with subprocess.Popen([*COMMAND, "run", scenario_path, *options]) as launcher:
-        while launcher.poll() is None:
-            if time.monotonic() > deadline:
-                launcher.kill()
-            time.sleep(generator.uniform(0.1, 0.6))
-            status = json.loads(run_command("status", directory, "--json", check=False) or "{}")
-            if (status.get("version") or 0) < kill_version:
-                continue
-            kill_version = status["version"] + 4
-            for name in (f'"{status["aggregator"]}"', '"relay-', '"sensor-'):
-                pids = [
-                    item["pid"] for item in status["processes"] if name in json.dumps(item["nodes"])
-                ]
-                with contextlib.suppress(ProcessLookupError):
-                    if pids:
-                        os.kill(generator.choice(pids), signal.SIGKILL)
-    return launcher.returncode
 
 
 class RunRecords:
@@ -131,15 +102,9 @@ class RunRecords:
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=7301, help="seed of the job and the kills")
-    parser.add_argument("--run", type=Path, metavar="DIRECTORY", help="check this existing run")
-    arguments = parser.parse_args()
-    directory, failed = arguments.run, False
-    if directory is None:
-        directory = Path(tempfile.mkdtemp(prefix=f"promises-{arguments.seed}-"), "run")
-        if exit_status := run_job_with_kills(directory, arguments.seed):
-            sys.exit(f"FAIL: the job in {directory} exited with status {exit_status}")
-    elif not (directory / "summary.json").exists() or not (directory / "payloads").exists():
+    parser.add_argument("--run", type=Path, metavar="DIRECTORY", required=True)
+    directory, failed = parser.parse_args().run, False
+    if not (directory / "summary.json").exists() or not (directory / "payloads").exists():
         parser.error(f"--run {directory} is not an ended run with record.payloads = true")
     run = RunRecords(directory)
     if run.scenario["strategy"]["optimizer"] not in ("adaptive", "fedmuon"):

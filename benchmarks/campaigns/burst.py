@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from harness import SHARED_SCENARIO_DIRECTORY, Campaign, create_parser, open_campaign, print_result
+from harness import SCENARIO_DIRECTORY, Campaign, create_parser, open_campaign, print_result
 
 import orbitsplit
 from orbitsplit.records.events import ContributionAcknowledged, UploadSent
@@ -106,7 +106,7 @@ def run_job(
 
 
 def main() -> None:
-    parser = create_parser(__doc__, SHARED_SCENARIO_DIRECTORY / "burst.toml")
+    parser = create_parser(__doc__, SCENARIO_DIRECTORY / "burst.toml")
     parser.add_argument("--seeds", type=int, default=3)
     arguments = parser.parse_args()
     variants = {

@@ -5,14 +5,14 @@ Both run for the same number of versions, alternately and one at a time.
 
 import statistics
 
-from harness import SHARED_SCENARIO_DIRECTORY, create_parser, open_campaign, print_result
+from harness import SCENARIO_DIRECTORY, create_parser, open_campaign, print_result
 
 MAX_RATIO = 1.3
 
 
 def main() -> None:
-    parser = create_parser(__doc__, SHARED_SCENARIO_DIRECTORY / "faults.toml")
-    parser.add_argument("--base-scenario", default=SHARED_SCENARIO_DIRECTORY / "lab.toml")
+    parser = create_parser(__doc__, SCENARIO_DIRECTORY / "faults.toml")
+    parser.add_argument("--base-scenario", default=SCENARIO_DIRECTORY / "lab.toml")
     parser.add_argument("--versions", type=int, default=40, help="of each job")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()

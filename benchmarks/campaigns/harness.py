@@ -1,4 +1,4 @@
-"""What the campaigns share: options, jobs started through the command line, and the result."""
+"""The harness for real faults: it starts jobs through the command line, watches and signals them."""
 
 import argparse
 import contextlib
@@ -20,13 +20,19 @@ import orbitsplit
 from orbitsplit.records.run import Run
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
-SHARED_SCENARIO_DIRECTORY = REPOSITORY_DIRECTORY.parent / "shared" / "scenarios"
+SCENARIO_DIRECTORY = REPOSITORY_DIRECTORY / "benchmarks" / "scenarios"
 TINY_SCENARIO_PATH = REPOSITORY_DIRECTORY / "tests" / "scenarios" / "tiny.toml"
 PROGRAM = (sys.executable, "-m", "orbitsplit")
 POLL_INTERVAL_S = 0.005
+EXIT_TIMEOUT_S = 20  # for a job's processes, after the death of their launcher
 
+Status = dict[str, Any]
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+
+
+class JobFailureError(Exception):
+    """A job did not behave as a campaign requires."""
 
 
 def create_parser(description: str | None, scenario_path: Path) -> argparse.ArgumentParser:
@@ -49,7 +55,7 @@ def is_alive(process: psutil.Process) -> bool:
 
 
 class Job:
-    """One `orbitsplit run` process and its run directory."""
+    """One launcher process and its output directory. Only its descendants are signalled."""
 
     def __init__(self, directory: Path, command: Sequence[str], timeout_s: float) -> None:
         self.name = directory.name
@@ -61,6 +67,10 @@ class Job:
         self._deadline_s = time.monotonic() + timeout_s
         with self.log_path.open("a") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=subprocess.STDOUT)
+
+    def watch_run(self, directory: Path) -> None:
+        """Read progress and status from `directory`, one job of this launcher's sweep."""
+        self.run, self._round_start = Run(directory), (-1.0, 0)
 
     def is_running(self) -> bool:
         return self.process.poll() is None and time.monotonic() < self._deadline_s
@@ -93,13 +103,14 @@ class Job:
             lambda: self.has_version(int(number) + 1) or self._measure_link_logs() >= byte_count
         )
 
-    def wait_for_own_status(self) -> bool:
+    def wait_for_own_status(self, min_version: int = 0) -> bool:
         """Wait until `status.json` shows this launcher's job running, not an earlier one's."""
 
         def is_own_status() -> bool:
             status = self.run.status or {}
             return (
                 status.get("state") == "running"
+                and (status["version"] or 0) >= min_version
                 and self.find_process(status["coordinator_pid"]) is not None
             )
 
@@ -112,6 +123,20 @@ class Job:
             if process and self.process.pid in (parent.pid for parent in process.parents()):
                 return process if is_alive(process) else None
         return None
+
+    def signal_process(self, pid: int | None, number: signal.Signals) -> psutil.Process | None:
+        """Signal and return the process `pid`, if it is a live descendant of the launcher."""
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process := self.find_process(pid):
+                process.send_signal(number)
+                return process
+        return None
+
+    def signal_nodes(self, status: Status, names: Iterable[str], number: signal.Signals) -> int:
+        """Signal the processes that host the nodes `names`, and return how many were running."""
+        selected = set(names)
+        pids = [entry["pid"] for entry in status["processes"] if selected & set(entry["nodes"])]
+        return sum(self.signal_process(pid, number) is not None for pid in pids)
 
     def has_version(self, number: int) -> bool:
         return self.run.get_version_path(number).exists()
@@ -126,12 +151,15 @@ class Job:
         descendants = psutil.Process(self.process.pid).children(recursive=True)
         self.process.kill()
         self.process.wait()
-        while any(map(is_alive, descendants)):
+        deadline_s = time.monotonic() + EXIT_TIMEOUT_S
+        while survivors := list(filter(is_alive, descendants)):
+            if time.monotonic() > deadline_s:
+                raise JobFailureError(f"{survivors} outlived the launcher by {EXIT_TIMEOUT_S} s")
             time.sleep(POLL_INTERVAL_S)
         return self.process.returncode == -signal.SIGKILL and not self.read_summary()
 
     def _measure_link_logs(self) -> int:
-        return sum(path.stat().st_size for path in self.directory.glob("links/*.log"))
+        return sum(path.stat().st_size for path in self.run.path.glob("links/*.log"))
 
     def read_summary(self) -> dict[str, Any]:
         return self.run.summary or {}
@@ -167,10 +195,21 @@ class Campaign:
         self._arguments = arguments
 
     def format_command(
-        self, directory: Path, settings: Sequence[str] = (), options: Sequence[str] = ()
+        self,
+        directory: Path,
+        settings: Sequence[str] = (),
+        options: Sequence[str] = (),
+        subcommand: str = "run",
+        scenario_path: Path | None = None,
     ) -> list[str]:
         arguments = self._arguments
-        command = [*PROGRAM, "run", str(arguments.scenario), f"--output={directory}", "--no-report"]
+        command = [
+            *PROGRAM,
+            subcommand,
+            str(scenario_path or arguments.scenario),
+            f"--output={directory}",
+            "--no-report",
+        ]
         command += [f"--processes={arguments.processes}"] if arguments.processes else []
         return [*command, *(f"--set={item}" for item in (*arguments.set, *settings)), *options]
 

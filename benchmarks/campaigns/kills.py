@@ -17,9 +17,10 @@ from typing import Any
 
 import psutil
 from harness import (
-    SHARED_SCENARIO_DIRECTORY,
+    SCENARIO_DIRECTORY,
     Campaign,
     Job,
+    Status,
     create_parser,
     is_alive,
     open_campaign,
@@ -28,8 +29,6 @@ from harness import (
 
 from orbitsplit.records.events import FaultFired
 from orbitsplit.units import to_seconds
-
-Status = dict[str, Any]
 
 DISK_STATES = ("intact", "empty", "old")
 REPAIR_WINDOW_COUNT = 3.5  # the 3W of the promises, plus a margin
@@ -159,17 +158,12 @@ class Injector:
 
     def _send_signal(self, pid: int | None, number: signal.Signals, tier: str = "") -> bool:
         """Return whether `pid` was a live process of the job. With `tier`, await the effect."""
-        process = self._job.find_process(pid)
-        if process is None:
-            return False
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(number)
-            if tier:
-                self.counts.update((number.name, tier))
-                if not self._job.wait_until(partial(has_taken_effect, process, number)):
-                    self.missed_signals.append(f"{number.name} of a {tier}")
-            return True
-        return False
+        process = self._job.signal_process(pid, number)
+        if process and tier:
+            self.counts.update((number.name, tier))
+            if not self._job.wait_until(partial(has_taken_effect, process, number)):
+                self.missed_signals.append(f"{number.name} of a {tier}")
+        return process is not None
 
 
 def has_taken_effect(process: psutil.Process, number: signal.Signals) -> bool:
@@ -209,7 +203,7 @@ def run_job(campaign: Campaign, seed: int, arguments: Any) -> collections.Counte
 
 
 def main() -> None:
-    parser = create_parser(__doc__, SHARED_SCENARIO_DIRECTORY / "lab.toml")
+    parser = create_parser(__doc__, SCENARIO_DIRECTORY / "lab.toml")
     parser.add_argument("--signals", type=int, default=200, help="minimum SIGKILLs plus SIGSTOPs")
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--versions", type=int, default=30, help="of each job")

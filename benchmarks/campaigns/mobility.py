@@ -7,7 +7,7 @@ duplicate and reorder messages. The job's verdict covers stale and misrouted gra
 import itertools
 from functools import partial
 
-from harness import SHARED_SCENARIO_DIRECTORY, Campaign, create_parser, open_campaign, print_result
+from harness import SCENARIO_DIRECTORY, Campaign, create_parser, open_campaign, print_result
 
 MIN_STEP_RATIO = 0.5
 VARIANTS = {
@@ -47,7 +47,7 @@ def run_job(campaign: Campaign, settings: list[str], key: tuple[int, str]) -> No
 
 
 def main() -> None:
-    parser = create_parser(__doc__, SHARED_SCENARIO_DIRECTORY / "lab.toml")
+    parser = create_parser(__doc__, SCENARIO_DIRECTORY / "lab.toml")
     parser.add_argument("--seeds", type=int, default=1)
     parser.add_argument("--versions", type=int, default=15)
     parser.add_argument("--mean-dwell-s", type=float, default=180)

@@ -6,7 +6,7 @@ import threading
 from functools import partial
 from typing import Any
 
-from harness import SHARED_SCENARIO_DIRECTORY, Campaign, create_parser, open_campaign, print_result
+from harness import SCENARIO_DIRECTORY, Campaign, create_parser, open_campaign, print_result
 
 from orbitsplit.records.events import FaultFired, TermStarted
 from orbitsplit.records.run import Run
@@ -67,7 +67,7 @@ def run_job(campaign: Campaign, key: tuple[int, str]) -> dict[str, Any] | None:
 
 
 def main() -> None:
-    parser = create_parser(__doc__, SHARED_SCENARIO_DIRECTORY / "faults.toml")
+    parser = create_parser(__doc__, SCENARIO_DIRECTORY / "faults.toml")
     parser.add_argument("--seeds", type=int, default=5)
     parser.add_argument("--max-recall-difference", type=float, default=0.03)
     arguments = parser.parse_args()

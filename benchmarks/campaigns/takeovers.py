@@ -8,7 +8,7 @@ import random
 import statistics
 from functools import partial
 
-from harness import SHARED_SCENARIO_DIRECTORY, Campaign, create_parser, open_campaign, print_result
+from harness import SCENARIO_DIRECTORY, Campaign, create_parser, open_campaign, print_result
 
 from orbitsplit.records.events import TermStarted
 from orbitsplit.units import to_microseconds, to_seconds
@@ -57,7 +57,7 @@ def run_seed(campaign: Campaign, seed: int) -> tuple[float, float] | None:
 
 
 def main() -> None:
-    parser = create_parser(__doc__, SHARED_SCENARIO_DIRECTORY / "faults.toml")
+    parser = create_parser(__doc__, SCENARIO_DIRECTORY / "faults.toml")
     parser.add_argument("--seeds", type=int, default=40)
     arguments = parser.parse_args()
     with open_campaign(arguments) as campaign:

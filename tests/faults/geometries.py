@@ -8,16 +8,16 @@ import argparse
 import json
 import random
 import re
-import subprocess
 import sys
 import tempfile
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from benchmarks.campaigns.harness import PROGRAM, TINY_SCENARIO_PATH, Job
+
 from orbitsplit.scenario import format_scenario, load_scenario
 
-TINY_PATH = Path(__file__).parents[1] / "scenarios/tiny.toml"
 COMMAND_TIMEOUT_S = 240
 INPUT_ERROR_STATUS = 2
 
@@ -63,31 +63,20 @@ def draw_overrides(seed):
     }
 
 
-def run_command(*arguments):
-    command = [sys.executable, "-m", "orbitsplit", *map(str, arguments)]
-    return subprocess.run(
-        command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S, check=False
-    )
-
-
 def run_geometry(overrides, directory):
     """Run and verify one job. Return why `run` refused it, if it did, and the job's problems."""
     path, output_directory = directory / "job.toml", directory / "run"
-    path.write_text(format_scenario(load_scenario(TINY_PATH, overrides)))
-    try:
-        process = run_command(
-            "run", path, "--processes", 1, "--no-report", "--output", output_directory
-        )
-    except subprocess.TimeoutExpired as error:
-        return {"refusal": None, "problems": [str(error)]}
-    if process.returncode == INPUT_ERROR_STATUS:
-        return {"refusal": process.stderr.strip(), "problems": []}
-    if not (output_directory / "verdict.json").exists():
-        return {"refusal": None, "problems": [process.stderr]}
-    summary = json.loads((output_directory / "summary.json").read_text())
-    verdict = json.loads((output_directory / "verdict.json").read_text())
+    path.write_text(format_scenario(load_scenario(TINY_SCENARIO_PATH, overrides)))
+    options = ["--processes=1", "--no-report", f"--output={output_directory}"]
+    job = Job(output_directory, [*PROGRAM, "run", str(path), *options], COMMAND_TIMEOUT_S)
+    exit_status = job.wait_for_exit()
+    if exit_status == INPUT_ERROR_STATUS:
+        return {"refusal": job.read_log_tail(), "problems": []}
+    if exit_status is None or not job.read_checks():
+        return {"refusal": None, "problems": [f"exit status {exit_status}: {job.read_log_tail()}"]}
+    summary = job.read_summary()
     problems = [summary["reason"]] if summary["status"] == "failed" else []
-    for check in verdict["checks"]:
+    for check in job.read_checks():
         problems += [f"{check['promise']}: {violation}" for violation in check["violations"]]
     return {"refusal": None, "problems": problems}
 

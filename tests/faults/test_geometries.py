@@ -1,9 +1,11 @@
 """Fault-free jobs whose coverage has gaps."""
 
 import json
+import subprocess
 
 import pytest
-from tests.faults.geometries import TINY_PATH, draw_overrides, run_command, run_geometry
+from benchmarks.campaigns.harness import PROGRAM, TINY_SCENARIO_PATH
+from tests.faults.geometries import draw_overrides, run_geometry
 
 from orbitsplit.experiment.preview.job import preview_scenario
 from orbitsplit.scenario import load_scenario
@@ -29,8 +31,8 @@ def test_continuous_coverage_keeps_the_round_duration(tmp_path):
 
 def test_contact_plan_that_ends_during_the_job_fails_without_a_violation(tmp_path):
     path = tmp_path / "contacts.csv"
-    exported = run_command("export-contacts", TINY_PATH, "--duration-s", 900, "--output", path)
-    assert exported.returncode == 0, exported.stderr
+    options = ["--duration-s=900", f"--output={path}"]
+    subprocess.run([*PROGRAM, "export-contacts", TINY_SCENARIO_PATH, *options], check=True)
     overrides = {
         "constellation.kind": "contact_plan",
         "constellation.format": "csv",
@@ -67,6 +69,6 @@ def test_job_without_handoffs_violates_at_most_p4(tmp_path):
 
 @pytest.mark.parametrize("seed", [45, 55, 59, 69, 81, 83, 116])
 def test_plan_reports_a_cycle_that_leaves_no_time_for_the_commit(seed):
-    preview = preview_scenario(load_scenario(TINY_PATH, draw_overrides(seed)))
+    preview = preview_scenario(load_scenario(TINY_SCENARIO_PATH, draw_overrides(seed)))
     (reason,) = preview["three_window_promise"]["reasons"]
     assert "leave no time for requests" in reason
