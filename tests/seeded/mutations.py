@@ -90,8 +90,8 @@ MUTATIONS = {
     ),
     "outcome_ignores_payload_digest": (
         "protocol/aggregation/ledger.py",
-        "reason = DUPLICATE",
-        "return Outcome(header.relay, header.base_version, header.payload_digest, recorded.version, recorded.reason)",
+        "payload_digest:\n            reason = DUPLICATE",
+        "payload_digest:\n            return Outcome(header.relay, header.base_version, header.payload_digest, recorded.version, recorded.reason)",
     ),
     "no_boot_nonce": (
         "protocol/relay.py",

@@ -23,11 +23,12 @@ from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records import events
-from orbitsplit.units import SECOND_US
+from orbitsplit.units import NEVER_US, SECOND_US, compute_transmission_us
 
 # This many relays, spread over the fleet, prefetch as soon as a version is due. The others wait
 # for half a pass window, by when most have finished their work.
 PROMPT_RELAY_COUNT = 16
+PREFETCH_PERIOD_FACTOR = 200  # times a request's airtime, so that repeats barely slow an upload
 
 
 class Relay:
@@ -223,9 +224,13 @@ class Relay:
             return
         contact, retry_us = self._selector.choose_gateway()
         if contact:
-            context.send(contact.destination, self._create_download_request())
-            retry_us = min(contact.end_us, context.now_us + context.timing.request_timeout_us)
-        context.set_timer(self._send_prefetch, retry_us)
+            request = self._create_download_request()
+            context.send(contact.destination, request)
+            airtime_us = compute_transmission_us(m.measure_message(request), contact.kbit_s)
+            period_us = max(context.timing.request_timeout_us, airtime_us * PREFETCH_PERIOD_FACTOR)
+            retry_us = min(contact.end_us, context.now_us + period_us)
+        if retry_us != NEVER_US:  # one slot later, so that an upload's request goes first
+            context.set_timer(self._send_prefetch, retry_us + context.timing.slot_us)
 
     def _receive_version(self, part: m.VersionPart) -> None:
         context, info = self._context, part.info

@@ -218,12 +218,11 @@ class Gateway:
 
     def _serve_prefetches(self) -> bool:
         """Serve the fastest relays until one gets the whole version. Return whether to query."""
-        context, timing = self._context, self._context.timing
-        expired_us = context.now_us - timing.request_timeout_us - timing.link_timeout_us
+        context = self._context
         self._prefetches = {
             node: relay
             for node, relay in self._prefetches.items()
-            if relay.arrived_us > expired_us and relay.pass_end_us > context.now_us
+            if relay.pass_end_us > context.now_us
         }
         if context.now_us >= self._current_until_us:
             return bool(self._prefetches)
@@ -273,9 +272,10 @@ class Gateway:
             self._context.count_branch("stale_before_upload")
             self._submitter.submit_request(header.relay, m.Submission(header, None))
             return
-        byte_count, finish_us = self._uplink.book_transfer(
-            relay, header.byte_count - request.offset
-        )
+        rest_count = header.byte_count - request.offset
+        byte_count, finish_us = self._uplink.book_transfer(relay, rest_count)
+        if not byte_count and (finish_us := self._uplink.book_margin(relay, 0, rest_count, 0)):
+            byte_count = rest_count
         if byte_count:
             self._context.send(
                 relay.node,
