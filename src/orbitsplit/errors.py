@@ -29,3 +29,7 @@ def is_user_file(path: Path) -> bool:
         and not path.is_relative_to(Path(__file__).parent)
         and not path.is_relative_to(sysconfig.get_path("stdlib"))
     )
+
+
+class HostsLostError(Exception):
+    """A process that a job shares with others has died, so the job must start again."""

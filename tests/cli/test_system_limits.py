@@ -86,9 +86,9 @@ def test_interpreter_without_memfd_create(run_with_startup_code):
 
 def test_exception_outside_a_task_reaches_the_user(run_with_startup_code):
     command = run_with_startup_code(
-        "from orbitsplit.backends import assignment\ndel assignment.create_memory_file\n"
+        "from orbitsplit.backends import spawner\ndel spawner.Arena\n"
     ).expect_exit(1)
-    assert "NameError: name 'create_memory_file'" in command.stdout
+    assert "NameError: name 'Arena'" in command.stdout
     assert "Traceback" in command.stderr
 
 

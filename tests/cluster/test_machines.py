@@ -15,7 +15,7 @@ from orbitsplit.backends.cluster.machine_placement import MachinePlacement, plac
 from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
 from orbitsplit.backends.cluster.tcp_peers import TcpPeers
 from orbitsplit.backends.frames import EnvelopeBatch
-from orbitsplit.backends.transport import Poller
+from orbitsplit.backends.transport import Poller, RequestStream, receive_exactly
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import get_domain
 from orbitsplit.records.events import RelayAdopted
@@ -124,7 +124,7 @@ def test_store_is_not_synced_before_the_root_has_the_history(world, tmp_path):
 
 def test_frame_does_not_leave_before_the_root_has_the_history():
     host_end, root_end = socket.socketpair()
-    poller, root = Poller(), wire.RequestStream(root_end)
+    poller, root = Poller(), RequestStream(root_end)
     link = RootLink(host_end, poller, raise_closed)
     with (
         host_end,
@@ -145,8 +145,8 @@ def test_frame_does_not_leave_before_the_root_has_the_history():
         peer.setblocking(True)
         with peer.accept()[0] as stream:
             poller.dispatch_events(0)
-            assert wire.receive_exactly(stream, 6) == b"ticket"
-            assert wire.RequestStream(stream).receive(EnvelopeBatch).token == 7
+            assert receive_exactly(stream, 6) == b"ticket"
+            assert RequestStream(stream).receive(EnvelopeBatch).token == 7
         peers.disconnect_host(1)
 
 

@@ -20,7 +20,6 @@ from pathlib import Path
 from orbitsplit import load_scenario
 from orbitsplit.experiment.job import durability
 from orbitsplit.experiment.job.coordinator import execute_job
-from orbitsplit.backends.host_pool import HostPool
 
 directory, synced_sizes, fsync, replace = Path(sys.argv[2]), {}, os.fsync, Path.replace
 
@@ -43,7 +42,7 @@ os.fsync, Path.replace = trace_fsync, trace_replace
 durability.MIN_SYNC_INTERVAL_S = durability.SYNC_INTERVAL_FACTOR = 0
 execute_job(
     load_scenario(sys.argv[1], ["record.payloads=true"]), directory,
-    choose_process_limit=lambda world: 1, resume=False, cache_directory=None, pool=HostPool(),
+    choose_process_limit=lambda world: 1, resume=False, cache_directory=None,
 )
 """
 

@@ -1,5 +1,6 @@
 """Advances a host's cells: it runs their compute effects, and carries their exchanges."""
 
+import functools
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -9,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbitsplit.backends.frames import INLINE, PeerFrame, SensorBatch, SensorReplies
-from orbitsplit.backends.shared_buffers import Arena, Region
+from orbitsplit.backends.shared_buffers import Region
 from orbitsplit.backends.transport import Buffer, align_length
 from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout, Slots
 from orbitsplit.protocol.training import effects
@@ -64,8 +65,6 @@ class Exchanges:
         self._host = host
         self._peers = peers
         self._region = region if world.scenario.runtime.shared_memory else None
-        self._layout = SlotLayout(world.learner)
-        self._sensor_rounds = SensorRounds(world.learner)
         self.lost_hosts: set[int] = set()
         # All three are by relay. A round that has begun runs before the next one does.
         self._waiting: dict[int, RelayDriver] = {}
@@ -73,6 +72,14 @@ class Exchanges:
         self._open: dict[int, OpenExchange] = {}
         self._workspaces: dict[int, Workspace] = {}
         self._batches: deque[tuple[SensorBatch, memoryview]] = deque()
+
+    @functools.cached_property
+    def _layout(self) -> SlotLayout:
+        return SlotLayout(self._world.learner)
+
+    @functools.cached_property
+    def _sensor_rounds(self) -> SensorRounds:
+        return SensorRounds(self._world.learner)
 
     def has_work(self) -> bool:
         return bool(
@@ -277,11 +284,11 @@ class Exchanges:
         return replies
 
 
-def create_arena(world: World, placement: Placement) -> Arena:
-    """Return an arena with room for every round of the busiest host, which a fault can leave open."""
-    relay_count = np.bincount(placement.node_hosts[world.names.satellite_count :]).max().item()
+def measure_region(world: World, placement: Placement) -> int:
+    """Return the bytes of every round of the busiest host, all of which a fault can leave open."""
+    relay_count: int = np.bincount(placement.node_hosts[world.names.satellite_count :]).max().item()
     slot_count = relay_count * world.scenario.training.sensors_per_round
-    return Arena(placement.host_count, slot_count * SlotLayout(world.learner).byte_count)
+    return slot_count * SlotLayout(world.learner).byte_count
 
 
 def _allocate_private(byte_count: int) -> memoryview:

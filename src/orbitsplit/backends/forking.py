@@ -1,4 +1,4 @@
-"""Forks children that share the coordinator's imports and world."""
+"""Forks children that share their parent's imports and world."""
 
 import contextlib
 import gc
@@ -7,21 +7,33 @@ import resource
 import signal
 import socket
 import struct
-import time
 import traceback
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 
 from orbitsplit.backends.processes import become_subreaper, die_with_parent
 from orbitsplit.errors import JobError
+from orbitsplit.system_limits import count_cores
 
 MAX_FORKER_COUNT = 16
 CHILDREN_PER_FORKER = 8
-CPU_CLOCK_TYPE = 2  # the low bits of the ids that clock_getcpuclockid(3) returns on Linux
 ChildMain = Callable[[int, socket.socket], None]
 
 
 def count_forkers(child_count: int, core_count: int) -> int:
     return min(core_count, MAX_FORKER_COUNT, -(-child_count // CHILDREN_PER_FORKER))
+
+
+def fork_child(main: Callable[[socket.socket], None]) -> tuple[int, socket.socket]:
+    """Run `main(stream)` in a process that dies with this one. Return its pid and the other end."""
+    parent_pid = os.getpid()
+
+    def run_child(stream: socket.socket) -> None:
+        die_with_parent(parent_pid)
+        _close_descriptors(stream.fileno())
+        main(stream)
+
+    return _fork_process(run_child)
 
 
 def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, socket.socket]]:
@@ -33,24 +45,25 @@ def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, so
     _check_descriptor_limit(len(indices))
     become_subreaper()
     parent_pid = os.getpid()
-    forker_count = count_forkers(len(indices), len(os.sched_getaffinity(0)))
+    forker_count = count_forkers(len(indices), max(int(count_cores()), 1))
+
+    def run_forker(first: int, channel: socket.socket) -> None:
+        with contextlib.suppress(BlockingIOError):  # The process limit, which is reported below.
+            for index in indices[first::forker_count]:
+                pid, stream = _fork_process(partial(run_child, index, channel))
+                with stream:
+                    socket.send_fds(channel, [struct.pack("<qq", index, pid)], [stream.fileno()])
+
+    def run_child(index: int, channel: socket.socket, stream: socket.socket) -> None:
+        channel.close()
+        if stream.recv(1):  # sent once the forker has exited
+            die_with_parent(parent_pid)
+            main(index, stream)
+
     forkers = []
-    for first in range(forker_count):
-        channel, forker_channel = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        try:
-            forker_pid = os.fork()
-        except BlockingIOError:  # The process limit, which is reported below.
-            channel.close()
-            forker_channel.close()
-            break
-        if forker_pid == 0:
-            with _exit_afterwards(), contextlib.suppress(BlockingIOError):
-                die_with_parent(parent_pid)
-                _close_descriptors(forker_channel.fileno())
-                for index in indices[first::forker_count]:
-                    _fork_child(index, main, forker_channel, parent_pid)
-        forker_channel.close()
-        forkers.append((forker_pid, channel))
+    with contextlib.suppress(BlockingIOError):
+        for first in range(forker_count):
+            forkers.append(fork_child(partial(run_forker, first)))
     children = {}
     for forker_pid, channel in forkers:
         with channel:
@@ -90,23 +103,10 @@ class ChildTable:
         for pid in pids:
             os.waitpid(pid, 0)
 
-    def measure_cpu_time(self) -> float:
-        """Return the seconds of CPU that this process and its live and reaped children have used."""
-        clock_ids = [~pid << 3 | CPU_CLOCK_TYPE for pid in self.pids.values()]
-        return sum(os.times()[:4]) + sum(map(time.clock_gettime, clock_ids))
-
-    def list_stopped(self) -> list[int]:
-        return [index for index, pid in self.pids.items() if is_stopped(pid)]
-
 
 def kill_child(pid: int) -> None:
     os.kill(pid, signal.SIGKILL)
     os.waitpid(pid, 0)
-
-
-def is_stopped(pid: int) -> bool:
-    """Return whether the child `pid` is stopped by a signal."""
-    return os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
 
 
 def _check_descriptor_limit(child_count: int) -> None:
@@ -120,18 +120,18 @@ def _check_descriptor_limit(child_count: int) -> None:
         )
 
 
-def _fork_child(index: int, main: ChildMain, channel: socket.socket, parent_pid: int) -> None:
+def _fork_process(main: Callable[[socket.socket], None]) -> tuple[int, socket.socket]:
     parent_end, child_end = socket.socketpair()
-    if (pid := os.fork()) == 0:
-        with _exit_afterwards():
-            channel.close()
+    with child_end:
+        if pid := os.fork():
+            return pid, parent_end
+        try:
             parent_end.close()
-            if child_end.recv(1):  # sent once the forker has exited
-                die_with_parent(parent_pid)
-                main(index, child_end)
-    socket.send_fds(channel, [struct.pack("<qq", index, pid)], [parent_end.fileno()])
-    parent_end.close()
-    child_end.close()
+            main(child_end)
+        except BaseException:
+            traceback.print_exc()
+            os._exit(1)
+        os._exit(0)
 
 
 def _close_descriptors(kept_descriptor: int) -> None:
@@ -145,13 +145,3 @@ def _close_descriptors(kept_descriptor: int) -> None:
             is_file = os.readlink(f"/proc/self/fd/{descriptor}").startswith("/")
             if descriptor > 2 and descriptor != kept_descriptor and not is_file:
                 os.close(descriptor)
-
-
-@contextlib.contextmanager
-def _exit_afterwards() -> Iterator[None]:
-    try:
-        yield
-    except BaseException:
-        traceback.print_exc()
-        os._exit(1)
-    os._exit(0)

@@ -21,6 +21,13 @@ def get_token_sender(token: int) -> int:
 # Coordinator to host.
 
 
+class StartJob(Frame):
+    """The first frame. A host that was forked for this job has inherited its assignment."""
+
+    job: int = 0
+    assignment_path: str = ""
+
+
 class CommandBatch(Frame):
     """The host replies once everything that it has sent so far has left the process."""
 
@@ -32,10 +39,6 @@ class Grant(Frame):
     time_us: int
     horizon_us: int  # no fault touches a relay or sensor before this time
     tokens: list[int]  # the batches that must have arrived first
-
-
-class Release(Frame):
-    """The job has ended. The host reports, and then serves nothing until it gets another job."""
 
 
 class PeerChanged(Frame):
@@ -53,23 +56,26 @@ class Report(Frame):
     wake_us: int
     batches: list[tuple[int, int]]  # destination host and earliest arrival
     observations: list[tuple[int, Observation]]  # with the node that made each
+    cpu_time_s: float = 0.0  # that the host has spent on this job, in the reply to commands
 
 
 class HostFailure(Frame):
     message: str
 
 
-# Host to host.
+# Host to host. `job` tells apart the jobs of standing hosts.
 
 
 class EnvelopeBatch(Frame):
     token: int
     envelopes: list[AnyEnvelope]
+    job: int = 0
 
 
 class PacketBody(Frame):
     key: DetachedBody
     body: SatelliteMessage
+    job: int = 0
 
 
 class SensorBatch(Frame):
@@ -82,6 +88,7 @@ class SensorBatch(Frame):
     deliveries: Deliveries
     offsets: dict[int, int]  # by sensor: that of its slot in the arena, or INLINE
     inline_lengths: dict[int, int]  # by sensor: the slots in the frame's payload
+    job: int = 0
 
 
 class SensorReplies(Frame):
@@ -92,8 +99,10 @@ class SensorReplies(Frame):
     exchange: tuple[int, int]
     replies: Replies
     inline_lengths: dict[int, int]
+    job: int = 0
 
 
 PeerFrame = EnvelopeBatch | PacketBody | SensorBatch | SensorReplies
-HostFrame = CommandBatch | Grant | Release | PeerChanged | PeerFrame
+CoordinatorRequest = StartJob | CommandBatch | Grant | PeerChanged
+HostFrame = CommandBatch | Grant | PeerChanged | PeerFrame
 CoordinatorFrame = Report | HostFailure

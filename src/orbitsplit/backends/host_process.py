@@ -1,29 +1,32 @@
-"""The event loop of a process that hosts nodes."""
+"""The event loop of a process that hosts nodes, for one job or for several at once."""
 
 import resource
 import socket
+import time
 import traceback
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from typing import Any
 
 import msgspec
 
 from orbitsplit.backends import frames
+from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.peers import PeerHandler, Peers
 from orbitsplit.backends.shared_buffers import Region
 from orbitsplit.backends.storage import DiskLostError
-from orbitsplit.backends.transport import Connection, Poller
+from orbitsplit.backends.transport import Buffer, Connection, Poller
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.simulation.control import CommandLog
-from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.storage import Storage
-from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
 RESERVED_DESCRIPTOR_COUNT = 40
-_decode = msgspec.msgpack.Decoder(frames.HostFrame).decode
+_decode = msgspec.msgpack.Decoder(frames.CoordinatorRequest).decode
+# Returns a job's assignment, its storage, and its commands so far.
+JobFactory = Callable[[frames.StartJob], tuple[Assignment, Storage, CommandLog]]
 
 
 def count_free_descriptors(host_count: int) -> int:
@@ -32,118 +35,201 @@ def count_free_descriptors(host_count: int) -> int:
     return max(limit - host_count - RESERVED_DESCRIPTOR_COUNT, 16)
 
 
-class HostProcess:
-    def __init__(self, stream: socket.socket, poller: Poller | None = None) -> None:
-        self._poller = poller or Poller()
-        self._coordinator = Connection(stream, self._poller, self._handle_frame)
-        self._requests: deque[frames.Grant | frames.CommandBatch] = deque()
-        self._received_tokens: set[int] = set()
-        self._command_report: frames.Report | None = None
-        self.is_released = self._has_begun = False
+class HostedJob:
+    """One job's nodes in this process. It serves the requests of that job's coordinator."""
 
-    def run(
+    def __init__(
         self,
-        world: World,
-        placement: Placement,
+        start: frames.StartJob,
+        create_job: JobFactory,
+        coordinator: Connection,
+        peers: Peers,
         index: int,
-        create_peers: Callable[[Poller, PeerHandler, int], Peers],
-        create_files: Callable[[int], Storage],
-        command_log: CommandLog,
         region: Region,
     ) -> None:
-        """Serve the coordinator until it closes or releases this host, or a disk is lost.
+        self.job_id = start.job
+        self._is_shared = bool(start.assignment_path)
+        self._coordinator = coordinator
+        self._peers = peers
+        self.shares_memory = peers.shares_memory
+        self._index = index
+        (world, placement, _), self._storage, command_log = create_job(start)
+        self._bodies = DetachedBodies(world, placement, index, self, self._accept_batch)
+        self._runner = HostRunner(
+            world, placement, index, self._storage, command_log, self._bodies, region
+        )
+        self.exchanges = self._runner.exchanges
+        self.requests: deque[frames.Grant | frames.CommandBatch] = deque()
+        self._received_tokens: set[int] = set()
+        self._has_begun = False  # the first of `requests`
+        self.cpu_time_s = 0.0
+        coordinator.send_frame(frames.Report(NEVER_US, [], []))
 
-        The last argument of each factory is the number of descriptors that it may keep open.
-        """
-        try:
-            descriptor_count = count_free_descriptors(placement.host_count)
-            self._peers = create_peers(self._poller, self._dispatch_frame, descriptor_count // 2)
-            files = create_files(descriptor_count // 2)
-            self._index = index
-            self._bodies = DetachedBodies(world, placement, index, self._peers, self._accept_batch)
-            self._host = HostRunner(
-                world, placement, index, files, command_log, self._bodies, region
-            )
-            self._coordinator.send_frame(frames.Report(NEVER_US, [], []))
-            self._serve_requests()
-            if self.is_released:
-                files.close()
-                self._coordinator.send_frame(frames.Report(NEVER_US, [], []))
-                self._poller.close()
-        except DiskLostError:
-            return  # To the rest of the fleet, this is a crash like any other.
-        except (Exception, SystemExit) as error:
-            is_expected = isinstance(error, JobError | InputError | OSError)
-            self._coordinator.send_frame(
-                frames.HostFailure(str(error) if is_expected else traceback.format_exc())
-            )
-            self._coordinator.flush_backlog()
+    def send_frame(self, host: int, frame: frames.PeerFrame, buffers: Sequence[Buffer]) -> None:
+        frame.job = self.job_id
+        self._peers.send_frame(host, frame, buffers)
 
-    def _serve_requests(self) -> None:
-        host, requests = self._host, self._requests
-        while not (self._coordinator.is_closed or self.is_released):
-            self._poller.dispatch_events(0 if host.exchanges.has_work() else None)
-            if requests and self._try_request(requests[0]):
-                requests.popleft()
-            elif host.exchanges.has_work():
-                host.exchanges.run_work()
-                if requests and self._try_request(requests[0]):
-                    requests.popleft()
-
-    def _try_request(self, request: frames.Grant | frames.CommandBatch) -> bool:
-        host = self._host
-        if isinstance(request, frames.CommandBatch):
-            self._command_report = self._command_report or host.apply_commands(
-                request.time_us, request.commands
-            )
-            if self._peers.has_backlog():
-                return False
-            self._coordinator.send_frame(self._command_report)
-            self._command_report = None
-            return True
-        for token in request.tokens:
-            if (
-                token not in self._received_tokens
-                and frames.get_token_sender(token) not in host.exchanges.lost_hosts
-            ):
-                return False
-        if not self._has_begun:
-            self._has_begun = True
-            host.begin_slot(request.time_us, request.horizon_us)
-        if not host.is_ready():
-            return False
-        self._has_begun = False
-        self._received_tokens.difference_update(request.tokens)
-        self._coordinator.send_frame(host.run_slot())
-        # A committed version must reach the observer before anything that follows from it.
-        self._coordinator.flush_backlog()
-        host.flush_slot()
-        self._bodies.flush_bodies()
-        return True
-
-    def _accept_batch(self, batch: frames.EnvelopeBatch) -> None:
-        self._received_tokens.add(batch.token)
-        self._host.host.add_envelopes(batch.envelopes)
-
-    def _handle_frame(self, header: memoryview, payload: memoryview) -> None:
-        self._dispatch_frame(_decode(header), payload)
-
-    def _dispatch_frame(self, frame: frames.HostFrame, payload: memoryview) -> None:
-        if isinstance(frame, frames.Grant | frames.CommandBatch):
-            self._requests.append(frame)
+    def handle_frame(self, frame: frames.HostFrame, payload: memoryview) -> None:
+        if isinstance(frame, (frames.Grant, frames.CommandBatch)):
+            self.requests.append(frame)
         elif isinstance(frame, frames.EnvelopeBatch):
             self._bodies.receive_batch(frame)
         elif isinstance(frame, frames.PacketBody):
             self._bodies.receive_body(frame)
-        elif isinstance(frame, frames.Release):
-            self.is_released = True
         elif isinstance(frame, frames.PeerChanged):
             self._peers.handle_change(frame.index, frame.is_alive)
             if not frame.is_alive or frame.index == self._index:
                 self._bodies.void_bodies(frame.time_us)
             if frame.is_alive:
-                self._host.exchanges.lost_hosts.discard(frame.index)
+                self.exchanges.lost_hosts.discard(frame.index)
             else:
-                self._host.exchanges.handle_lost_host(frame.index)
+                self.exchanges.handle_lost_host(frame.index)
         else:
-            self._host.exchanges.handle_frame(frame, payload)
+            self.exchanges.handle_frame(frame, payload)
+
+    def serve_requests(self) -> None:
+        requests = self.requests
+        while requests:
+            request = requests[0]
+            if isinstance(request, frames.Grant):
+                if not self._try_slot(request):
+                    return
+            elif not self._try_commands(request):
+                return
+            self._has_begun = False
+            requests.popleft()
+
+    def close(self) -> None:
+        self.exchanges.close()
+        self._storage.close()
+
+    def _try_slot(self, grant: frames.Grant) -> bool:
+        runner, received = self._runner, self._received_tokens
+        if not self._has_begun:
+            for token in grant.tokens:
+                if (
+                    token not in received
+                    and frames.get_token_sender(token) not in self.exchanges.lost_hosts
+                ):
+                    return False
+            received.difference_update(grant.tokens)
+            runner.begin_slot(grant.time_us, grant.horizon_us)
+            self._has_begun = True
+        if not runner.is_ready():
+            return False
+        self._coordinator.send_frame(runner.run_slot())
+        # A committed version must reach the observer before anything that follows from it.
+        self._coordinator.flush_backlog()
+        runner.flush_slot()
+        self._bodies.flush_bodies()
+        return True
+
+    def _try_commands(self, batch: frames.CommandBatch) -> bool:
+        if not self._has_begun:
+            self._runner.apply_commands(batch.time_us, batch.commands)
+            self._has_begun = True
+        # The reply lets the coordinator kill or replace this process, but never a shared one.
+        if not self._is_shared and self._peers.has_backlog():
+            return False
+        wake_us = self._runner.host.get_wake_us()
+        self._coordinator.send_frame(frames.Report(wake_us, [], [], self.cpu_time_s))
+        return True
+
+    def _accept_batch(self, batch: frames.EnvelopeBatch) -> None:
+        self._received_tokens.add(batch.token)
+        self._runner.host.add_envelopes(batch.envelopes)
+
+
+class HostProcess:
+    """A job begins with a coordinator's `StartJob`, and ends when that connection closes."""
+
+    def __init__(
+        self,
+        poller: Poller,
+        index: int,
+        create_peers: Callable[[PeerHandler], Peers],
+        create_job: JobFactory,
+        region: Region,
+    ) -> None:
+        self._poller = poller
+        self._index = index
+        self._create_peers = create_peers
+        self._peers: Peers | None = None
+        self._create_job = create_job
+        self._region = region
+        self._coordinators: dict[Connection, HostedJob | None] = {}
+        self._jobs: dict[int, tuple[HostedJob, Connection]] = {}
+        self._active: dict[int, HostedJob] = {}  # those that may have a request or work
+        self._charged_s = 0.0  # the CPU time that jobs account for
+
+    def add_coordinator(self, stream: socket.socket) -> None:
+        def handle_frame(header: memoryview, payload: memoryview) -> None:
+            frame = _decode(header)
+            if isinstance(frame, frames.StartJob):
+                self._call_guarded(connection, self._start_job, connection, frame)
+            elif job := self._coordinators[connection]:
+                self._active[job.job_id] = job
+                self._call_guarded(connection, job.handle_frame, frame, payload)
+
+        connection = Connection(
+            stream, self._poller, handle_frame, lambda: self._remove_coordinator(connection)
+        )
+        self._coordinators[connection] = None
+
+    def serve_jobs(self, is_standing: bool) -> None:
+        """Return when no coordinator is left or, with `is_standing`, never."""
+        active, jobs, has_work = self._active, self._jobs, False
+        while is_standing or self._coordinators:
+            self._poller.dispatch_events(0 if has_work else None)
+            has_work = False
+            for job_id, job in list(active.items()):
+                self._call_guarded(jobs[job_id][1], self._advance_job, job, not has_work)
+                if job_id in active and job.exchanges.has_work():
+                    has_work = True
+                elif not job.requests:
+                    active.pop(job_id, None)
+
+    def _advance_job(self, job: HostedJob, may_compute: bool) -> None:
+        """Of all jobs, the one that has been active longest computes, between two polls."""
+        job.serve_requests()
+        if may_compute and job.exchanges.has_work():
+            job.exchanges.run_work()
+            job.serve_requests()
+        now_s = time.process_time()
+        job.cpu_time_s += now_s - self._charged_s
+        self._charged_s = now_s
+
+    def _start_job(self, connection: Connection, start: frames.StartJob) -> None:
+        self._peers = self._peers or self._create_peers(self._handle_peer_frame)
+        job = HostedJob(start, self._create_job, connection, self._peers, self._index, self._region)
+        self._coordinators[connection], self._jobs[start.job] = job, (job, connection)
+
+    def _handle_peer_frame(self, frame: frames.PeerFrame, payload: memoryview) -> None:
+        if entry := self._jobs.get(frame.job):
+            job, connection = entry
+            self._active[frame.job] = job
+            self._call_guarded(connection, job.handle_frame, frame, payload)
+
+    def _call_guarded(
+        self, connection: Connection, function: Callable[..., None], *arguments: Any
+    ) -> None:
+        """An exception ends the job of `connection`, and no other."""
+        try:
+            function(*arguments)
+        except DiskLostError:
+            self._remove_coordinator(connection)  # To the job, this is a crash like any other.
+        except (Exception, SystemExit) as error:
+            is_expected = isinstance(error, JobError | InputError | OSError)
+            connection.send_frame(
+                frames.HostFailure(str(error) if is_expected else traceback.format_exc())
+            )
+            connection.flush_backlog()
+            self._remove_coordinator(connection)
+
+    def _remove_coordinator(self, connection: Connection) -> None:
+        """Closing the connection tells the coordinator that this process is done with its files."""
+        if job := self._coordinators.pop(connection, None):
+            del self._jobs[job.job_id]
+            self._active.pop(job.job_id, None)
+            job.close()
+        connection.close()

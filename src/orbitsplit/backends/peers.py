@@ -66,6 +66,20 @@ class Peers(ABC):
     def _accept_stream(self, stream: socket.socket) -> None: ...
 
 
+def create_unix_listener(path: Path) -> socket.socket:
+    path.unlink(missing_ok=True)
+    listener = socket.socket(socket.AF_UNIX)
+    try:
+        listener.bind(str(path))
+    except OSError as error:
+        raise JobError(
+            f"cannot create a Unix socket in {path.parent.resolve()}: {error.strerror}; "
+            "set TMPDIR to a directory on a local file system"
+        ) from error
+    listener.listen(LISTEN_BACKLOG)
+    return listener
+
+
 class UnixPeers(Peers):
     """Unix sockets in a directory that only this user can enter."""
 
@@ -74,20 +88,11 @@ class UnixPeers(Peers):
         directory: Path,
         index: int,
         poller: Poller,
-        handle_frame: PeerHandler,
         connection_limit: int,
+        handle_frame: PeerHandler,
     ) -> None:
         self._directory = directory
-        (directory / str(index)).unlink(missing_ok=True)
-        listener = socket.socket(socket.AF_UNIX)
-        try:
-            listener.bind(str(directory / str(index)))
-        except OSError as error:
-            raise JobError(
-                f"cannot create a Unix socket in {directory.resolve()}: {error.strerror}; "
-                "set TMPDIR to a directory on a local file system"
-            ) from error
-        listener.listen(LISTEN_BACKLOG)
+        listener = create_unix_listener(directory / str(index))
         super().__init__(listener, poller, handle_frame, connection_limit)
 
     def shares_memory(self, host: int) -> bool:

@@ -1,4 +1,4 @@
-"""The clock and supervisor of a fleet of processes.
+"""The backend that runs a job in many processes.
 
 The coordinator wakes only the hosts that have events in a slot, and waits for their reports. It
 carries no payloads: a report names the batches that the host is about to send, and the next
@@ -6,7 +6,6 @@ grant tells each receiver to wait for them.
 """
 
 import heapq
-import socket
 import time
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
@@ -22,23 +21,20 @@ from orbitsplit.protocol.observations import Observation
 from orbitsplit.simulation import control
 from orbitsplit.simulation.control import Command, CommandLog, NodeRanges
 from orbitsplit.simulation.placement import Placement
-from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
 IDLE_INTERVAL_S = 0.25
-SILENT_TIMEOUT_FACTOR = 10  # a process that is not stopped may just be training a large model
 _decode = msgspec.msgpack.Decoder(frames.CoordinatorFrame).decode
 
 
 class ProcessBackend:
     def __init__(
-        self, world: World, placement: Placement, spawner: Spawner, handle_idle: Callable[[], None]
+        self, placement: Placement, spawner: Spawner, handle_idle: Callable[[], None]
     ) -> None:
-        """`handle_idle` is called several times a second while the fleet keeps the clock waiting."""
+        """`handle_idle` is called several times a second while the hosts keep the clock waiting."""
         self._placement = placement
         self._spawner = spawner
         self._handle_idle = handle_idle
-        self._hang_timeout_s = world.scenario.runtime.hang_timeout_s
         self._poller = spawner.poller
         self._connections: dict[int, Connection] = {}  # of the live hosts
         self._wake_times = [NEVER_US] * placement.host_count
@@ -48,8 +44,13 @@ class ProcessBackend:
         self._awaited: set[int] = set()
         self._observations: list[tuple[int, Observation]] = []
         self._dead_hosts: list[int] = []
+        self.cpu_times_s: dict[int, float] = {}  # by host, as of the last commands
         self._command_log: CommandLog = []
-        self._start_hosts(list(range(placement.host_count)))
+        try:
+            self._start_hosts(list(range(placement.host_count)))
+        except BaseException:
+            self.close()
+            raise
 
     def get_wake_us(self) -> int:
         heap = self._wake_heap
@@ -118,19 +119,11 @@ class ProcessBackend:
     def describe_processes(self) -> list[dict[str, Any]]:
         return self._spawner.describe_processes()
 
-    def release_hosts(self) -> list[socket.socket]:
-        """After `EndJob`, return the stream to each host, or none if a host has died."""
-        self._awaited.update(self._connections)
-        self._broadcast_frame(frames.Release(), self._connections)
-        self._collect_reports()
-        hosts = [] if self._dead_hosts else sorted(self._connections)
-        return [self._connections.pop(host).detach_stream() for host in hosts]
-
     def close(self) -> None:
+        self._spawner.close()
         for connection in self._connections.values():
             connection.close()
         self._connections.clear()
-        self._spawner.close()
 
     def _replace_hosts(self, hosts: list[int]) -> None:
         self._spawner.kill_hosts(hosts)
@@ -156,6 +149,7 @@ class ProcessBackend:
                 partial(self._handle_frame, host),
                 partial(self._handle_death, host),
             )
+            self._connections[host].send_frame(self._spawner.start_request)
         self._awaited.update(hosts)
         self._collect_reports()
 
@@ -168,21 +162,13 @@ class ProcessBackend:
                 connection.send_frame(frame)
 
     def _collect_reports(self) -> None:
-        started_s = checked_s = time.monotonic()
+        checked_s = time.monotonic()
         while self._awaited:
             self._poller.dispatch_events(IDLE_INTERVAL_S)
             if (now_s := time.monotonic()) - checked_s < IDLE_INTERVAL_S:
                 continue
             checked_s = now_s
             self._handle_idle()
-            if now_s - started_s > self._hang_timeout_s:
-                # An awaited host may itself be waiting for a stopped one.
-                hung = self._spawner.list_stopped_hosts()
-                if not hung and now_s - started_s > SILENT_TIMEOUT_FACTOR * self._hang_timeout_s:
-                    hung = sorted(self._awaited)
-                if hung:
-                    self._spawner.kill_hosts(hung)
-                    started_s = now_s
 
     def _handle_frame(self, host: int, header: memoryview, payload: memoryview) -> None:
         frame = _decode(header)
@@ -190,6 +176,8 @@ class ProcessBackend:
             raise JobError(frame.message)
         self._awaited.discard(host)
         self._schedule_host(host, frame.wake_us)
+        if frame.cpu_time_s:
+            self.cpu_times_s[host] = frame.cpu_time_s
         for destination, arrival_us in frame.batches:
             self._tokens[destination].append(frames.create_token(host, self._time_us))
             self._schedule_host(destination, arrival_us)

@@ -1,4 +1,4 @@
-"""Linux process control: lifetime, reaping, stop detection and anonymous files."""
+"""Linux process control: lifetime and reaping."""
 
 import ctypes
 import itertools
@@ -9,7 +9,6 @@ from pathlib import Path
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
-_MFD_CLOEXEC = 1
 _libc = ctypes.CDLL(None, use_errno=True)
 _own_pid = 0
 _parent_pid = 0
@@ -31,26 +30,6 @@ def die_with_parent(parent_pid: int | None = None) -> None:
 def become_subreaper() -> None:
     """Make this process, instead of init, the parent of its orphaned descendants."""
     _set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
-
-
-def is_process_stopped(pid: int) -> bool:
-    """Return whether process `pid` exists and is stopped by a signal such as SIGSTOP."""
-    try:
-        stat = Path(f"/proc/{pid}/stat").read_bytes()
-    except OSError:
-        return False
-    return stat.rpartition(b") ")[2].startswith(b"T")
-
-
-def create_memory_file(name: str) -> int:
-    """Return the descriptor of an anonymous file in memory.
-
-    Interpreters built against an old glibc, as conda's and uv's are, lack `os.memfd_create`.
-    """
-    descriptor: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC)
-    if descriptor < 0:
-        raise _create_libc_error(f"memfd_create({name!r})")
-    return descriptor
 
 
 def _set_process_option(option: int, value: int) -> None:

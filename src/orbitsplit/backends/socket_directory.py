@@ -10,6 +10,7 @@ import os
 import shutil
 import socket
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 # TMPDIR may be shared with other machines, which do not see this one's locks.
@@ -27,6 +28,16 @@ class SocketDirectory:
     def close(self) -> None:
         shutil.rmtree(self.path, ignore_errors=True)
         os.close(self._descriptor)
+
+
+@contextlib.contextmanager
+def open_short_path(directory: Path) -> Iterator[Path]:
+    """Yield a short path of `directory`. A socket's has at most 107 bytes, which TMPDIR may exceed."""
+    descriptor = os.open(directory, os.O_PATH)
+    try:
+        yield Path(f"/proc/self/fd/{descriptor}")
+    finally:
+        os.close(descriptor)
 
 
 def remove_orphaned_socket_directories() -> None:

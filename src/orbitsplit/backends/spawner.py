@@ -1,28 +1,33 @@
-"""Starts and kills the host processes of one machine."""
+"""Starts and kills the host processes of one job."""
 
 import socket
-from pathlib import Path
+from collections.abc import Iterable
+from functools import partial
 from typing import Any, Protocol
 
 from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.descriptions import describe_process
-from orbitsplit.backends.host_pool import HostPool
-from orbitsplit.backends.socket_directory import SocketDirectory
+from orbitsplit.backends.exchanges import measure_region
+from orbitsplit.backends.forking import ChildTable
+from orbitsplit.backends.frames import StartJob
+from orbitsplit.backends.host_files import RunFiles
+from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
+from orbitsplit.backends.peers import UnixPeers
+from orbitsplit.backends.shared_buffers import Arena, Region
+from orbitsplit.backends.socket_directory import SocketDirectory, open_short_path
 from orbitsplit.backends.transport import Poller
+from orbitsplit.learning.memory import occupy_free_heap
 from orbitsplit.simulation.control import CommandLog
-from orbitsplit.simulation.placement import Placement
-from orbitsplit.simulation.world import World
 
 
 class Spawner(Protocol):
     poller: Poller  # the coordinator runs it while it waits
+    start_request: StartJob  # the first frame to each host
 
-    def start_hosts(self, hosts: list[int], command_log: CommandLog) -> list[socket.socket]:
+    def start_hosts(self, hosts: list[int], command_log: CommandLog) -> Iterable[socket.socket]:
         """Start `hosts`, and return the coordinator's connection to each."""
 
     def kill_hosts(self, hosts: list[int]) -> None: ...
-
-    def list_stopped_hosts(self) -> list[int]: ...
 
     def take_moved_hosts(self) -> set[int]:
         """Return the hosts that have restarted on another machine since the last call."""
@@ -33,29 +38,28 @@ class Spawner(Protocol):
 
 
 class ForkSpawner:
-    def __init__(
-        self, pool: HostPool, world: World, placement: Placement, run_directory: Path
-    ) -> None:
-        self._pool = pool
+    """Forks processes that serve this job alone, and so can be killed by its faults."""
+
+    def __init__(self, assignment: Assignment) -> None:
+        world, placement, _ = self._assignment = assignment
+        self._children = ChildTable()
         self._socket_directory = SocketDirectory()
-        self._assignment = Assignment(world, placement, run_directory, self._socket_directory.path)
+        self._arena = Arena(placement.host_count, measure_region(world, placement))
         self.poller = Poller()
+        self.start_request = StartJob()
         self._descriptions: dict[int, dict[str, Any]] = {}
 
     def start_hosts(self, hosts: list[int], command_log: CommandLog) -> list[socket.socket]:
-        streams = self._pool.start_hosts(self._assignment, hosts, command_log)
-        world, placement, *_ = self._assignment
+        with occupy_free_heap():
+            streams = self._children.start_children(hosts, partial(self._serve_job, command_log))
+        world, placement, _ = self._assignment
         for host in hosts:
-            self._descriptions[host] = describe_process(
-                world, placement, host, self._pool.children.pids[host]
-            )
+            pid = self._children.pids[host]
+            self._descriptions[host] = describe_process(world, placement, host, pid)
         return streams
 
     def kill_hosts(self, hosts: list[int]) -> None:
-        self._pool.children.kill_children(hosts)
-
-    def list_stopped_hosts(self) -> list[int]:
-        return self._pool.children.list_stopped()
+        self._children.kill_children(hosts)
 
     def take_moved_hosts(self) -> set[int]:
         return set()
@@ -64,7 +68,24 @@ class ForkSpawner:
         return [self._descriptions[host] for host in sorted(self._descriptions)]
 
     def close(self) -> None:
-        if not self._pool.idle_streams:
-            self._pool.kill_hosts()
+        self.kill_hosts(list(self._children.pids))
         self.poller.close()
         self._socket_directory.close()
+
+    def _serve_job(self, command_log: CommandLog, index: int, stream: socket.socket) -> None:
+        world, placement, run_directory = assignment = self._assignment
+        descriptor_count, poller = count_free_descriptors(placement.host_count) // 2, Poller()
+        with open_short_path(self._socket_directory.path) as directory:
+            process = HostProcess(
+                poller,
+                index,
+                partial(UnixPeers, directory, index, poller, descriptor_count),
+                lambda _: (
+                    assignment,
+                    RunFiles(world, run_directory, descriptor_count),
+                    command_log,
+                ),
+                Region(self._arena, index),
+            )
+            process.add_coordinator(stream)
+            process.serve_jobs(is_standing=False)

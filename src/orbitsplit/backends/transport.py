@@ -1,4 +1,4 @@
-"""Framed, non-blocking stream connections. A frame is a MessagePack header and raw buffers."""
+"""Framed stream connections. A frame is a MessagePack header and raw buffers."""
 
 import itertools
 import select
@@ -6,9 +6,9 @@ import socket
 import struct
 from collections import deque
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import msgspec
-import numpy as np
 
 ALIGNMENT = 16
 READ_BYTES = 16384
@@ -27,6 +27,55 @@ def align_length(length: int) -> int:
     return -(-length // ALIGNMENT) * ALIGNMENT
 
 
+def _encode_frame(header: object, buffers: Sequence[Buffer]) -> list[Buffer]:
+    encoded = _encode(header)
+    vectors: list[Buffer] = [b"", encoded]
+    payload_length = 0
+    if buffers:
+        vectors.append(_PADDING[: -len(encoded) % ALIGNMENT])
+        for buffer in buffers:
+            vectors.append(buffer)
+            if len(buffer) % ALIGNMENT:
+                vectors.append(_PADDING[: -len(buffer) % ALIGNMENT])
+        payload_length = sum(map(len, vectors)) - len(encoded)
+    vectors[0] = _PREFIX.pack(len(encoded), payload_length)
+    return vectors
+
+
+class RequestStream:
+    """Blocking, one frame without a payload at a time. Every failure is an OSError."""
+
+    def __init__(self, stream: socket.socket) -> None:
+        self.stream = stream
+
+    def send(self, message: object) -> None:
+        self.stream.sendall(b"".join(_encode_frame(message, ())))
+
+    def receive(self, message_type: Any) -> Any:
+        length, _ = _PREFIX.unpack(receive_exactly(self.stream, _PREFIX.size))
+        if length > MAX_FRAME_BYTES:
+            raise ConnectionError(f"a frame of {length} bytes exceeds {MAX_FRAME_BYTES}")
+        try:
+            return msgspec.msgpack.decode(receive_exactly(self.stream, length), type=message_type)
+        except msgspec.DecodeError as error:
+            raise ConnectionError(f"malformed frame: {error}") from error
+
+    def call(self, request: object, reply_type: Any) -> Any:
+        self.send(request)
+        return self.receive(reply_type)
+
+
+def receive_exactly(stream: socket.socket, byte_count: int) -> bytearray:
+    data = bytearray(byte_count)
+    view = memoryview(data)
+    while view:
+        count = stream.recv_into(view)
+        if not count:
+            raise ConnectionError("the connection was closed")
+        view = view[count:]
+    return data
+
+
 class Poller:
     """Calls each registered descriptor's handler when it is ready."""
 
@@ -40,11 +89,10 @@ class Poller:
 
     def remove_descriptor(self, descriptor: int) -> None:
         del self._handlers[descriptor]
-        self.epoll.unregister(descriptor)
+        if not self.epoll.closed:
+            self.epoll.unregister(descriptor)
 
     def close(self) -> None:
-        """Drop every handler, and so each socket that only its handler refers to."""
-        self._handlers.clear()
         self.epoll.close()
 
     def dispatch_events(self, timeout_s: float | None) -> None:
@@ -78,28 +126,17 @@ class Connection:
         poller.add_descriptor(stream.fileno(), self._handle_events)
 
     def send_frame(self, header: object, buffers: Sequence[Buffer] = ()) -> None:
-        if self.is_closed:
-            return
-        encoded = _encode(header)
-        vectors: list[Buffer] = [b"", encoded]
-        payload_length = 0
-        if buffers:
-            vectors.append(_PADDING[: -len(encoded) % ALIGNMENT])
-            for buffer in buffers:
-                vectors.append(buffer)
-                if len(buffer) % ALIGNMENT:
-                    vectors.append(_PADDING[: -len(buffer) % ALIGNMENT])
-            payload_length = sum(map(len, vectors)) - len(encoded)
-        vectors[0] = _PREFIX.pack(len(encoded), payload_length)
-        self.send_vectors(vectors)
+        if not self.is_closed:
+            self.send_vectors(_encode_frame(header, buffers))
 
     def send_vectors(self, vectors: list[Buffer]) -> None:
-        was_idle = not self.backlog
+        if self.backlog:
+            self.backlog.extend(vectors)
+            return
         self.backlog.extend(vectors)
-        if was_idle:
-            self._write_backlog()
-            if self.backlog:
-                self._poller.epoll.modify(self._stream, select.EPOLLIN | select.EPOLLOUT)
+        self._write_backlog()
+        if self.backlog:
+            self._poller.epoll.modify(self._stream, select.EPOLLIN | select.EPOLLOUT)
 
     def flush_backlog(self) -> None:
         """Block until everything is sent. The other end must not be waiting for this one to read."""
@@ -124,14 +161,10 @@ class Connection:
 
     def close(self) -> None:
         if not self.is_closed:
-            self.detach_stream().close()
-
-    def detach_stream(self) -> socket.socket:
-        """Stop using the stream, and return it open."""
-        self.is_closed = True
-        self.backlog.clear()
-        self._poller.remove_descriptor(self._stream.fileno())
-        return self._stream
+            self.is_closed = True
+            self.backlog.clear()
+            self._poller.remove_descriptor(self._stream.fileno())
+            self._stream.close()
 
     def _handle_events(self, mask: int) -> None:
         if mask & select.EPOLLOUT:
@@ -147,10 +180,10 @@ class Connection:
                 return
             except OSError:
                 is_open = False
-            if not is_open:
-                self.close()
-                if self._handle_close:
+            if not is_open and not self.is_closed:
+                if self._handle_close:  # first, so that the other end sees the close afterwards
                     self._handle_close()
+                self.close()
 
     def _write_backlog(self) -> None:
         backlog = self.backlog
@@ -194,7 +227,7 @@ class Connection:
             if not payload_length and offset <= len(data):
                 self._deliver_frame(data[start:offset], header_length)
                 continue
-            body = np.empty(header_length + payload_length, np.uint8).data  # aligned
+            body = memoryview(bytearray(header_length + payload_length))
             received = data[start:offset]
             body[: len(received)] = received
             if offset <= len(data):
@@ -208,4 +241,5 @@ class Connection:
         self._prefix = bytes(data[offset:])
 
     def _deliver_frame(self, body: memoryview, header_length: int) -> None:
-        self._handle_frame(body[:header_length], body[align_length(header_length) :])
+        if not self.is_closed:
+            self._handle_frame(body[:header_length], body[align_length(header_length) :])

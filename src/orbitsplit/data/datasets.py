@@ -3,7 +3,7 @@
 import zipfile
 import zlib
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import Any
 
@@ -52,6 +52,11 @@ class Dataset:
     @property
     def class_count(self) -> int:
         return len(self.class_names)
+
+    @cached_property
+    def channels_last_train_images(self) -> NDArray[np.float32]:
+        """Processes that are forked afterwards share this copy. One channel needs none."""
+        return np.require(self.train_images.transpose(0, 2, 3, 1), np.float32, "C")
 
     @property
     def input_shape(self) -> tuple[int, int, int]:

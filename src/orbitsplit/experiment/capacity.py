@@ -30,6 +30,8 @@ MIN_PROCESS_COUNT = 6
 # A job alternates between parallel training and serial protocol phases, so this many jobs share
 # each core, and one job's training fills the others' serial phases.
 JOBS_PER_CORE = 3
+# On standing hosts, a job needs no processes, so as many run as keep the cores busy.
+SHARED_JOB_CORE_COUNT = float(__import__("os").environ.get("X_CORES", 2))
 
 MIB = 1 << 20
 TASK_BYTE_COUNT = 300 * MIB
@@ -68,6 +70,31 @@ def estimate_resources(task: Task, machine: Resources, is_finishing: bool = Fals
         return Resources(JOB_SERVICE_PROCESS_COUNT, 0.0, TASK_BYTE_COUNT)
     process_count = fit_process_count(task.size, task.process_limit, machine)
     return estimate_job_resources(task.size, process_count, machine)
+
+
+def count_standing_hosts(task: Task, machine: Resources) -> int:
+    return fit_process_count(task.size, task.process_limit, machine) if task.size else 1
+
+
+def estimate_hosts_resources(task: Task, machine: Resources) -> Resources:
+    """Return what the standing hosts of `task` occupy without a job, with their parent."""
+    process_count = count_standing_hosts(task, machine)
+    return Resources(process_count + 1, 0.0, process_count * PROCESS_BYTE_COUNT)
+
+
+def estimate_shared_resources(
+    task: Task, machine: Resources, is_finishing: bool = False
+) -> Resources:
+    """Like `estimate_resources`, but without the standing hosts of `task`."""
+    demand = estimate_resources(task, machine, is_finishing)
+    if not task.hosts_key or is_finishing:
+        return demand
+    hosts = estimate_hosts_resources(task, machine)
+    return Resources(
+        JOB_SERVICE_PROCESS_COUNT,
+        min(demand.core_count, SHARED_JOB_CORE_COUNT),
+        demand.memory_byte_count - hosts.memory_byte_count,
+    )
 
 
 def estimate_job_resources(size: JobSize, process_count: int, machine: Resources) -> Resources:

@@ -45,6 +45,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     pending_count: int = 0  # The jobs that have yet to start, this one included.
     has_current_verdicts: bool = False  # For a report: every job's saved verdict was just checked.
     size: JobSize | None = None
+    hosts_key: str = ""  # Jobs with one key share standing hosts. Without one, a job forks its own.
 
 
 class TaskResult(msgspec.Struct, frozen=True, kw_only=True):

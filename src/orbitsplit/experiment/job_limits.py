@@ -57,4 +57,6 @@ def fit_job(world: World, task: Task, machine: Resources) -> int:
         byte_count,
         f"the job's first {version_count:,} versions",
     )
+    if task.hosts_key:
+        return limit_process_count(task.process_limit)  # which is the number of standing hosts
     return fit_process_count(size, task.process_limit, machine)

@@ -1,11 +1,14 @@
 """Takes jobs through execution, retries, verification and the report, on any `Executor`."""
 
 import contextlib
+import hashlib
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
+
+import msgspec
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.executor import Executor, JobSize, Task, TaskKind, TaskResult
@@ -26,13 +29,15 @@ from orbitsplit.experiment.output_directory import (
 )
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records.run import Run
-from orbitsplit.scenario import Scenario
+from orbitsplit.scenario import Scenario, list_factories
 
 if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
 
 POLL_INTERVAL_S = 0.1
 MAX_ATTEMPT_COUNT = 5
+MAX_SHARED_ATTEMPT_COUNT = 2
+MIN_STANDING_HOST_COUNT = 16
 COMPLETE_STATUSES = ("finished", "target_not_reached")
 
 
@@ -124,9 +129,10 @@ class Scheduler:
 
     def run_jobs(self) -> None:
         """Return when every job has ended. Jobs that are already complete are not run again."""
-        # Jobs of one size follow each other, so that each takes over the previous one's processes.
-        sizes = list(dict.fromkeys(job.size for job in self.jobs))
-        ordered_jobs = sorted(self.jobs, key=lambda job: sizes.index(job.size))
+        groups: dict[str, list[ScheduledJob]] = {}  # Jobs that share hosts follow each other.
+        for job in self.jobs:
+            groups.setdefault(self._get_hosts_key(job), []).append(job)
+        ordered_jobs = [job for group in groups.values() for job in group]
         try:
             while True:
                 self._start_tasks(ordered_jobs)
@@ -165,7 +171,31 @@ class Scheduler:
             has_current_verdicts=kind == "report"
             and all(other.verdict and other.verdict.passed for other in self.jobs),
             size=job.size if is_job else None,
+            hosts_key=self._get_hosts_key(job) if is_job and self.is_sweep else "",
         )
+
+    def _get_hosts_key(self, job: ScheduledJob) -> str:
+        """Return what the jobs on one set of standing hosts have in common, or nothing.
+
+        A job needs processes of its own if it kills some. It also gets them after repeated losses,
+        of which it may be the cause, and if it asks for so few that forking costs nothing.
+        """
+        scenario, size, data = job.scenario, job.size, job.scenario.data
+        if (
+            size is None
+            or size.is_central
+            or len(self.jobs) == 1
+            or job.attempt_count >= MAX_SHARED_ATTEMPT_COUNT
+            or any(fault.kind == "crash" for fault in scenario.faults)
+            or (self.process_limit or MIN_STANDING_HOST_COUNT) < MIN_STANDING_HOST_COUNT
+        ):
+            return ""
+        # The hosts inherit one data set, and the user's code may have state at module level.
+        values = (
+            (size.satellite_count, size.relay_count, size.version_byte_count, size.uses_pytorch),
+            (data.path, data.synthetic, data.standardize, list_factories(scenario)),
+        )
+        return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()
 
     def _read_complete_summary(self, job: ScheduledJob) -> dict[str, Any] | None:
         try:

@@ -1,17 +1,15 @@
 """The body of each kind of task. Importing this module imports the whole simulator."""
 
 import contextlib
-import gc
 import importlib
-from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
 
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
-from orbitsplit.backends.host_pool import HostPool
+from orbitsplit.backends.standing_hosts import run_standing_hosts
 from orbitsplit.data.datasets import load_dataset
-from orbitsplit.errors import InputError, JobError
+from orbitsplit.errors import HostsLostError, InputError, JobError
 from orbitsplit.experiment.capacity import Resources
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.job.coordinator import execute_job
@@ -25,6 +23,7 @@ from orbitsplit.experiment.preview.costs import (
 from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.learning import kernels
 from orbitsplit.scenario import Scenario, load_scenario
+from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import build_world
 
 MAX_REASON_LENGTH = 4000
@@ -41,28 +40,22 @@ def preload_inputs(task: Task) -> None:
             importlib.import_module("orbitsplit.learning.torch_model")
 
 
-def execute_tasks(
-    task: Task, machine: Resources, receive_task: Callable[[], Task]
-) -> Iterator[tuple[TaskResult, bool]]:
-    """Yield each task's result, and whether it left idle hosts. If so, receive another task."""
-    pool = HostPool()
-    while True:
-        result = _execute_task(task, pool, machine)
-        is_idle = result.outcome == "completed" and bool(pool.idle_streams)
-        if is_idle:
-            gc.collect()  # The job's objects form cycles, which hold its memory and descriptors.
-        yield result, is_idle
-        if not is_idle:
-            return
-        task = receive_task()
+def run_hosts(task: Task, host_count: int, directory: Path) -> None:
+    """Run the standing hosts of `task`, and of every other job with its `hosts_key`."""
+    with contextlib.suppress(InputError, JobError):  # On processes of its own, the job reports it.
+        world = build_world(_load_task_scenario(task), Path(task.cache_directory))
+        placement = place_nodes(world, host_count)
+        run_standing_hosts(world, placement, directory)
 
 
-def _execute_task(task: Task, pool: HostPool, machine: Resources) -> TaskResult:
+def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -> TaskResult:
     """Run `task` in this process, and convert an expected exception into a result."""
     try:
-        return _dispatch_task(task, pool, machine)
+        return _dispatch_task(task, machine, hosts_directory)
     except InputError as error:
         return create_failure(task, str(error), "invalid_input")
+    except HostsLostError as error:
+        return create_failure(task, str(error), "lost")
     except (JobError, OSError) as error:
         return create_failure(task, str(error))
 
@@ -72,7 +65,7 @@ def create_failure(task: Task, reason: str, outcome: TaskOutcome = "failed") -> 
     return TaskResult(task=task, outcome=outcome, reason=reason)
 
 
-def _dispatch_task(task: Task, pool: HostPool, machine: Resources) -> TaskResult:
+def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None) -> TaskResult:
     directory = Path(task.directory)
     size = report_path = None
     disk_byte_count = 0
@@ -89,7 +82,7 @@ def _dispatch_task(task: Task, pool: HostPool, machine: Resources) -> TaskResult
             preview = preview_scenario(_load_task_scenario(task), task.process_limit, machine)
             write_json(directory / PLAN_FILE_NAME, preview)
         case "job":
-            _execute_job_task(task, pool, machine)
+            _execute_job_task(task, machine, hosts_directory)
         case "verify":
             save_verdict(directory)
         case "report":
@@ -111,13 +104,13 @@ def _load_task_scenario(task: Task) -> Scenario:
     return load_scenario(Path(task.directory) / SCENARIO_FILE_NAME)
 
 
-def _execute_job_task(task: Task, pool: HostPool, machine: Resources) -> None:
+def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | None) -> None:
     execute_job(
         _load_task_scenario(task),
         Path(task.directory),
         choose_process_limit=lambda world: fit_job(world, task, machine),
         resume=task.resume,
-        pool=pool,
+        hosts_directory=hosts_directory,
         agents=msgspec.msgpack.decode(task.encoded_agents, type=AgentGroup)
         if task.encoded_agents
         else None,

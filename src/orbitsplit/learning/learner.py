@@ -1,5 +1,6 @@
 """The interface between the protocol and the model: buffers in, buffers out."""
 
+import functools
 import math
 from typing import Any
 
@@ -13,9 +14,10 @@ from orbitsplit.learning import kernels
 from orbitsplit.learning.codecs import Float32ActivationCodec, Uint8ActivationCodec
 from orbitsplit.learning.layout import Buffer, FloatArray, format_tensors, parse_tensors
 from orbitsplit.learning.losses import Evaluation, compute_evaluation
-from orbitsplit.learning.merge import Update, build_merger
+from orbitsplit.learning.merge import Merger, Update, build_merger
 from orbitsplit.learning.models import build_split_model
 from orbitsplit.learning.sessions import BackSession, FrontSession, TrainingSetup
+from orbitsplit.learning.stages import SplitModel
 from orbitsplit.learning.step_times import compute_step_times
 from orbitsplit.scenario import Scenario
 
@@ -35,24 +37,11 @@ class Learner:
         self, scenario: Scenario, dataset: Dataset, partition: Partition, relay_count: int
     ) -> None:
         training = scenario.training
-        self._scenario, self._dataset, self.partition = scenario, dataset, partition
-        self._model = model = build_split_model(
-            scenario.model, dataset.train_images, dataset.class_count, scenario.seed
-        )
+        self._scenario, self.dataset, self.partition = scenario, dataset, partition
+        self._relay_count = relay_count
+        model = self._model
         self.initial_version = format_tensors(model.initial_tensors)
         self.buffer_names = model.buffer_names
-        self.merger = build_merger(scenario, self.initial_version, model.buffer_names, relay_count)
-        self.setup = TrainingSetup(
-            training,
-            scenario.strategy.get_logit_adjustment(),
-            scenario.strategy.logit_smoothing,
-            dataset.class_count,
-            model,
-            self.merger,
-            Uint8ActivationCodec() if training.activation_bits == 8 else Float32ActivationCodec(),
-            self._order_images(dataset.train_images),
-            dataset.train_labels.astype(np.min_scalar_type(dataset.class_count)),
-        )
         self.value_count = self.merger.layout.value_count
         self.front_byte_count = 4 * model.front.layout.value_count
         self.activation_byte_count = self.setup.codec.count_bytes(
@@ -64,6 +53,43 @@ class Learner:
         self._back_flops = 3 * sum(model.back_forward_flops)
         self.sensor_step_s, self.relay_step_s = compute_step_times(
             training, self._front_flops, self._back_flops
+        )
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A copy gets its `dataset` from its owner, and builds the rest if it comes to need it.
+
+        A pickle would turn the model's views of one array into separate arrays.
+        """
+        omitted_names = ("dataset", "_model", "merger", "setup")
+        return {name: value for name, value in vars(self).items() if name not in omitted_names}
+
+    @functools.cached_property
+    def _model(self) -> SplitModel:
+        scenario, dataset = self._scenario, self.dataset
+        return build_split_model(
+            scenario.model, dataset.train_images, dataset.class_count, scenario.seed
+        )
+
+    @functools.cached_property
+    def merger(self) -> Merger:
+        return build_merger(
+            self._scenario, self.initial_version, self.buffer_names, self._relay_count
+        )
+
+    @functools.cached_property
+    def setup(self) -> TrainingSetup:
+        training, strategy, dataset = self._scenario.training, self._scenario.strategy, self.dataset
+        is_channels_last = self._model.has_channels_last_input
+        return TrainingSetup(
+            training,
+            strategy.get_logit_adjustment(),
+            strategy.logit_smoothing,
+            dataset.class_count,
+            self._model,
+            self.merger,
+            Uint8ActivationCodec() if training.activation_bits == 8 else Float32ActivationCodec(),
+            dataset.channels_last_train_images if is_channels_last else dataset.train_images,
+            dataset.train_labels.astype(np.min_scalar_type(dataset.class_count)),
         )
 
     def describe_model(self) -> dict[str, Any]:
@@ -78,9 +104,9 @@ class Learner:
         ]
         uses_kernels = not {"torch", "relu"}.issuperset(stage_names[0] + stage_names[1])
         return {
-            "input_shape": list(self._dataset.input_shape),
+            "input_shape": list(self.dataset.input_shape),
             "activation_shape": list(model.activation_shape),
-            "class_count": self._dataset.class_count,
+            "class_count": self.dataset.class_count,
             "child_count": model.child_count,
             "cut": self._scenario.model.cut,
             "value_count": self.value_count,
@@ -114,7 +140,7 @@ class Learner:
     @np.errstate(all="ignore")
     def evaluate(self, version_file: Buffer) -> Evaluation:
         """Return the metrics of a version on the whole test set."""
-        front, back, images = self._model.front, self._model.back, self._dataset.test_images
+        front, back, images = self._model.front, self._model.back, self.dataset.test_images
         tensors = {
             name: value.astype(np.float32) for name, value in parse_tensors(version_file).items()
         }
@@ -122,7 +148,7 @@ class Learner:
         for start in range(0, len(images), EVALUATION_BATCH_SIZE):
             inputs = self._order_images(images[start : start + EVALUATION_BATCH_SIZE])
             logits.append(back.evaluate(front.evaluate(inputs, tensors), tensors))
-        return compute_evaluation(np.concatenate(logits), self._dataset.test_labels)
+        return compute_evaluation(np.concatenate(logits), self.dataset.test_labels)
 
     def check_training(self) -> None:
         """Take one step, so that forked processes share what it initialises lazily.

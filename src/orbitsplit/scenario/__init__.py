@@ -1,6 +1,6 @@
 """Scenarios and sweeps: schema, loading, overrides and validation."""
 
-from orbitsplit.scenario.files import has_factory, list_factories, list_input_files, load_factory
+from orbitsplit.scenario.files import list_factories, list_input_files, load_factory
 from orbitsplit.scenario.imports import list_source_files
 from orbitsplit.scenario.loading import apply_overrides, format_scenario, load_scenario
 from orbitsplit.scenario.overrides import Overrides
@@ -15,7 +15,6 @@ __all__ = [
     "SweepJob",
     "apply_overrides",
     "format_scenario",
-    "has_factory",
     "is_sweep_file",
     "list_factories",
     "list_input_files",

@@ -76,11 +76,6 @@ def list_factories(scenario: Scenario) -> dict[str, str]:
     }
 
 
-def has_factory(scenario: Scenario) -> bool:
-    """Return whether `scenario` runs any code of the user's."""
-    return bool(list_factories(scenario))
-
-
 def load_factory(spec: str) -> Callable[..., Any]:
     """Import `"module:function"` or `"file.py:function"`. This executes the user's code."""
     if not _is_factory(spec):

@@ -19,13 +19,16 @@ from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
 from orbitsplit.backends.cluster.remote_host import run_remote_host
 from orbitsplit.backends.cluster.tls import create_context
-from orbitsplit.backends.exchanges import create_arena
+from orbitsplit.backends.exchanges import measure_region
 from orbitsplit.backends.forking import ChildTable
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.backends.shared_buffers import Arena
+from orbitsplit.backends.transport import RequestStream
+from orbitsplit.backends.watchdog import Watchdog
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.placement import create_placement
 from orbitsplit.simulation.world import build_world
+from orbitsplit.system_limits import count_cores
 
 ROOT_TIMEOUT_S = 600.0
 INHERITED_NAME = "inherited"
@@ -49,12 +52,13 @@ class Agent:
         self._world = build_world(load_scenario(Path(settings.scenario_path)), directory / "cache")
         self._world.prepare_until(0)
         self._children = ChildTable()
+        self._watchdog = Watchdog(os.getpid())
         self._arena: Arena | None = None
         if credentials.tls:
             create_context(credentials.tls, False)  # the hosts inherit it
         gc.freeze()
 
-    def serve_requests(self, root: wire.RequestStream) -> None:
+    def serve_requests(self, root: RequestStream) -> None:
         while True:
             request = root.receive(frames.AgentRequest)
             if isinstance(request, frames.PrepareWorld):
@@ -74,14 +78,14 @@ class Agent:
         directory = self._directory
         match request:
             case frames.DescribeMachine():
-                core_count = len(os.sched_getaffinity(0))
+                core_count = max(int(count_cores()), 1)
                 return frames.MachineDescription(directory.name, read_cpu_name(), core_count)
             case frames.StartHosts():
                 return self._start_hosts(request)
             case frames.KillHosts():
                 self._children.kill_children(request.hosts)
-            case frames.ListStopped():
-                return self._children.list_stopped()
+            case frames.Probe():
+                self._watchdog.kill_hung_processes(self._world.scenario.runtime.hang_timeout_s)
             case frames.ReadDisks():
                 return self._read_disks(request.is_inherited)
             case frames.ReplaceDisks():
@@ -96,7 +100,9 @@ class Agent:
 
     def _start_hosts(self, request: frames.StartHosts) -> list[tuple[frames.Endpoint, int]]:
         placement = create_placement(self._world, request.node_hosts, request.group_hosts)
-        self._arena = self._arena or create_arena(self._world, placement)
+        self._arena = self._arena or Arena(
+            placement.host_count, measure_region(self._world, placement)
+        )
         run_host = partial(
             run_remote_host,
             self._world,
@@ -110,7 +116,7 @@ class Agent:
         endpoints = []
         for stream in self._children.start_children(request.hosts, run_host):
             with stream:
-                endpoints.append(wire.RequestStream(stream).receive(tuple[frames.Endpoint, int]))
+                endpoints.append(RequestStream(stream).receive(tuple[frames.Endpoint, int]))
         return endpoints
 
     def _read_disks(self, is_inherited: bool) -> list[tuple[str, Archive]]:

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from orbitsplit.backends.cluster import frames, wire
+from orbitsplit.backends.transport import RequestStream
 from orbitsplit.errors import JobError
 
 TRANSFER_TIMEOUT_S = 300.0  # for building a world, forking, or moving disks
@@ -30,7 +31,7 @@ class AgentPool:
         self._group = group
         self._hang_timeout_s = hang_timeout_s
         self._handle_loss = handle_loss
-        self._streams: dict[int, wire.RequestStream] = {}
+        self._streams: dict[int, RequestStream] = {}
         self._probe_times_s: dict[int, float] = {}  # of the unanswered probes
         self._probed_s = 0.0
         self._last_error = ""
@@ -70,7 +71,7 @@ class AgentPool:
                     if not readable.poll(0) and not is_late:
                         continue
                     self._finish_probe(machine)
-                agent.send(frames.ListStopped())
+                agent.send(frames.Probe())
                 self._probe_times_s[machine] = now_s
             except OSError as error:
                 self.drop_machine(machine, error)
@@ -126,4 +127,4 @@ class AgentPool:
                 sent_s + self._hang_timeout_s - time.monotonic(),
             )
             agent.stream.settimeout(max(remaining_s, MIN_REPLY_TIMEOUT_S))
-            agent.receive(list[int])
+            agent.receive(None)

@@ -32,8 +32,8 @@ class KillHosts(Frame):
     hosts: list[int]
 
 
-class ListStopped(Frame):
-    pass
+class Probe(Frame):
+    """Tests that the machine answers, and lets its watchdog run."""
 
 
 class PrepareWorld(Frame):
@@ -59,7 +59,7 @@ class RemoveFiles(Frame):
 
 
 AgentRequest = (
-    DescribeMachine | StartHosts | KillHosts | ListStopped | PrepareWorld | ReadDisks
+    DescribeMachine | StartHosts | KillHosts | Probe | PrepareWorld | ReadDisks
     | ReplaceDisks | RemoveFiles
 )  # fmt: skip
 

@@ -14,6 +14,7 @@ from orbitsplit.backends.cluster.agent_pool import MAX_THREAD_COUNT, AgentGroup,
 from orbitsplit.backends.cluster.disks import ClusterDisks
 from orbitsplit.backends.cluster.machine_placement import MachinePlacement, place_on_machines
 from orbitsplit.backends.descriptions import describe_process
+from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.backends.transport import Connection, Poller
@@ -35,6 +36,7 @@ class ClusterSpawner:
         self._credentials = group.credentials
         self._timeout_s = world.scenario.runtime.hang_timeout_s
         self.poller = Poller()
+        self.start_request = StartJob()
         self._logs = LogFiles(run_directory, OPEN_LOG_COUNT)
         self._endpoints: dict[int, frames.Endpoint] = {}
         self._connections: dict[int, tuple[socket.socket, Connection]] = {}  # control and logs
@@ -71,11 +73,6 @@ class ClusterSpawner:
         for host in running:
             self._fence_host(host)
             del self._endpoints[host], self._connections[host]
-
-    def list_stopped_hosts(self) -> list[int]:
-        replies = self._agents.call_all(frames.ListStopped(), list[int], self._timeout_s)
-        lost = [host for host in self._connections if not self._is_reachable(host)]
-        return lost + [host for hosts in replies.values() for host in hosts]
 
     def take_moved_hosts(self) -> set[int]:
         hosts, self._moved_hosts = self._moved_hosts, set()

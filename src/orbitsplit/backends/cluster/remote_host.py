@@ -2,16 +2,16 @@
 
 import os
 import socket
-from functools import partial
 from pathlib import Path
 
+from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.frames import Endpoint
 from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
 from orbitsplit.backends.cluster.tcp_peers import TcpPeers
-from orbitsplit.backends.host_process import HostProcess
+from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
 from orbitsplit.backends.shared_buffers import Arena, Region
-from orbitsplit.backends.transport import Poller
+from orbitsplit.backends.transport import Poller, RequestStream
 from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.world import World
@@ -32,16 +32,20 @@ def run_remote_host(
     listener, ticket = wire.create_listener(address), os.urandom(wire.TOKEN_BYTES)
     with wire.create_listener(address) as root_listener, agent:
         endpoint = Endpoint(address, listener.getsockname()[1], ticket, os.getpid(), directory.name)
-        wire.RequestStream(agent).send((endpoint, root_listener.getsockname()[1]))
+        RequestStream(agent).send((endpoint, root_listener.getsockname()[1]))
         control, logs = (wire.accept_root(root_listener, credentials).stream for _ in range(2))
     poller = Poller()
     root = RootLink(logs, poller, lambda: os._exit(0))
-    HostProcess(control, poller).run(
-        world,
-        placement,
+    descriptor_count = count_free_descriptors(placement.host_count) // 2
+    storage = RemoteFiles(world, directory, index, root, descriptor_count)
+    process = HostProcess(
+        poller,
         index,
-        partial(TcpPeers, listener, endpoint, credentials.tls, root),
-        partial(RemoteFiles, world, directory, index, root),
-        command_log,
+        lambda handle_frame: TcpPeers(
+            listener, endpoint, credentials.tls, root, poller, handle_frame, descriptor_count
+        ),
+        lambda _: (Assignment(world, placement, directory), storage, command_log),
         Region(arena, index),
     )
+    process.add_coordinator(control)
+    process.serve_jobs(is_standing=False)

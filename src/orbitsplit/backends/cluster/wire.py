@@ -3,57 +3,19 @@
 import hmac
 import os
 import socket
-import struct
-from typing import Any
 
 import msgspec
 
 from orbitsplit.backends.cluster.tls import TlsSettings, wrap_stream
-from orbitsplit.backends.transport import MAX_FRAME_BYTES
+from orbitsplit.backends.transport import RequestStream, receive_exactly
 
 TOKEN_BYTES = 32
 HANDSHAKE_TIMEOUT_S = 5.0
-_LENGTH = struct.Struct("<Q")
 
 
 class Credentials(msgspec.Struct, frozen=True):
     secret: bytes
     tls: TlsSettings | None = None
-
-
-class RequestStream:
-    """One message at a time, in the framing of `Connection`. Every failure is an OSError."""
-
-    def __init__(self, stream: socket.socket) -> None:
-        self.stream = stream
-
-    def send(self, message: object) -> None:
-        encoded = msgspec.msgpack.encode(message)
-        self.stream.sendall(_LENGTH.pack(len(encoded)) + _LENGTH.pack(0) + encoded)
-
-    def receive(self, message_type: Any) -> Any:
-        (length,) = _LENGTH.unpack_from(receive_exactly(self.stream, 2 * _LENGTH.size))
-        if length > MAX_FRAME_BYTES:
-            raise ConnectionError(f"a frame of {length} bytes exceeds {MAX_FRAME_BYTES}")
-        try:
-            return msgspec.msgpack.decode(receive_exactly(self.stream, length), type=message_type)
-        except msgspec.DecodeError as error:
-            raise ConnectionError(f"malformed frame: {error}") from error
-
-    def call(self, request: object, reply_type: Any) -> Any:
-        self.send(request)
-        return self.receive(reply_type)
-
-
-def receive_exactly(stream: socket.socket, byte_count: int) -> bytearray:
-    data = bytearray(byte_count)
-    view = memoryview(data)
-    while view:
-        count = stream.recv_into(view)
-        if not count:
-            raise ConnectionError("the connection was closed")
-        view = view[count:]
-    return data
 
 
 def configure_stream(stream: socket.socket) -> socket.socket:

@@ -1,5 +1,6 @@
 """Runs one job in the calling process, which becomes its coordinator."""
 
+import os
 import shutil
 import time
 from collections.abc import Callable, Iterator
@@ -8,15 +9,16 @@ from typing import Any
 
 import msgspec
 
+from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.cluster.machines import ClusterSpawner
 from orbitsplit.backends.host_files import RunFiles
-from orbitsplit.backends.host_pool import HostPool, is_poolable
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
 from orbitsplit.backends.process_backend import ProcessBackend
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.backends.spawner import ForkSpawner
+from orbitsplit.backends.standing_hosts import StandingSpawner
 from orbitsplit.backends.storage import check_path_length
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.job.central import train_centrally
@@ -47,17 +49,19 @@ def execute_job(
     choose_process_limit: Callable[[World], int],
     resume: bool,
     cache_directory: Path | None,
-    pool: HostPool,
+    hosts_directory: Path | None = None,
     agents: AgentGroup | None = None,
 ) -> dict[str, Any]:
     """Run the job to its end and return its summary. The caller must have no other threads.
 
-    The job may take idle hosts from `pool`, and may leave its own there.
+    With `hosts_directory`, it runs on the standing hosts whose sockets are there.
     """
-    started = (time.monotonic(), pool.children.measure_cpu_time())
+    started = (time.monotonic(), sum(os.times()[:4]))
     world = build_world(scenario, cache_directory)
     process_limit = choose_process_limit(world)
-    return Job(world, run_directory.absolute(), pool, started, resume).run(process_limit, agents)
+    return Job(world, run_directory.absolute(), hosts_directory, started, resume).run(
+        process_limit, agents
+    )
 
 
 class Job:
@@ -65,14 +69,15 @@ class Job:
         self,
         world: World,
         run_directory: Path,
-        pool: HostPool,
+        hosts_directory: Path | None,
         started: tuple[float, float],
         resume: bool,
     ) -> None:
         """`started` holds the wall time and the CPU time at which the job began."""
         self._world = world
         self._directory = run_directory
-        self._pool = pool
+        self._hosts_directory = hosts_directory
+        self._hosts_cpu_s = 0.0  # of processes that are not children of this one
         self._started_s, self._started_cpu_s = started
         self._status_s = 0.0
         self._state = "starting"
@@ -97,7 +102,6 @@ class Job:
         world, failure, end_us = self._world, None, 0
         try:
             if world.scenario.training.scheme == "central":
-                self._pool.kill_hosts()
                 end_us = train_centrally(world, self._results, self.record_event)
             else:
                 self._run_simulation(process_limit, agents)
@@ -122,7 +126,7 @@ class Job:
         shutil.rmtree(self._directory / "snapshots", ignore_errors=True)
         summary = summarize_job(world, self._results, self._events, failure, end_us) | {
             "wall_time_s": round(time.monotonic() - self._started_s, 3),
-            "cpu_time_s": round(self._pool.children.measure_cpu_time() - self._started_cpu_s, 3),
+            "cpu_time_s": round(sum(os.times()[:4]) + self._hosts_cpu_s - self._started_cpu_s, 3),
             "process_count": self._process_count,
         }
         if self._cluster:
@@ -196,22 +200,26 @@ class Job:
             self._cluster = ClusterSpawner(world, process_limit, self._directory, agents)
         placement = self._cluster.placement if self._cluster else place_nodes(world, process_limit)
         self._process_count = placement.host_count
-        self._pool.prepare_job(world, 0 if agents else placement.host_count)
         if self._cluster:
-            self._backend = ProcessBackend(world, placement, self._cluster, self.show_progress)
+            self._backend = ProcessBackend(placement, self._cluster, self.show_progress)
         elif placement.host_count == 1:
             self._backend = InProcessBackend(
                 world, RunFiles(world, self._directory, count_free_descriptors(1))
             )
         else:
-            spawner = ForkSpawner(self._pool, world, placement, self._directory)
-            self._backend = ProcessBackend(world, placement, spawner, self.show_progress)
+            assignment = Assignment(world, placement, self._directory)
+            spawner = (
+                StandingSpawner(self._hosts_directory, assignment)
+                if self._hosts_directory
+                else ForkSpawner(assignment)
+            )
+            self._backend = ProcessBackend(placement, spawner, self.show_progress)
         self._simulation = Simulation(world, self._backend, self)
         self._simulation.start(self._start_us, list(self._events))
         self._state = "running"
         self._simulation.run()
-        if isinstance(self._backend, ProcessBackend) and not agents and is_poolable(world):
-            self._pool.idle_streams = self._backend.release_hosts()
+        if isinstance(self._backend, ProcessBackend) and self._hosts_directory:
+            self._hosts_cpu_s = sum(self._backend.cpu_times_s.values())
 
     def _write_status(self) -> None:
         self._status_s = time.monotonic()
@@ -219,7 +227,6 @@ class Job:
             "state": self._state,
             "wall_time_s": round(self._status_s - self._started_s, 3),
             **describe_status(self._world.names, self._results, self._simulation, self._backend),
-            "idle_process_count": len(self._pool.idle_streams),
         }
         write_atomically(self._directory / "status.json", msgspec.json.encode(status))
 

@@ -1,13 +1,12 @@
 """Evaluates versions in a process of its own, beside training."""
 
 import socket
-import time
 from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 
-from orbitsplit.backends.forking import fork_children, is_stopped, kill_child
+from orbitsplit.backends.forking import fork_child, kill_child
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.errors import JobError
 from orbitsplit.learning.learner import Evaluation
@@ -45,20 +44,16 @@ class Evaluator:
 
     def wait_for_version(self, number: int, handle_idle: Callable[[], None]) -> None:
         """Block until every submitted version up to `number` has been evaluated."""
-        started_s = time.monotonic()
         while self._pending and self._pending[0] <= number:
             self._poller.dispatch_events(POLL_INTERVAL_S)
             handle_idle()
-            is_late = time.monotonic() - started_s > self._world.scenario.runtime.hang_timeout_s
-            if is_late and is_stopped(self.pid):
-                self._replace_process()
 
     def close(self) -> None:
         self._connection.close()
         kill_child(self.pid)
 
     def _start_process(self) -> None:
-        [(self.pid, stream)] = fork_children([0], self._serve_requests)
+        self.pid, stream = fork_child(self._serve_requests)
         self._connection = Connection(
             stream, self._poller, self._receive_result, self._replace_process
         )
@@ -79,7 +74,7 @@ class Evaluator:
         self._attempt_count = 0
         self._handle_result(number, result)
 
-    def _serve_requests(self, index: int, stream: socket.socket) -> None:
+    def _serve_requests(self, stream: socket.socket) -> None:
         def evaluate_version(header: memoryview, payload: memoryview) -> None:
             path = (
                 self._versions_directory

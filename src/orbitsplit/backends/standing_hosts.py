@@ -1,0 +1,135 @@
+"""Host processes that stand for a whole sweep, and serve their nodes in many jobs at once.
+
+That saves each job its forks, page faults and exits, and lets enough jobs run within the process
+limit to fill the cores (journal/standing-hosts.md). Every job has its own nodes, disks and logs.
+A standing host is never replaced: if one dies, all are killed, and their jobs start again.
+"""
+
+import contextlib
+import gc
+import os
+import socket
+import struct
+import time
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from orbitsplit.backends.assignment import Assignment, read_assignment, write_assignment
+from orbitsplit.backends.descriptions import describe_process
+from orbitsplit.backends.exchanges import measure_region
+from orbitsplit.backends.forking import fork_children
+from orbitsplit.backends.frames import StartJob
+from orbitsplit.backends.host_files import RunFiles
+from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
+from orbitsplit.backends.peers import UnixPeers, create_unix_listener
+from orbitsplit.backends.shared_buffers import Arena, Region
+from orbitsplit.backends.socket_directory import open_short_path
+from orbitsplit.backends.transport import Poller
+from orbitsplit.errors import HostsLostError
+from orbitsplit.learning.memory import occupy_free_heap
+from orbitsplit.simulation.control import CommandLog
+from orbitsplit.simulation.placement import Placement
+from orbitsplit.simulation.storage import Storage
+from orbitsplit.simulation.world import World
+from orbitsplit.system_limits import MAX_JOB_COUNT
+
+CONNECT_INTERVAL_S = 0.01
+_CREDENTIALS = struct.Struct("iII")  # of SO_PEERCRED: pid, uid and gid
+
+
+def run_standing_hosts(world: World, placement: Placement, directory: Path) -> None:
+    """Start the hosts of jobs like `world`, with sockets in `directory`. Return when one exits."""
+    arena = Arena(placement.host_count, MAX_JOB_COUNT * measure_region(world, placement))
+    serve_jobs = partial(_serve_jobs, world, placement.host_count, directory, arena)
+    with occupy_free_heap():
+        for _, stream in fork_children(range(placement.host_count), serve_jobs):
+            stream.close()
+    os.wait()
+
+
+def _serve_jobs(
+    inherited: World,
+    host_count: int,
+    directory: Path,
+    arena: Arena,
+    index: int,
+    stream: socket.socket,
+) -> None:
+    descriptor_count = count_free_descriptors(host_count) // 2
+
+    def create_job(start: StartJob) -> tuple[Assignment, Storage, CommandLog]:
+        gc.collect()  # The objects of ended jobs form cycles, which hold memory and descriptors.
+        assignment = read_assignment(directory / start.assignment_path, inherited.dataset)
+        storage = RunFiles(
+            assignment.world, assignment.run_directory, descriptor_count // MAX_JOB_COUNT
+        )
+        return assignment, storage, []
+
+    stream.close()
+    poller = Poller()
+    with open_short_path(directory) as short_directory:
+        create_peers = partial(UnixPeers, short_directory, index, poller, descriptor_count)
+        process = HostProcess(poller, index, create_peers, create_job, Region(arena, index))
+        listener = create_unix_listener(short_directory / f"jobs-{index}")
+        poller.add_descriptor(
+            listener.fileno(), lambda _: process.add_coordinator(listener.accept()[0])
+        )
+        process.serve_jobs(is_standing=True)
+
+
+class StandingSpawner:
+    """Connects one job to the standing hosts whose sockets are in `directory`."""
+
+    def __init__(self, directory: Path, assignment: Assignment) -> None:
+        self._directory = directory
+        self._assignment = assignment
+        job_id = int.from_bytes(os.urandom(7))
+        self.start_request = StartJob(job_id, f"assignment-{job_id}")
+        write_assignment(directory / self.start_request.assignment_path, assignment)
+        self.poller = Poller()
+        self._streams: list[socket.socket] = []
+        self._descriptions: list[dict[str, Any]] = []
+
+    def start_hosts(self, hosts: list[int], command_log: CommandLog) -> Iterator[socket.socket]:
+        world, placement, _ = self._assignment
+        with open_short_path(self._directory) as directory:
+            for host in hosts:
+                self._streams.append(stream := _connect_host(directory / f"jobs-{host}"))
+                credentials = stream.getsockopt(
+                    socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size
+                )
+                pid = _CREDENTIALS.unpack(credentials)[0]
+                self._descriptions.append(describe_process(world, placement, host, pid))
+                yield stream
+
+    def kill_hosts(self, hosts: list[int]) -> None:
+        raise HostsLostError(f"standing host {hosts[0]} has exited, or has lost a disk")
+
+    def take_moved_hosts(self) -> set[int]:
+        return set()
+
+    def describe_processes(self) -> list[dict[str, Any]]:
+        return self._descriptions
+
+    def close(self) -> None:
+        """Return once no host can write to the run directory any more."""
+        for stream in self._streams:
+            with contextlib.suppress(OSError):  # The host has already closed it.
+                stream.shutdown(socket.SHUT_WR)
+        for stream in self._streams:
+            with contextlib.suppress(OSError):
+                stream.setblocking(True)
+                while stream.recv(65536):
+                    pass
+        self.poller.close()
+        (self._directory / self.start_request.assignment_path).unlink(missing_ok=True)
+
+
+def _connect_host(path: Path) -> socket.socket:
+    """Wait until the host listens. If it never will, the fork server kills this process."""
+    stream = socket.socket(socket.AF_UNIX)
+    while stream.connect_ex(str(path)):
+        time.sleep(CONNECT_INTERVAL_S)
+    return stream

@@ -1,0 +1,184 @@
+"""Jobs that share one set of host processes."""
+
+import contextlib
+import signal
+from pathlib import Path
+
+import psutil
+import pytest
+from sgp4.exporter import export_tle
+from sgp4.io import fix_checksum
+
+import orbitsplit
+from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.local_executor import LocalExecutor
+from orbitsplit.experiment.output_directory import initialize_run_directory
+from orbitsplit.orbits.constellation import build_orbits
+from orbitsplit.records.run import Run
+from orbitsplit.simulation.world import build_world
+from orbitsplit.units import SECOND_US
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+TINY_SCENARIO_PATH = REPOSITORY_DIRECTORY / "tests" / "scenarios" / "tiny.toml"
+HOST_COUNT = 52
+FAILING_POLICY = """
+class Policy:
+    def get_priority(self, option):
+        raise ValueError("no priority")
+"""
+
+
+class JobRunner:
+    def __init__(self, executor, directory):
+        self.executor, self._directory, self._job_count = executor, directory, 0
+
+    def run_jobs(self, *variants, **options):
+        """Run the jobs at once, and return their summaries."""
+        tasks = [self.start_job(overrides, **options) for overrides in variants]
+        results = self.wait_for_results(tasks)
+        assert [result.outcome for result in results] == ["completed"] * len(tasks), results
+        return [Run(Path(task.directory)).summary for task in tasks]
+
+    def start_job(self, overrides, hosts_key="shared", hang_timeout_s=60):
+        self._job_count += 1
+        directory = self._directory / str(self._job_count)
+        directory.mkdir()
+        initialize_run_directory(directory, load_scenario(overrides), {})
+        task = Task(
+            kind="job",
+            directory=str(directory),
+            cache_directory=str(self._directory / "cache"),
+            hang_timeout_s=hang_timeout_s,
+            size=JobSize(40, 6, 4000, HOST_COUNT),
+            hosts_key=hosts_key,
+        )
+        self.executor.start_task(task)
+        return task
+
+    def wait_for_results(self, tasks):
+        results = {}
+        while len(results) < len(tasks):
+            results |= {result.task: result for result in self.executor.wait_for_results(0.1)}
+        return [results[task] for task in tasks]
+
+    def wait_for_hosts(self, task):
+        """Return the processes of a running job, once it has committed a version."""
+        while not (status := Run(Path(task.directory)).status or {}).get("version"):
+            assert not self.executor.wait_for_results(0.05)
+        hosts = [psutil.Process(entry["pid"]) for entry in status["processes"]]
+        return psutil.Process(status["coordinator_pid"]), hosts
+
+    def list_hosts(self):
+        parents = psutil.Process(self.executor._server.pid).children()
+        return {host for parent in parents for host in parent.children()}
+
+
+@pytest.fixture
+def runner(tmp_path):
+    with contextlib.closing(LocalExecutor()) as executor:
+        yield JobRunner(executor, tmp_path)
+
+
+def load_scenario(overrides):
+    return orbitsplit.load_scenario(TINY_SCENARIO_PATH, overrides)
+
+
+def run_separate_job(overrides, directory):
+    run = orbitsplit.run_job(load_scenario(overrides), directory, process_limit=1, report=False)
+    return run.summary["final_digest"]
+
+
+def is_alive(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def test_jobs_on_shared_hosts_give_the_digests_of_separate_ones(runner, tmp_path):
+    variants = (
+        [],
+        ["seed=2", "mobility.mobile_fraction=0.5", "mobility.mean_dwell_s=200"],
+        ["model.cut=2", "constellation.plane_count=4", "training.learning_rate=0.01"],
+        ["seed=3", 'faults=[{kind="pause", targets=["relay-1"], at_s=10, duration_s=200}]'],
+        ["links.always_connected=true", "training.activation_bits=8", "training.batch_size=64"],
+    )
+    summaries = runner.run_jobs(*variants)
+    assert len(runner.list_hosts()) == HOST_COUNT
+    for index, (overrides, summary) in enumerate(zip(variants, summaries, strict=True)):
+        assert summary["final_digest"] == run_separate_job(overrides, tmp_path / f"alone-{index}")
+        assert (summary["process_count"], summary["unplanned_faults"]) == (HOST_COUNT, [])
+        assert orbitsplit.verify_run(tmp_path / str(index + 1)).passed
+
+
+def test_hosts_keep_no_descriptor_of_an_earlier_job(runner):
+    descriptor_counts = []
+    for _ in range(6):
+        runner.run_jobs(["stop.max_versions=1"])
+        descriptor_counts.append(sum(host.num_fds() for host in runner.list_hosts()))
+    assert max(descriptor_counts[3:]) <= max(descriptor_counts[:3])
+
+
+def test_exception_in_one_job_does_not_disturb_another(runner, tmp_path):
+    (tmp_path / "policy.py").write_text(FAILING_POLICY)
+    failed, finished = runner.run_jobs([f"admission.factory='{tmp_path}/policy.py:Policy'"], [])
+    assert "no priority" in failed["reason"]
+    assert finished["final_digest"] == run_separate_job([], tmp_path / "alone")
+
+
+def test_idle_hosts_exit_before_other_ones_start(runner):
+    runner.run_jobs([])
+    hosts = runner.list_hosts()
+    runner.executor.wait_for_results(0)
+    runner.run_jobs([], hosts_key="other")
+    assert len(hosts) == HOST_COUNT
+    assert not any(map(is_alive, hosts))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("victim", ["host", "parent", "coordinator", "server"])
+def test_signal_loses_the_jobs_and_leaves_no_process(runner, tmp_path, victim, signal_number):
+    tasks = [runner.start_job(["stop.max_versions=5000"], hang_timeout_s=2) for _ in range(2)]
+    coordinator, hosts = runner.wait_for_hosts(tasks[0])
+    victims = {
+        "host": hosts[0],
+        "parent": hosts[0].parent(),
+        "coordinator": coordinator,
+        "server": coordinator.parent(),
+    }
+    victims[victim].send_signal(signal_number)
+    assert [result.outcome for result in runner.wait_for_results(tasks)] == ["lost", "lost"]
+    assert not any(map(is_alive, [coordinator, *hosts]))
+    assert runner.run_jobs([])[0]["final_digest"] == run_separate_job([], tmp_path / "alone")
+
+
+def test_every_kind_of_input_file_reaches_standing_hosts(runner, tmp_path):
+    scenario = load_scenario([])
+    build_world(scenario).plan.export_contacts(tmp_path / "plan.csv", "csv", 4 * 3600 * SECOND_US)
+    elements = build_orbits(scenario.constellation).elements
+    lines = [
+        fix_checksum(f"{line[:2]}{number:05d}{line[7:]}")
+        for number, element in enumerate(elements, 1)
+        for line in export_tle(element.create_propagator())
+    ]
+    (tmp_path / "orbits.tle").write_text("\n".join(lines))
+    (tmp_path / "trace.csv").write_text("time_s,sensor,relay\n20,0,1\n500,9,0\n")
+    (tmp_path / "path.csv").write_text(
+        "time_s,relay,latitude_deg,longitude_deg\n0,0,35,20\n2000,0,36,22\n"
+    )
+    runner.run_jobs([])
+    variants = (
+        ["constellation.kind=tle", f"constellation.path='{tmp_path}/orbits.tle'"],
+        [
+            "constellation.kind=contact_plan",
+            "constellation.format=csv",
+            f"constellation.path='{tmp_path}/plan.csv'",
+        ],
+        [
+            f"mobility.trace_path='{tmp_path}/trace.csv'",
+            f"fleet.trajectory_path='{tmp_path}/path.csv'",
+        ],
+    )
+    for index, summary in enumerate(runner.run_jobs(*variants)):
+        assert summary["final_digest"] == run_separate_job(
+            variants[index], tmp_path / f"alone-{index}"
+        )
