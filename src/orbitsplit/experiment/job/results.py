@@ -78,11 +78,13 @@ class Results:
         else:
             self._write_files(published)
             self._add_version(info.number, to_seconds(published.time_us))
-        # The decision uses the versions before this one, so it does not depend on timing.
         stop = self._world.scenario.stop
-        if stop.target_macro_recall:
+        if stop.target_macro_recall and info.number:
+            # The clock waits for a version that could meet the target, so no round is trained in vain.
             self.evaluator.wait_for_version(info.number - 1, self._handle_idle)
-            if self.target_version is not None and self.target_version < info.number:
+            if self.evaluations[info.number - 1].macro_recall >= stop.target_macro_recall:
+                self.evaluator.wait_for_version(info.number, self._handle_idle)
+            if self.target_version is not None and self.target_version <= info.number:
                 return "target"
         return "max_versions" if info.number >= stop.max_versions else None
 
