@@ -91,6 +91,15 @@ class DetachedBodies:
             self._spill_file.flush()
         self._retry_batches()
 
+    def find_body(self, key: DetachedBody) -> SatelliteMessage | None:
+        """Return the body of `key` if it has arrived, and its packet has not."""
+        if key not in self._spilled:
+            return self._bodies.get(key)
+        body: SatelliteMessage = _decode_body(
+            os.pread(self._spill_file.fileno(), *self._spilled[key])
+        )
+        return body
+
     def void_bodies(self, until_us: int) -> None:
         """Stop waiting for bodies sent up to `until_us`, when a process died. Their packets are lost."""
         self._void_until_us = max(self._void_until_us, until_us)
@@ -128,12 +137,10 @@ class DetachedBodies:
                 and self._find_destination_host(packet) == self._index
             ):
                 continue
-            if key in self._spilled:
-                self._bodies[key] = _decode_body(
-                    os.pread(self._spill_file.fileno(), *self._spilled.pop(key))
-                )
-            if key in self._bodies:
-                envelope.message = replace(packet, body=self._bodies.pop(key))
+            if body := self.find_body(key):
+                envelope.message = replace(packet, body=body)
+                self._bodies.pop(key, None)
+                self._spilled.pop(key, None)
             elif key.created_us <= self._void_until_us:
                 batch.envelopes.remove(envelope)
             else:

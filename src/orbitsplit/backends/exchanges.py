@@ -14,8 +14,9 @@ from orbitsplit.backends.shared_buffers import Region
 from orbitsplit.backends.transport import Buffer, align_length
 from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout, Slots
 from orbitsplit.protocol.training import effects
-from orbitsplit.protocol.training.steps import StepMessage, count_tensor_bytes
-from orbitsplit.simulation.cell import Deliveries, Replies
+from orbitsplit.protocol.training.sensor import derive_seed
+from orbitsplit.protocol.training.steps import FrontWeights, StepMessage, count_tensor_bytes
+from orbitsplit.simulation.cell import Deliveries, Replies, RoundLog
 from orbitsplit.simulation.drivers import RelayDriver
 from orbitsplit.simulation.host import Host
 from orbitsplit.simulation.placement import Placement
@@ -140,6 +141,32 @@ class Exchanges:
             self._run_relay_compute(driver, compute)
         if driver.cell.exchange:
             self._start_exchange(driver)
+
+    def is_idle(self) -> bool:
+        return not (self._waiting or self._runnable or self._open)
+
+    def recompute_round(self, relay: int, log: RoundLog, own_sensors: set[int]) -> None:
+        """Repeat an open round's arithmetic, and keep the parts of this host's nodes.
+
+        A checkpoint cannot hold a session, since that may hold PyTorch's autograd graph.
+        """
+        workspace, seed = self._create_workspace(log.start), self._world.scenario.seed
+        other_rounds = SensorRounds(self._world.learner)
+        for step in log.steps:
+            if isinstance(step, effects.StepBack):
+                workspace.relay_round.step_back(step.sensors)
+                continue
+            for rounds, is_own in ((self._sensor_rounds, True), (other_rounds, False)):
+                sensors = [index for index in step.attachments if (index in own_sensors) == is_own]
+                if sensors and step.tag.step:
+                    rounds.step_fronts(sensors, workspace.slots, isinstance(step, FrontWeights))
+                elif sensors:
+                    invited_us = step.tag.invited_us
+                    seeds = {index: derive_seed(seed, index, invited_us) for index in sensors}
+                    rounds.start_fronts(seeds, workspace.slots)
+        self._workspaces[relay] = workspace
+        if self._world.names.satellite_count + relay not in self._host.drivers:
+            self._release_workspace(relay)
 
     def _run_relay_compute(self, driver: RelayDriver, compute: effects.Compute) -> None:
         relay = driver.cell.relay

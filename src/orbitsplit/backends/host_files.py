@@ -5,9 +5,16 @@ import shutil
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
-from orbitsplit.backends.storage import DATABASE_NAME, Database, DiskLostError, erase_disk
+from orbitsplit.backends.storage import (
+    DATABASE_NAME,
+    Database,
+    DiskLostError,
+    erase_disk,
+    read_snapshot,
+)
 from orbitsplit.errors import JobError
 from orbitsplit.records.events import Row
+from orbitsplit.records.files import write_atomically
 from orbitsplit.records.log import LogWriter, decode_rows
 from orbitsplit.simulation.world import World
 
@@ -33,9 +40,13 @@ class LogFiles:
             self._writers.pop(next(iter(self._writers))).close()
         return writer
 
-    def read_bytes(self, name: str) -> bytes:
+    def read_file(self, name: str) -> bytes:
         path = self._run_directory / name
         return path.read_bytes() if path.exists() else b""
+
+    def write_file(self, name: str, data: bytes) -> None:
+        if not (path := self._run_directory / name).exists():
+            write_atomically(path, data)
 
     def close(self) -> None:
         while self._writers:
@@ -93,11 +104,34 @@ class RunFiles:
                 erase_disk(directory)
                 shutil.copyfile(snapshot, directory / DATABASE_NAME)
 
+    def read_snapshots(self, node: int) -> dict[int, dict[str, bytes]]:
+        paths = self._get_directory("snapshots", node).glob("*")
+        return {int(path.name): read_snapshot(path) for path in paths}
+
+    def replace_disk(
+        self, node: int, values: Mapping[str, bytes], snapshots: Mapping[int, Mapping[str, bytes]]
+    ) -> None:
+        directory = self._get_directory("snapshots", node)
+        shutil.rmtree(directory, ignore_errors=True)
+        for period, content in (*snapshots.items(), (None, values)):
+            self.close_disk(node, 0, "empty")
+            if content:
+                self._get_database(node).commit(content, needs_sync=period is None)
+            if period is not None:
+                directory.mkdir(parents=True, exist_ok=True)
+                self._get_database(node).copy_to(directory / str(period))
+
+    def read_file(self, name: str) -> bytes:
+        return self._logs.read_file(name)
+
+    def write_file(self, name: str, data: bytes) -> None:
+        self._logs.write_file(name, data)
+
     def append_log(self, name: str, rows: Sequence[Row]) -> None:
         self._logs.get_writer(name).write(rows)
 
     def read_log(self, name: str) -> Iterator[Row]:
-        return decode_rows(self._run_directory / name, self._logs.read_bytes(name))
+        return decode_rows(self._run_directory / name, self.read_file(name))
 
     def close(self) -> None:
         self._connected.clear()

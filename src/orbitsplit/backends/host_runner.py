@@ -1,12 +1,21 @@
 """Runs one job's `Host` in a process: it grants slots, and carries out what the host returns."""
 
+from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.exchanges import Exchanges, PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, Report, create_token
 from orbitsplit.backends.shared_buffers import Region
-from orbitsplit.simulation.control import AnyEnvelope, Command, CommandLog
+from orbitsplit.simulation.control import (
+    AnyEnvelope,
+    Command,
+    CommandLog,
+    RestoreState,
+    SaveBodies,
+    SettleHost,
+)
 from orbitsplit.simulation.drivers import RelayDriver
 from orbitsplit.simulation.host import Host, SlotResult
 from orbitsplit.simulation.placement import Placement
+from orbitsplit.simulation.state_files import format_body_name, write_checked
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
 
@@ -25,9 +34,11 @@ class HostRunner:
         self._node_hosts = placement.node_hosts
         self._index = index
         self._peers = peers
+        self._storage = storage
         self.host = Host(world, placement, index, storage, command_log)
         self.exchanges = Exchanges(world, placement, index, self.host, peers, region)
         self._unsettled: list[RelayDriver] = []
+        self._is_settling = False
         self._slot = SlotResult([], [], [])
         self._unsent: dict[int, list[AnyEnvelope]] = {}
 
@@ -38,6 +49,8 @@ class HostRunner:
 
     def is_ready(self) -> bool:
         """Return whether every cell that the slot waits for is settled."""
+        if self._is_settling:
+            return self.exchanges.is_idle()
         unsettled = self._unsettled
         while unsettled and not self.exchanges.is_cell_busy(unsettled[-1]):
             unsettled.pop()
@@ -46,6 +59,7 @@ class HostRunner:
     def run_slot(self) -> Report:
         """Handle the slot's events. `flush_slot` must follow."""
         self._slot = slot = self.host.run_slot()
+        self._is_settling = False
         unsent = self._unsent
         for envelope in slot.envelopes:
             unsent.setdefault(self._node_hosts[envelope.destination], []).append(envelope)
@@ -72,4 +86,17 @@ class HostRunner:
         for command in commands:
             self.host.apply_commands(time_us, [command])
             self.exchanges.remove_stopped_cells()
-        return Report(self.host.get_wake_us(), [], [])
+            match command:
+                case SettleHost():
+                    self._is_settling = True
+                case SaveBodies():
+                    self._save_bodies(command)
+                case RestoreState():
+                    for entry in self.host.list_open_rounds(command.directory):
+                        self.exchanges.recompute_round(*entry)
+        return Report(time_us if self._is_settling else self.host.get_wake_us(), [], [])
+
+    def _save_bodies(self, command: SaveBodies) -> None:
+        for key in command.keys:
+            if isinstance(self._peers, DetachedBodies) and (body := self._peers.find_body(key)):
+                write_checked(self._storage, format_body_name(command.directory, key), body)

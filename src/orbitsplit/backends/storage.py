@@ -173,6 +173,15 @@ def check_path_length(directory: Path) -> None:
         )
 
 
+def read_snapshot(path: Path) -> dict[str, bytes]:
+    """Return the keys and values of a file that `Database.copy_to` wrote."""
+    if not path.stat().st_size:
+        return {}
+    address = f"{path.absolute().as_uri()}?immutable=1"
+    with contextlib.closing(sqlite3.connect(address, uri=True)) as connection:
+        return dict(connection.execute("SELECT key, value FROM entries"))
+
+
 def erase_disk(directory: Path) -> None:
     shutil.rmtree(directory, ignore_errors=True)
     _create_directory(directory)

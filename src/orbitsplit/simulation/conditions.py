@@ -7,6 +7,7 @@ from orbitsplit.scenario.sections.network import Impairment, Links
 from orbitsplit.simulation.control import (
     Command,
     MoveSensors,
+    RestoreState,
     SetLinkFault,
     SetPaused,
     StartNodes,
@@ -104,6 +105,9 @@ class Conditions:
                     self._world.mobility.force_move(node - self.first_sensor, time_us)
             case StopTraining():
                 self.is_training_stopped = True
+            case RestoreState():
+                for entry in command.commands:
+                    self.apply_command(*entry)
 
     def get_rate_factor(self, source: int, destination: int) -> float:
         """Return the fraction of its planned rate that a link has now."""

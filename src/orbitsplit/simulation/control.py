@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from orbitsplit.protocol.messages import LinkMessage, TrafficKind, Write
+from orbitsplit.protocol.messages import DetachedBody, LinkMessage, TrafficKind, Write
 
 NodeRanges = list[tuple[int, int]]  # half-open ranges of node numbers
 
@@ -72,10 +72,39 @@ class EndJob(Frame):
     """Gives open work its outcome and closes all files."""
 
 
+ConditionCommand = StartNodes | StopNodes | SetPaused | SetLinkFault | MoveSensors | StopTraining
+
+
+class SettleHost(Frame):
+    """The host asks for the current slot again, and ends it once its cells are settled.
+
+    That slot has no events. Like any other, it waits for the envelopes on their way to the host.
+    """
+
+
+class SaveState(Frame):
+    """Writes the host's nodes to the checkpoint in `directory`. Every host must be settled."""
+
+    directory: str
+
+
+class SaveBodies(Frame):
+    """Writes those bodies of `keys` that have arrived at this host ahead of their packets."""
+
+    directory: str
+    keys: list[DetachedBody]
+
+
+class RestoreState(Frame):
+    """Starts the host's nodes from a checkpoint, before which `commands` were applied."""
+
+    directory: str
+    commands: list[tuple[int, ConditionCommand]]
+
+
 Command = (
-    InstallRecord | StartNodes | StopNodes | SetPaused | SetLinkFault | MoveSensors
-    | StopTraining | EndJob
-)  # fmt: skip
+    ConditionCommand | InstallRecord | EndJob | SettleHost | SaveState | SaveBodies | RestoreState
+)
 CommandLog = list[tuple[int, Command]]
 
 

@@ -184,9 +184,7 @@ class RelayDriver(Driver):
         """Run the cell to its next exchange. Return what must be computed before that leaves."""
         self.cell.run_events()
         self.write_logs()
-        effects = self.cell.trainer.effects
-        computes, effects.computes = effects.computes, []
-        return computes
+        return self.cell.take_computes()
 
     def accept_update(self, update: Update | None) -> None:
         """Take the result of `FinishBack`, which is due at `cell.result_us`.

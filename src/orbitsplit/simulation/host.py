@@ -7,6 +7,7 @@ backend then calls `write_effects`, and only afterwards sends. Cells advance bet
 
 import bisect
 import heapq
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from orbitsplit.protocol.context import Effects
@@ -14,13 +15,15 @@ from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.protocol.training.effects import Compute
 from orbitsplit.simulation import control
-from orbitsplit.simulation.cell import Deliveries, Replies
+from orbitsplit.simulation.cell import Deliveries, Replies, RoundLog
 from orbitsplit.simulation.conditions import RUNNING, Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Command, CommandLog, NodeRanges
 from orbitsplit.simulation.drivers import Driver, RelayDriver, SatelliteDriver, format_history_name
 from orbitsplit.simulation.history import close_contributions
 from orbitsplit.simulation.placement import Placement
-from orbitsplit.simulation.sensor_group import SensorGroup
+from orbitsplit.simulation.sensor_group import SensorGroup, format_group_name
+from orbitsplit.simulation.state_codec import list_world_references
+from orbitsplit.simulation.state_files import StateReader, StateWriter
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, round_up
@@ -60,6 +63,7 @@ class Host:
         self._wake_times: dict[int, int] = {}
         self._wake_heap: list[tuple[int, int]] = []  # an entry that differs from the above is stale
         self._due: list[Driver] = []
+        self._saved_digests: set[bytes] = set()  # the blobs of the last checkpoint
 
     def get_wake_us(self) -> int:
         heap = self._wake_heap
@@ -124,6 +128,61 @@ class Host:
         for command in commands:
             self._apply_command(time_us, command)
 
+    def list_open_rounds(self, directory: str) -> Iterator[tuple[int, RoundLog, set[int]]]:
+        """Yield each open round of the restored checkpoint in which a node of this host takes part.
+
+        Each has its relay, its log, and this host's sensors that are still in it.
+        """
+        first_relay, reader = self._world.names.satellite_count, self._create_reader(directory)
+        tags: dict[int, dict[int, int]] = {driver.cell.relay: {} for driver in self._list_relays()}
+        for group in self.groups.values():
+            for sensor, tag in group.list_open_steps():
+                tags.setdefault(tag.relay, {})[sensor] = tag.invited_us
+        for relay, invited_times_us in tags.items():
+            driver = self.drivers.get(first_relay + relay)
+            if driver is None:
+                (driver, _), _ = reader.read_unit(self._world.names.format(first_relay + relay))
+            if isinstance(driver, RelayDriver) and (log := driver.cell.round_log):
+                sensors = {
+                    sensor
+                    for sensor, invited_us in invited_times_us.items()
+                    if invited_us == log.start.invited_us
+                }
+                yield relay, log, sensors
+
+    def _save_state(self, time_us: int, directory: str) -> None:
+        writer = StateWriter(self._storage, directory, self._list_references(), self._saved_digests)
+        for node in self._nodes:
+            driver, disk = self.drivers.get(node), writer.save_disk(self._storage, node)
+            if driver is None:
+                self._storage.close_disk(node, time_us, "intact")
+            state = (driver, self._wake_times.get(node, NEVER_US))
+            writer.write_unit(self._world.names.format(node), state, disk)
+        for index, group in self.groups.items():
+            writer.write_unit(format_group_name(index), group)
+        self._saved_digests = writer.used_digests
+
+    def _restore_state(self, time_us: int, directory: str) -> None:
+        reader, self.now_us = self._create_reader(directory), time_us
+        for node in self._nodes:
+            (driver, wake_us), disk = reader.read_unit(self._world.names.format(node))
+            if disk:
+                reader.restore_disk(self._storage, node, disk)
+            if driver is None:
+                self._storage.close_disk(node, time_us, "intact")
+            else:
+                self.drivers[node] = driver
+                self._schedule_node(node, wake_us)
+        for index in self.groups:
+            self.groups[index], _ = reader.read_unit(format_group_name(index))
+
+    def _create_reader(self, directory: str) -> StateReader:
+        return StateReader(self._storage, directory, self._list_references())
+
+    def _list_references(self) -> dict[str, object]:
+        references = list_world_references(self._world)
+        return references | {"conditions": self.conditions, "storage": self._storage}
+
     def _apply_command(self, time_us: int, command: Command) -> None:
         if isinstance(command, control.MoveSensors):
             self._move_sensors(time_us, command)
@@ -143,6 +202,10 @@ class Host:
                     relay.machine.is_stopped = True
             case control.EndJob():
                 self._end_job(time_us)
+            case control.SaveState():
+                self._save_state(time_us, command.directory)
+            case control.RestoreState():
+                self._restore_state(time_us, command.directory)
         if isinstance(command, control.StopNodes | control.SetPaused | control.SetLinkFault):
             for node, driver in self.drivers.items():
                 driver.have_rates_changed = True

@@ -65,10 +65,10 @@ class JobObserver(Protocol):
 
 class Simulation:
     def __init__(self, world: World, backend: Backend, observer: JobObserver) -> None:
-        self._world = world
+        self.world = world
         self._timing = world.timing
-        self._backend = backend
-        self._observer = observer
+        self.backend = backend
+        self.observer = observer
         self.progress = Progress()
         self.supervisor = Supervisor(world, backend)
         self.faults = FaultSchedule(world, self.progress)
@@ -78,10 +78,6 @@ class Simulation:
         self.stop_reason: str | None = None
         self._stop_us = NEVER_US  # when the relays receive StopTraining
         self._is_stopped = False
-        max_time_s = world.scenario.stop.max_time_s
-        self._max_time_us = (
-            round_up(to_microseconds(max_time_s), self._timing.slot_us) if max_time_s else NEVER_US
-        )
         self._check_us = 0
         self._cold_start_us = NEVER_US
         self._fault_end_us = 0  # stalls are counted from here
@@ -91,7 +87,7 @@ class Simulation:
     def start(self, start_us: int, past_events: list[Row]) -> None:
         """Boot the fleet. `start_us` is above 0 for a resumed job, which has `past_events`."""
         self.now_us = self._fault_end_us = start_us
-        self._reserve_time()
+        self._schedule_check()
         fired = [
             row
             for row in past_events
@@ -108,7 +104,7 @@ class Simulation:
             if isinstance(event, events.TrainingStopped):
                 self.stop_reason, self._is_stopped, self._stop_us = event.reason, True, start_us
                 self.faults.cancel_faults()
-                self._backend.apply_commands(start_us, [control.StopTraining()])
+                self.supervisor.apply_commands(start_us, [control.StopTraining()])
         self._install_record("resume" if start_us else None, ground_boot_us=start_us)
 
     def run(self) -> None:
@@ -116,9 +112,9 @@ class Simulation:
         while not self._is_finished():
             self.run_slot()
         end_us = self.now_us + self._timing.slot_us
-        self._backend.apply_commands(end_us, [control.EndJob()])
-        while self._replace_dead_hosts():  # a replacement closes what its predecessor left open
-            self._backend.apply_commands(end_us, [control.EndJob()])
+        self.backend.apply_commands(end_us, [control.EndJob()])
+        while self.replace_dead_hosts():  # a replacement closes what its predecessor left open
+            self.backend.apply_commands(end_us, [control.EndJob()])
 
     def run_slot(self) -> None:
         scheduled_us = min(
@@ -126,16 +122,16 @@ class Simulation:
             self.supervisor.get_next_us(),
             self._cold_start_us,
             self._check_us,
-            NEVER_US if self._is_stopped else min(self._stop_us, self._max_time_us),
+            self._get_pending_stop_us(),
         )
-        self.now_us = max(min(self._backend.get_wake_us(), scheduled_us), self.now_us)
+        self.now_us = max(min(self.backend.get_wake_us(), scheduled_us), self.now_us)
         if self.now_us >= scheduled_us:
             self._run_scheduled_actions()
-        observations = self._backend.run_slot(self.now_us, self._get_horizon_us())
+        observations = self.backend.run_slot(self.now_us, self._get_horizon_us())
         for _, observation in sorted(observations, key=itemgetter(0)):
             self._handle_observation(observation)
-        self._replace_dead_hosts()
-        self._observer.show_progress()
+        self.replace_dead_hosts()
+        self.observer.show_progress()
 
     def request_stop(self, reason: str) -> None:
         if self.stop_reason is None:
@@ -144,9 +140,27 @@ class Simulation:
     def describe_wait(self) -> str:
         return self._liveness.describe_wait(self.now_us, self._is_stopped)
 
+    def is_stop_pending(self) -> bool:
+        """Return whether a stop was requested, and is not in the event log yet."""
+        return self.stop_reason is not None and not self._is_stopped
+
+    def reserve_time(self) -> None:
+        """Reserve and prepare the time up to the next periodic check."""
+        self.observer.reserve_time(
+            self._get_ground_boot_us(self._check_us) + 2 * self._timing.slot_us
+        )
+        self.world.prepare_until(self.now_us)
+
+    def _get_pending_stop_us(self) -> int:
+        """It is not stored, because a restored job may have a higher `stop.max_time_s`."""
+        max_time_s = self.world.scenario.stop.max_time_s
+        if self._is_stopped or max_time_s is None:
+            return NEVER_US if self._is_stopped else self._stop_us
+        return min(self._stop_us, round_up(to_microseconds(max_time_s), self._timing.slot_us))
+
     def _get_horizon_us(self) -> int:
         """Return a time before which nothing outside a cell can affect it, or end the job."""
-        now_us, scenario = self.now_us, self._world.scenario
+        now_us, scenario = self.now_us, self.world.scenario
         next_slot_us = now_us + self._timing.slot_us
         if not scenario.runtime.cell_lookahead:
             return next_slot_us
@@ -168,20 +182,20 @@ class Simulation:
     def _run_scheduled_actions(self) -> None:
         now_us = self.now_us
         if now_us >= self._check_us:
-            self._reserve_time()
+            self._schedule_check()
             since_us = max(self._fault_end_us, self._drain.extended_until_us)
             self._liveness.check_commit_gap(now_us, since_us, self._is_stopped)
-        if not self._is_stopped and now_us >= min(self._stop_us, self._max_time_us):
+        if now_us >= self._get_pending_stop_us():
             self.stop_reason, self._is_stopped, self._stop_us = (
                 self.stop_reason or "max_time",
                 True,
                 now_us,
             )
-            self._observer.record_event(events.TrainingStopped(now_us, self.stop_reason))
+            self.observer.record_event(events.TrainingStopped(now_us, self.stop_reason))
             self.faults.cancel_faults()
-            self._backend.apply_commands(now_us, [control.StopTraining()])
+            self.supervisor.apply_commands(now_us, [control.StopTraining()])
         for row in self.faults.pop_due(now_us):
-            self._observer.record_event(row)
+            self.observer.record_event(row)
             self._apply_fault(row)
             if row.end_us != NEVER_US and row.fault_index not in self._seen_faults:
                 self._seen_faults.add(row.fault_index)
@@ -195,13 +209,13 @@ class Simulation:
 
     def _apply_fault(self, row: FaultFired) -> None:
         if row.kind == "crash":
-            self._backend.kill_processes(row.time_us, row.nodes)
+            self.backend.kill_processes(row.time_us, row.nodes)
             self.supervisor.crash_nodes(row.time_us, row.nodes, row.disk, row.end_us)
             self._schedule_cold_start_if_quorum_lost()
         elif row.kind == "pause":
             self.supervisor.pause_nodes(row.time_us, row.nodes, row.end_us)
         elif row.kind == "move":
-            self._backend.apply_commands(
+            self.supervisor.apply_commands(
                 row.time_us, [control.MoveSensors(control.pack_nodes(row.nodes))]
             )
         else:
@@ -213,9 +227,9 @@ class Simulation:
         previous_version = self.progress.version
         self.progress.handle_observation(observation)
         if isinstance(observation, LOGGED_OBSERVATIONS):
-            self._observer.record_event(observation)
+            self.observer.record_event(observation)
         elif isinstance(observation, o.PayloadCreated):
-            self._observer.save_payload(observation)
+            self.observer.save_payload(observation)
         elif isinstance(observation, o.CorruptionDetected):
             if observation.satellite not in self.supervisor.down_until_us:
                 self.crash_unplanned([observation.satellite])
@@ -223,22 +237,22 @@ class Simulation:
             self._schedule_cold_start_if_quorum_lost()
         elif isinstance(observation, o.VersionPublished):
             self._death_counts.clear()
-            if reason := self._observer.publish_version(observation):
+            if reason := self.observer.publish_version(observation):
                 self.request_stop(reason)
         if trigger := get_trigger(observation, self.progress.version > max(previous_version, 0)):
             self.faults.handle_trigger(self.now_us, trigger)
 
-    def _replace_dead_hosts(self) -> bool:
+    def replace_dead_hosts(self) -> bool:
         """Treat the nodes of each host that died as crashed. Return whether there was one."""
         time_us = self.now_us + self._timing.slot_us
-        dead_hosts = self._backend.replace_dead_hosts(time_us)
+        dead_hosts = self.backend.replace_dead_hosts(time_us)
         for ranges, disk in dead_hosts:
             self.crash_unplanned(list(control.unpack_nodes(ranges)), disk)
         return bool(dead_hosts)
 
     def crash_unplanned(self, nodes: list[int], disk: str = "intact") -> None:
         """Restart `nodes`, which failed outside the scenario's schedule."""
-        time_us, names = self.now_us + self._timing.slot_us, self._world.names
+        time_us, names = self.now_us + self._timing.slot_us, self.world.names
         self._death_counts[nodes[0]] = self._death_counts.get(nodes[0], 0) + 1
         if self._death_counts[nodes[0]] > MAX_DEATHS_PER_HOST:
             raise JobError(
@@ -247,7 +261,7 @@ class Simulation:
         ground = [node for node in nodes if node >= names.satellite_count]
         boot_us = time_us + self._timing.slot_us
         ground_boot_us = self._get_ground_boot_us(boot_us)
-        self._observer.record_event(
+        self.observer.record_event(
             FaultFired(
                 time_us, UNPLANNED, "crash", nodes, disk, ground_boot_us if ground else boot_us, 0.0
             )
@@ -273,20 +287,20 @@ class Simulation:
         )
 
     def _restart_fleet(self) -> None:
-        names = self._world.names
+        names = self.world.names
         node_count = names.satellite_count + names.relay_count + names.sensor_count
         self.supervisor.crash_nodes(self.now_us, range(node_count), "intact", self.now_us)
         self._install_record("quorum_lost", self._get_ground_boot_us(self.now_us))
 
     def _install_record(self, reason: str | None, ground_boot_us: int) -> None:
-        world, names, now_us = self._world, self._world.names, self.now_us
+        world, names, now_us = self.world, self.world.names, self.now_us
         write = (
-            find_highest_record(self._observer.list_disks()) if reason else None
+            find_highest_record(self.observer.list_disks()) if reason else None
         ) or create_first_write(world)
         if reason:
-            self._observer.record_event(events.ColdStarted(now_us, reason))
-            check_against_history(write.record, self._observer.read_history())
-            check_latest_version(write, self._observer.has_conflicting_version)
+            self.observer.record_event(events.ColdStarted(now_us, reason))
+            check_against_history(write.record, self.observer.read_history())
+            check_latest_version(write, self.observer.has_conflicting_version)
         supervisor = self.supervisor
         supervisor.hold_nodes(range(names.satellite_count), now_us)
         supervisor.hold_nodes(
@@ -314,13 +328,10 @@ class Simulation:
             self._cold_start_us = next_us
             return
         replicas = [member.satellite for member in write.record.members]
-        self._observer.record_event(events.ReplicasChanged(now_us, replicas))
+        self.observer.record_event(events.ReplicasChanged(now_us, replicas))
         self.progress.start_epoch(now_us, write.record)
         supervisor.end_due_faults(now_us, [control.InstallRecord(write)])
 
-    def _reserve_time(self) -> None:
+    def _schedule_check(self) -> None:
         self._check_us = round_up(self.now_us + self._timing.round_us // 2, self._timing.slot_us)
-        self._observer.reserve_time(
-            self._get_ground_boot_us(self._check_us) + 2 * self._timing.slot_us
-        )
-        self._world.prepare_until(self.now_us)
+        self.reserve_time()

@@ -7,12 +7,16 @@ import numpy as np
 
 from orbitsplit.protocol.training.effects import Compute, TrainingEffects
 from orbitsplit.protocol.training.sensor import Sensor, deliver_message
-from orbitsplit.protocol.training.steps import FromSensor, Invitation, ToSensor
+from orbitsplit.protocol.training.steps import FromSensor, Invitation, StepTag, ToSensor
 from orbitsplit.simulation.control import NodeRanges
 from orbitsplit.simulation.history import close_steps
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
+
+
+def format_group_name(index: int) -> str:
+    return f"sensors-{index}"
 
 
 class SensorGroup:
@@ -21,7 +25,7 @@ class SensorGroup:
         self._storage = storage
         self._members = members
         self._member_nodes = members + world.names.satellite_count + world.names.relay_count
-        self._log_name = f"history/sensors-{index}.log"
+        self._log_name = f"history/{format_group_name(index)}.log"
         self._effects = TrainingEffects()
         self._boot_us: dict[int, int] = {}  # of the sensors that are up
         self._sensors: dict[int, Sensor] = {}  # created on first use
@@ -86,6 +90,10 @@ class SensorGroup:
         self.write_history()
         computes, effects.computes = effects.computes, []
         return computes
+
+    def list_open_steps(self) -> list[tuple[int, StepTag]]:
+        """Return each sensor that awaits a gradient, with the step."""
+        return [(index, state.tag) for index, state in self._sensors.items() if state.tag]
 
     def write_history(self) -> None:
         if history := self._effects.history:

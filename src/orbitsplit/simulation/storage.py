@@ -1,4 +1,4 @@
-"""What a host needs of its machine: its nodes' disks and the logs."""
+"""What a host needs of its machine: its nodes' disks, the logs and a checkpoint's files."""
 
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Protocol
@@ -17,6 +17,20 @@ class Storage(Protocol):
 
     def close_disk(self, node: int, time_us: int, disk: str) -> None:
         """End the node's use of its disk, which is left `intact`, `empty` or `old`."""
+
+    def read_snapshots(self, node: int) -> dict[int, dict[str, bytes]]:
+        """Return, by period, the earlier contents that an `old` disk can have."""
+
+    def replace_disk(
+        self, node: int, values: Mapping[str, bytes], snapshots: Mapping[int, Mapping[str, bytes]]
+    ) -> None:
+        """Give the disk exactly `values`, synced, and the result of `read_snapshots`."""
+
+    def read_file(self, name: str) -> bytes:
+        """Return a file of the run directory, or no bytes if it is absent."""
+
+    def write_file(self, name: str, data: bytes) -> None:
+        """Create a file in the run directory atomically, unless it exists. It is not synced."""
 
     def append_log(self, name: str, rows: Sequence[Row]) -> None: ...
 

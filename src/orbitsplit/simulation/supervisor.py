@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable
 from orbitsplit.protocol.consensus.record import Member
 from orbitsplit.simulation import control
 from orbitsplit.simulation.backend import Backend
-from orbitsplit.simulation.control import Command, pack_nodes
+from orbitsplit.simulation.control import Command, ConditionCommand, pack_nodes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
@@ -21,6 +21,13 @@ class Supervisor:
         self._link_fault_ends: list[tuple[int, int]] = []
         self._link_fault_count = 0
         self._next_us = self._next_ground_us = NEVER_US
+        self.command_log: list[tuple[int, ConditionCommand]] = []  # for a restored host
+
+    def apply_commands(self, now_us: int, commands: list[Command]) -> None:
+        self.command_log += [
+            (now_us, command) for command in commands if isinstance(command, ConditionCommand)
+        ]
+        self._backend.apply_commands(now_us, commands)
 
     def get_next_us(self) -> int:
         """Return the time of the next restart, or of the end of a pause or link fault."""
@@ -46,16 +53,14 @@ class Supervisor:
 
     def crash_nodes(self, now_us: int, nodes: Collection[int], disk: str, until_us: int) -> None:
         self.hold_nodes(nodes, until_us)
-        self._backend.apply_commands(now_us, [control.StopNodes(pack_nodes(nodes), disk)])
+        self.apply_commands(now_us, [control.StopNodes(pack_nodes(nodes), disk)])
 
     def pause_nodes(self, now_us: int, nodes: Collection[int], until_us: int) -> None:
         running = [node for node in nodes if node not in self.down_until_us]
         for node in running:
             self._paused_until_us[node] = max(until_us, self._paused_until_us.get(node, 0))
         self._update_times()
-        self._backend.apply_commands(
-            now_us, [control.SetPaused(pack_nodes(running), is_paused=True)]
-        )
+        self.apply_commands(now_us, [control.SetPaused(pack_nodes(running), is_paused=True)])
 
     def start_link_fault(
         self, now_us: int, kind: str, nodes: Collection[int], rate_factor: float, until_us: int
@@ -63,7 +68,7 @@ class Supervisor:
         self._link_fault_count += 1
         heapq.heappush(self._link_fault_ends, (until_us, self._link_fault_count))
         self._update_times()
-        self._backend.apply_commands(
+        self.apply_commands(
             now_us,
             [control.SetLinkFault(self._link_fault_count, kind, pack_nodes(nodes), rate_factor)],
         )
@@ -82,7 +87,7 @@ class Supervisor:
             )
             commands.append(control.StartNodes(pack_nodes(started)))
         self._update_times()
-        self._backend.apply_commands(now_us, commands)
+        self.apply_commands(now_us, commands)
 
     def _update_times(self) -> None:
         entries = [*self.down_until_us.items(), *self._paused_until_us.items()]

@@ -82,7 +82,12 @@ class ReadLog(Frame):
     name: str
 
 
-RootRequest = AppendLogs | ReadLog
+class WriteFile(Frame):
+    name: str
+    data: bytes
+
+
+RootRequest = AppendLogs | ReadLog | WriteFile
 
 
 # Root to host.

@@ -177,7 +177,10 @@ class ClusterSpawner:
         request, connection = _decode_request(header), self._connections[host][1]
         try:
             if isinstance(request, frames.ReadLog):
-                connection.send_frame(frames.LogContent(self._logs.read_bytes(request.name)))
+                connection.send_frame(frames.LogContent(self._logs.read_file(request.name)))
+                return
+            if isinstance(request, frames.WriteFile):
+                self._logs.write_file(request.name, request.data)
                 return
             for name, frame in request.frames.items():
                 self._logs.get_writer(name).write_frames(frame)

@@ -6,7 +6,7 @@ or be synced to a disk, before the root has acknowledged that row (output commit
 
 import socket
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -15,7 +15,7 @@ from orbitsplit.backends.cluster import frames
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.records.events import Row, Transmission
-from orbitsplit.records.log import decode_rows, encode_frame
+from orbitsplit.records.log import encode_frame
 from orbitsplit.simulation.world import World
 
 _decode_reply = msgspec.msgpack.Decoder(frames.RootReply).decode
@@ -59,13 +59,17 @@ class RootLink:
         while not self.is_acknowledged():
             self._connection.wait_for_input()
 
-    def read_log(self, name: str) -> bytes:
+    def read_file(self, name: str) -> bytes:
         self.flush_rows()
         self._connection.send_frame(frames.ReadLog(name))
         while self._content is None:
             self._connection.wait_for_input()
         content, self._content = self._content, None
         return content
+
+    def write_file(self, name: str, data: bytes) -> None:
+        """The next acknowledgement covers the file."""
+        self._connection.send_frame(frames.WriteFile(name, data))
 
     def _handle_reply(self, header: memoryview, payload: memoryview) -> None:
         match reply := _decode_reply(header):
@@ -107,5 +111,8 @@ class RemoteFiles(RunFiles):
         elif rows:
             self._root.append_rows(name, rows, needs_acknowledgement=True)
 
-    def read_log(self, name: str) -> Iterator[Row]:
-        return decode_rows(Path(name), self._root.read_log(name))
+    def read_file(self, name: str) -> bytes:
+        return self._root.read_file(name)
+
+    def write_file(self, name: str, data: bytes) -> None:
+        self._root.write_file(name, data)

@@ -26,7 +26,7 @@ SEED_MULTIPLIER = 0x9E3779B97F4A7C15
 class Sensor:
     __slots__ = (
         "_boot_us", "_effects", "_environment", "_expires_us", "_invited", "_next_move_us",
-        "_relay", "_sent_us", "_tag", "_version", "attachment", "index",
+        "_relay", "_sent_us", "_version", "attachment", "index", "tag",
     )  # fmt: skip
 
     def __init__(
@@ -40,7 +40,7 @@ class Sensor:
         self._relay, _, self._next_move_us = environment.mobility.get_attachment(index, boot_us)
         self.attachment = boot_us // 1000
         self._invited = (-1, -1)  # base version and time of the last invitation in this attachment
-        self._tag: StepTag | None = None  # the step that awaits its gradient
+        self.tag: StepTag | None = None  # the step that awaits its gradient
         self._sent_us = boot_us
         self._expires_us = NEVER_US
 
@@ -64,9 +64,9 @@ class Sensor:
         )
 
     def abandon_step(self, time_us: int, reason: str) -> None:
-        if self._tag:
+        if self.tag:
             time_us = max(time_us, self._sent_us)  # a cell may have run ahead of a cold start
-            self._fail_step(events.StepAbandoned, time_us, self._tag, reason)
+            self._fail_step(events.StepAbandoned, time_us, self.tag, reason)
 
     def accept_invitation(self, now_us: int, invitation: Invitation) -> bool:
         """Return whether this sensor joins the round, and so sends its first activations."""
@@ -98,7 +98,7 @@ class Sensor:
         self.advance_time(now_us)
         tag, index = gradient.tag, self.index
         attachment, history = gradient.attachments[index], self._effects.history
-        if tag != self._tag or attachment != self.attachment:
+        if tag != self.tag or attachment != self.attachment:
             is_own = (tag.relay, attachment) == (self._relay, self.attachment)
             reason = "stale" if is_own else "misrouted"
             self._environment.branch_counts[f"gradient_{reason}"] += 1
@@ -114,16 +114,16 @@ class Sensor:
         if next_tag:
             self._send_step(now_us, next_tag)
         else:
-            self._tag, self._expires_us = None, NEVER_US
+            self.tag, self._expires_us = None, NEVER_US
         return True
 
     def handle_refusal(self, now_us: int, refusal: StepRefusal) -> None:
         self.advance_time(now_us)
-        if (refusal.tag, refusal.attachments[self.index]) == (self._tag, self.attachment):
+        if (refusal.tag, refusal.attachments[self.index]) == (self.tag, self.attachment):
             self._fail_step(events.StepRefused, now_us, refusal.tag, refusal.reason)
 
     def _send_step(self, now_us: int, tag: StepTag) -> None:
-        self._tag, self._sent_us = tag, now_us
+        self.tag, self._sent_us = tag, now_us
         self._effects.history.append(
             events.StepSent(
                 now_us, self.index, tag.relay, self.attachment, tag.base_version, tag.step
@@ -143,7 +143,7 @@ class Sensor:
             )
         )
         self._effects.computes.append(DropFront(self.index))
-        self._tag, self._expires_us = None, NEVER_US
+        self.tag, self._expires_us = None, NEVER_US
 
 
 def deliver_message(
@@ -166,7 +166,7 @@ def deliver_message(
             if sensor.accept_invitation(now_us, message)
         }
         seed = environment.scenario.seed
-        seeds = {index: _derive_seed(seed, index, tag.invited_us) for index in attachments}
+        seeds = {index: derive_seed(seed, index, tag.invited_us) for index in attachments}
         effects.computes.append(StartFronts(seeds))
         return Activations(attachments, tag) if attachments else None
     tag = StepTag(tag.relay, tag.base_version, tag.invited_us, tag.step + 1)
@@ -182,7 +182,7 @@ def deliver_message(
     return FrontWeights(attachments, tag) if is_last else Activations(attachments, tag)
 
 
-def _derive_seed(seed: int, sensor: int, invited_us: int) -> int:
+def derive_seed(seed: int, sensor: int, invited_us: int) -> int:
     for key in (sensor, invited_us):
         seed = ((seed ^ seed >> 31) + key + 1) * SEED_MULTIPLIER % 2**63
     return seed

@@ -1,0 +1,72 @@
+"""Saves a whole simulation between two slots, and restores it on any placement.
+
+Saving changes no node's state, so a job's history does not depend on when it was saved.
+"""
+
+from orbitsplit.simulation import control
+from orbitsplit.simulation.backend import Backend
+from orbitsplit.simulation.main_loop import JobObserver, Simulation
+from orbitsplit.simulation.placement import count_sensor_groups
+from orbitsplit.simulation.sensor_group import format_group_name
+from orbitsplit.simulation.state_codec import list_world_references
+from orbitsplit.simulation.state_files import (
+    Dependencies,
+    Files,
+    StateReader,
+    StateWriter,
+    format_body_name,
+    read_checked,
+)
+from orbitsplit.simulation.world import World
+
+MAIN_LOOP_UNIT_NAME = "main-loop"
+MAX_BODY_REQUEST_COUNT = 3  # no barrier waits for a body, but each takes a round trip
+
+
+def save_simulation(simulation: Simulation, files: Files, directory: str) -> list[bytes] | None:
+    """Write the units of `simulation` to `directory`, and return the digests of their blobs.
+
+    Return None if the checkpoint is incomplete, because a process has died or a body is late.
+    """
+    world, backend, now_us = simulation.world, simulation.backend, simulation.now_us
+    backend.apply_commands(now_us, [control.SettleHost()])
+    backend.run_slot(now_us, now_us)
+    backend.apply_commands(now_us, [control.SaveState(directory)])
+    if simulation.replace_dead_hosts():
+        return None
+    references = _list_references(world, backend, simulation.observer)
+    StateWriter(files, directory, references, set()).write_unit(MAIN_LOOP_UNIT_NAME, simulation)
+    units = [
+        read_checked(files, f"{directory}/{name}", Dependencies) for name in _list_unit_names(world)
+    ]
+    keys = [key for unit in units for key in unit.body_keys]
+    for _ in range(MAX_BODY_REQUEST_COUNT):
+        if keys:
+            backend.apply_commands(now_us, [control.SaveBodies(directory, keys)])
+        keys = [key for key in keys if not files.read_file(format_body_name(directory, key))]
+    return None if keys else sorted({digest for unit in units for digest in unit.blob_digests})
+
+
+def restore_simulation(
+    world: World, backend: Backend, observer: JobObserver, files: Files, directory: str
+) -> Simulation:
+    """Return the simulation in `directory`, whose nodes now run on the new `backend`."""
+    reader = StateReader(files, directory, _list_references(world, backend, observer))
+    simulation: Simulation = reader.read_unit(MAIN_LOOP_UNIT_NAME)[0]
+    simulation.reserve_time()
+    command = control.RestoreState(directory, simulation.supervisor.command_log)
+    backend.apply_commands(simulation.now_us, [command])
+    return simulation
+
+
+def _list_references(world: World, backend: Backend, observer: JobObserver) -> dict[str, object]:
+    return list_world_references(world) | {"backend": backend, "observer": observer}
+
+
+def _list_unit_names(world: World) -> list[str]:
+    names = world.names
+    return [
+        MAIN_LOOP_UNIT_NAME,
+        *map(names.format, range(names.satellite_count + names.relay_count)),
+        *map(format_group_name, range(count_sensor_groups(names.relay_count))),
+    ]
