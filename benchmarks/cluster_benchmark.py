@@ -18,6 +18,7 @@ from pathlib import Path
 
 import distributed
 import tomli_w
+from common import add_setting_options
 
 import orbitsplit
 from orbitsplit.records.run import Run
@@ -51,7 +52,7 @@ def measure_sweep(arguments, address, directory):
     result = orbitsplit.run_sweep(
         directory / "sweep.toml",
         directory / "output",
-        overrides=arguments.set,
+        overrides=arguments.settings,
         process_limit=arguments.processes,
         cluster=address,
         progress_callback=record_progress,
@@ -86,7 +87,7 @@ def measure_job(arguments, address, directory):
     result = orbitsplit.run_job(
         arguments.path,
         directory / "output",
-        overrides=arguments.set,
+        overrides=arguments.settings,
         process_limit=arguments.processes,
         verify=False,
         report=False,
@@ -110,7 +111,7 @@ def main():
     parser.add_argument("kind", choices=("sweep", "job"))
     parser.add_argument("path", type=Path, help="the sweep or the scenario")
     parser.add_argument("addresses", nargs="+", metavar="address")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    add_setting_options(parser)
     parser.add_argument("--processes", type=int)
     parser.add_argument("--seeds-per-machine", type=int, default=2)
     parser.add_argument("--repeats", type=int, default=1)

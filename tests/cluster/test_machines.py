@@ -19,7 +19,7 @@ from orbitsplit.backends.transport import Poller, RequestStream, receive_exactly
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import get_domain
 from orbitsplit.records.events import RelayAdopted
-from orbitsplit.scenario import list_imported_files
+from orbitsplit.scenario.imports import list_source_files
 from orbitsplit.simulation.world import build_world
 
 
@@ -133,7 +133,7 @@ def test_frame_does_not_leave_before_the_root_has_the_history():
         wire.create_listener("127.0.0.1") as peer,
     ):
         peers = TcpPeers(own, b"", None, link, poller, lambda *_: None, 4)
-        link.endpoints[1] = frames.Endpoint(*peer.getsockname(), b"ticket", 0)
+        link.endpoints[1] = frames.Endpoint(*peer.getsockname(), b"ticket", 0, "peer")
         link.append_rows("history/relay-0.log", [RelayAdopted(0, 0, 0, b"")], True)
         peers.send_frame(1, EnvelopeBatch(7, []), ())
         request = root.receive(frames.RootRequest)
@@ -162,7 +162,7 @@ def test_only_imported_modules_travel(tmp_path):
     (tmp_path / "model.py").write_text("import os\ndef build():\n    from layers import Block\n")
     (tmp_path / "layers.py").write_text("import model\n")
     (tmp_path / "unrelated.py").write_text("")
-    assert {path.name for path in list_imported_files(tmp_path / "model.py")} == {
+    assert set(list_source_files(str(tmp_path / "model.py"))) == {
         "model.py",
         "layers.py",
     }

@@ -6,12 +6,12 @@ import pytest
 import orbitsplit
 from orbitsplit.backends.detached_bodies import MIN_DETACHED_BYTES, DetachedBodies
 from orbitsplit.backends.frames import EnvelopeBatch
-from orbitsplit.protocol.messages import BlobReply, Branch, DetachedBody, Packet
+from orbitsplit.protocol.messages import BlobPart, Branch, DetachedBody, Packet
 from orbitsplit.simulation.control import Delivery
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import build_world
 
-BODY = BlobReply({b"digest": bytes(MIN_DETACHED_BYTES)})
+BODY = BlobPart(b"digest", 0, 1, bytes(MIN_DETACHED_BYTES))
 
 
 class Hosts:

@@ -1,0 +1,27 @@
+# The pool baseline and the built-in scenarios
+
+## Problem
+
+Every benchmark read its scenarios, recordings and baseline from a directory beside the repository,
+so a bare clone could run none. There were also two pools: that one, fixed to the reference model,
+and a second in `model_benchmark.py`.
+
+## Decision
+
+`benchmarks/scenarios/` has the same settings on synthetic calls, with 570 training and 146 test
+clips a class (17,100 and 4,380, against the recordings' 17,090 and 4,375). With `data.path` set, each
+of the 46 jobs in the seven files loads equal to its original, except for the unused `data.synthetic`.
+Seed 1 of `lab.toml` reaches 0.54 at version 4 on them. The task is easier than the recordings, so
+target versions and jobs per hour do not carry over between the two.
+
+`pool_baseline.py` is the one pool. It takes the model, partition and batch shape from a scenario.
+
+## Is it as fast as the external pool?
+
+| Method | This pool, clips/s | External pool, clips/s |
+|---|---|---|
+| Wall time, 2 workers, 3 alternating runs, machine overloaded | 4,931, 4,065, 2,521 | 5,261, 3,854, 3,871 |
+| Thread CPU time, 25 alternating tasks in one process: median (range) | 2,006 (1,409 to 2,901) | 2,010 (1,556 to 3,059) |
+
+The first row shows only the machine's load. The second shows no difference in the workers' cost. The two
+were not compared on an idle machine.
