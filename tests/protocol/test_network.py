@@ -99,14 +99,15 @@ def test_a_packet_for_a_silent_satellite_is_dropped(world):
     assert len(links) < 12
 
 
-@pytest.mark.parametrize(("kind", "is_bypassed"), [("record", True), ("control", False)])
-def test_bulk_goes_around_a_link_that_is_slower_than_planned(world, kind, is_bypassed):
+@pytest.mark.parametrize("kind", ["record", "control"])
+@pytest.mark.parametrize(("sender", "neighbor"), [(0, 2), (2, 4)])
+def test_packet_goes_around_a_link_that_is_slower_than_planned(world, kind, sender, neighbor):
     ring = Ring(world)
-    ring.backlogs[2][4] = 1000 * SECOND_US
+    ring.backlogs[sender][neighbor] = 1000 * SECOND_US
     ring.networks[0].send(10, BODY, kind)
     links, receivers = ring.deliver_packets()
     assert receivers == [10]
-    assert all(4 not in link for link in links) == is_bypassed
+    assert all(neighbor not in link for link in links)
 
 
 def test_a_packet_at_the_wrong_satellite_violates_an_invariant(world):

@@ -97,7 +97,7 @@ class Network:
                 self._start_detour(packet, child)
             elif self._plan.get_contact(context.node, child.satellite, context.now_us) is None:
                 self._route_packet(packet, _list_destinations(child))
-            elif packet.kind != "control" and child.children and self._is_slow(child.satellite):
+            elif child.children and self._is_slow(child.satellite):
                 self._bypass_satellite(packet, child)
             else:
                 self._transmit_packet(packet, child)
@@ -168,11 +168,13 @@ class Network:
     def _route_packet(self, packet: Packet, destinations: Iterable[int]) -> None:
         context = self._context
         for branch, departure_us in self._find_departures(packet, tuple(sorted(destinations))):
-            if departure_us <= context.now_us:
-                self._transmit_packet(packet, branch)
-            else:
+            if departure_us > context.now_us:
                 self._held.append((departure_us, replace(packet, branch=branch)))
                 context.advance_timer(self._release_packets, departure_us)
+            elif branch.children and self._is_slow(branch.satellite):
+                self._bypass_satellite(packet, branch)
+            else:
+                self._transmit_packet(packet, branch)
 
     def _release_packets(self) -> None:
         held, self._held = self._held, []

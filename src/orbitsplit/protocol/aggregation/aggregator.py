@@ -53,7 +53,7 @@ class Aggregator:
         self._network = network
         self._step_down = step_down
         self._cause = campaign.cause
-        self._started_us = context.now_us
+        self._started_us = self._last_tick_us = context.now_us
         self._monitor = PeerMonitor(context, network)
         self._ledger = Ledger(
             adopted.round,
@@ -114,6 +114,12 @@ class Aggregator:
             self._context.count_branch("stale_aggregator_rejected")
             self._step_down()
             return
+        context = self._context
+        silence_us = context.now_us - self._last_tick_us
+        if self.responder.confirmed is None and silence_us > context.timing.failure_timeout_us:
+            # After a pause, old replies must not announce a term that has been replaced since.
+            self._step_down()
+            return
         self._monitor.record_reply(source, status.incarnation)
         self._replicator.handle_status(source, status)
         if self._is_writing and self._replicator.has_quorum():
@@ -129,6 +135,7 @@ class Aggregator:
 
     def _handle_tick(self) -> None:
         context, record = self._context, self._replicator.record
+        self._last_tick_us = context.now_us
         timeout_us = 2 * context.timing.failure_timeout_us
         responsive = [
             member
