@@ -32,24 +32,24 @@ Simulated times. The cases are in `tests/protocol/cases`; "before" is 5a3c2b2.
 | The same at 10,055,126 parameters | 1,203.5 s | 64 s |
 | `handoff_livelock`: offers, terms by handoff, takeovers (1 crash) | 24, 14, 1 | 17, 16, 1 |
 | `handoff_deposes_aggregator`: the same (3 crashes) | 19, 9, 6 | 19, 18, 3 |
-| `degraded_aggregator`: from the fault until the next term | after the fault's 2,000 s | 163 s |
+| `degraded_aggregator`: from the fault until the next term | no takeover | 163 s |
 
 The two handoff cases without faults and with FedAdam, where the refusal is at about 12 kbit/s:
 
 | kbit/s | Repeated offers | Late handoffs | Verdict |
 |---|---|---|---|
 | 500, 200, 100 | 0 of 99 | 0 | clean |
-| 50 | 0 of 41 | 0 | one job of two violates |
-| 25 | 0 of 91 | 40 | both violate |
+| 50 | 0 of 40 | 1 | one job of two violates |
+| 25 | 0 of 91 | 41 | both violate |
 
 The refusal is a bound for any protocol, so rates between it and about ten times it start and can
-violate. The message recommends 20 times the bound. These verdicts used the former P4.
+violate. The message recommends 20 times the bound.
 
 ## Wrong guesses
 
 - The stall timeout first halved at each handoff. A takeover is usually followed at once by a handoff,
   so the backoff never grew, and a fleet with every link slow committed nothing for 3,000 s. It now
-  halves only after a quick write. At 1/200 of the planned rate such a fleet commits 10 versions in
+  halves only after a quick write. At 1/200 of the planned rate such a fleet commits 9 versions in
   that time but still violates P4; at 1/20 it is clean.
 - Only bulk was routed around a slow satellite. At 100 bit/s, votes through it took longer than a
   campaign, and no term began for 1,600 s. Control traffic now goes around too.
@@ -62,6 +62,6 @@ violate. The message recommends 20 times the bound. These verdicts used the form
 
 If a relay can train during a gap, some interval ends exactly one quorum write after its first
 possible upload. The gateway's poll (up to 10 s) was then a violation. Removing it near gaps, and
-letting a close use its reserve where the next round would be late without a fault, cleared 10 of 23
+letting a close use its reserve where the next round would be late without a fault, cleared 8 of 21
 such random geometries together. The others had request bytes on links of 0.25 kbit/s, sensors slower
 than the median, or `max_staleness_versions = 0`, where a close wastes the work in progress.

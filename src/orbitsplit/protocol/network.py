@@ -196,7 +196,9 @@ class Network:
         busy_until_us = {
             neighbor: time_us
             for neighbor, time_us in context.device.get_link_backlog().items()
-            if packet.kind != "control" and time_us > now_us + 2 * context.timing.link_timeout_us
+            if packet.kind != "control"
+            and time_us > now_us + 2 * context.timing.link_timeout_us
+            and not self._is_slow(neighbor)  # then all its links may be, so it is bypassed whole
         }
         for neighbor, until_us in self._silent_until_us.items():
             if until_us > now_us:
