@@ -12,8 +12,9 @@ from harness import TINY_SCENARIO_PATH, Campaign, Job, create_parser, open_campa
 
 import orbitsplit
 from orbitsplit.experiment.job.coordinator import SYNCED_EVENTS
+from orbitsplit.records.layout import LOG_PATTERNS
 from orbitsplit.records.log import encode_frame, read_rows
-from orbitsplit.records.watermark import LOG_PATTERNS, read_watermark
+from orbitsplit.records.watermark import read_watermark
 
 DAMAGE_KINDS = ("none", "cut_all", "cut", "zero_tail", "zero_middle")
 

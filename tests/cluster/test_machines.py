@@ -10,7 +10,7 @@ import pytest
 import orbitsplit
 from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.archive import unpack_files
-from orbitsplit.backends.cluster.disks import AGENTS_FILE_NAME, ClusterDisks
+from orbitsplit.backends.cluster.disks import ClusterDisks
 from orbitsplit.backends.cluster.machine_placement import MachinePlacement, place_on_machines
 from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
 from orbitsplit.backends.cluster.tcp_peers import TcpPeers
@@ -19,6 +19,7 @@ from orbitsplit.backends.transport import Poller, RequestStream, receive_exactly
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import get_domain
 from orbitsplit.records.events import RelayAdopted
+from orbitsplit.records.layout import CLUSTER_AGENTS_FILE
 from orbitsplit.scenario.imports import list_source_files
 from orbitsplit.simulation.world import build_world
 
@@ -90,7 +91,7 @@ def test_resume_takes_from_a_fenced_machine_only_satellites_without_a_disk(tmp_p
         "fenced": ["relay-0", "relay-1", "satellite-0", "satellite-1"],
     }
     disks = create_disks(tmp_path, dict(list(archives.items())[::order]))
-    (tmp_path / AGENTS_FILE_NAME).write_text(json.dumps(["current"]))
+    (tmp_path / CLUSTER_AGENTS_FILE).write_text(json.dumps(["current"]))
     (tmp_path / "nodes/relay-1/data").write_text("collected earlier")
     disks.collect_inherited()
     assert read_disks(tmp_path) == {

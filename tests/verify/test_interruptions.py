@@ -4,7 +4,8 @@ import msgspec
 import pytest
 
 from orbitsplit.records import events
-from orbitsplit.records.watermark import WATERMARK_FILE_NAME, Watermark
+from orbitsplit.records.layout import WATERMARK_FILE
+from orbitsplit.records.watermark import Watermark
 from orbitsplit.units import SECOND_US
 
 SYNCED_US, RESUME_US = 205 * SECOND_US, 399 * SECOND_US
@@ -116,5 +117,5 @@ def test_job_that_has_not_resumed_is_judged_up_to_its_watermark(builder):
     remove_rows(builder, events.RelayRow, 205, 1000)
     builder.assert_violation("P2", "was never sent")
     watermark = msgspec.json.encode(Watermark(SYNCED_US, "earlier boot", {}))
-    (builder.directory / WATERMARK_FILE_NAME).write_bytes(watermark)
+    (builder.directory / WATERMARK_FILE).write_bytes(watermark)
     assert "from 205 s (" in builder.assert_clean().get_check("P2").omissions[0]

@@ -15,6 +15,7 @@ from orbitsplit.backends.storage import (
 from orbitsplit.errors import JobError
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import write_atomically
+from orbitsplit.records.layout import NODE_DIRECTORY, SNAPSHOT_DIRECTORY
 from orbitsplit.records.log import LogWriter, decode_rows
 from orbitsplit.simulation.world import World
 
@@ -90,14 +91,14 @@ class RunFiles:
         self._connected.pop(node, None)
         if database := self._databases.pop(node, None):
             database.release_descriptors()
-        directory = self._get_directory("nodes", node)
+        directory = self._get_directory(NODE_DIRECTORY, node)
         if disk == "empty":
             erase_disk(directory)
         elif disk == "old":
             # A snapshot precedes a period's first write. Without one, nothing was written since.
             period = time_us // self._world.timing.round_us
             paths = [
-                self._get_directory("snapshots", node) / str(number)
+                self._get_directory(SNAPSHOT_DIRECTORY, node) / str(number)
                 for number in (period - 1, period)
             ]
             if snapshot := next((path for path in paths if path.exists()), None):
@@ -105,13 +106,13 @@ class RunFiles:
                 shutil.copyfile(snapshot, directory / DATABASE_NAME)
 
     def read_snapshots(self, node: int) -> dict[int, dict[str, bytes]]:
-        paths = self._get_directory("snapshots", node).glob("*")
+        paths = self._get_directory(SNAPSHOT_DIRECTORY, node).glob("*")
         return {int(path.name): read_snapshot(path) for path in paths}
 
     def replace_disk(
         self, node: int, values: Mapping[str, bytes], snapshots: Mapping[int, Mapping[str, bytes]]
     ) -> None:
-        directory = self._get_directory("snapshots", node)
+        directory = self._get_directory(SNAPSHOT_DIRECTORY, node)
         shutil.rmtree(directory, ignore_errors=True)
         for period, content in (*snapshots.items(), (None, values)):
             self.close_disk(node, 0, "empty")
@@ -148,7 +149,7 @@ class RunFiles:
     def _get_database(self, node: int) -> Database:
         database = self._connected.pop(node, None) or self._databases.get(node)
         if database is None:
-            database = self._databases[node] = Database(self._get_directory("nodes", node))
+            database = self._databases[node] = Database(self._get_directory(NODE_DIRECTORY, node))
         self._connected[node] = database
         if len(self._connected) > self._database_limit:
             self._connected.pop(next(iter(self._connected))).release_descriptors()
@@ -158,7 +159,7 @@ class RunFiles:
         if self._snapshot_periods.get(node) == period:
             return
         self._snapshot_periods[node] = period
-        directory = self._get_directory("snapshots", node)
+        directory = self._get_directory(SNAPSHOT_DIRECTORY, node)
         directory.mkdir(parents=True, exist_ok=True)
         for path in directory.iterdir():
             if int(path.name) < period - 1:

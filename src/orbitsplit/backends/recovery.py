@@ -20,6 +20,7 @@ from orbitsplit.protocol.stored import (
     read_version,
 )
 from orbitsplit.records.files import format_version_stem, write_atomically
+from orbitsplit.records.layout import NODE_DIRECTORY
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.units import to_seconds
 
@@ -103,7 +104,7 @@ def write_version(directory: Path, version: StoredVersion) -> None:
 
 def recover_versions(run_directory: Path, output_directory: Path) -> int:
     """Write every version that the satellites' disks hold, and return their count."""
-    if not (run_directory / "nodes").is_dir():
+    if not (run_directory / NODE_DIRECTORY).is_dir():
         raise InputError(f"{run_directory} is not a run directory: it has no nodes/")
     if output_directory.exists() and (
         output_directory.is_file() or any(output_directory.iterdir())
@@ -129,7 +130,8 @@ def _find_archived(disks: list[Reader], number: int) -> StoredVersion | None:
 
 def _list_directories(run_directory: Path) -> list[Path]:
     return [
-        path.parent for path in sorted(run_directory.glob(f"nodes/satellite-*/{DATABASE_NAME}"))
+        path.parent
+        for path in sorted(run_directory.glob(f"{NODE_DIRECTORY}/satellite-*/{DATABASE_NAME}"))
     ]
 
 

@@ -16,6 +16,7 @@ from orbitsplit.experiment.preview.costs import (
     estimate_disk_bytes,
     measure_job_size,
 )
+from orbitsplit.records.layout import RUN_FILE
 from orbitsplit.scenario.link_budget import check_crosslink_rate
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US
@@ -36,7 +37,7 @@ def check_training_duration(world: World) -> None:
 def fit_job(world: World, task: Task, machine: Resources) -> int:
     """Return how many node processes the job may start. Raise InputError if it cannot fit."""
     check_training_duration(world)
-    if not Path(task.directory, "run.json").exists():  # a run that has begun may finish
+    if not Path(task.directory, RUN_FILE).exists():  # a run that has begun may finish
         timing = world.timing
         check_crosslink_rate(
             world.scenario,

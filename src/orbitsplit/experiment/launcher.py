@@ -13,9 +13,6 @@ from orbitsplit.experiment.executor import Executor, Task
 from orbitsplit.experiment.inputs import is_format_1_run, migrate_inputs, require_same_inputs
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import (
-    CLUSTER_ID_FILE_NAME,
-    INPUTS_FILE_NAME,
-    PLAN_FILE_NAME,
     open_output_directory,
     read_json,
     write_scenario,
@@ -27,6 +24,7 @@ from orbitsplit.experiment.scheduler import (
     require_completion,
     run_tasks,
 )
+from orbitsplit.records.layout import CLUSTER_ID_FILE, INPUTS_FILE, PLAN_FILE, RUN_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Overrides, Scenario, apply_overrides, load_scenario
 from orbitsplit.scenario.migration import apply_format_1_defaults
@@ -69,19 +67,19 @@ def run_job(
     directory = Path(output_directory).absolute()
     if is_format_1_run(directory):
         scenario = apply_format_1_defaults(scenario)
-    marker_name = INPUTS_FILE_NAME if resume else None
-    is_run = (directory / INPUTS_FILE_NAME).exists()
+    marker_name = INPUTS_FILE if resume else None
+    is_run = (directory / INPUTS_FILE).exists()
     hint = "; use --resume to continue its run" if is_run else "; it is not a run directory"
     with (
         contextlib.closing(create_executor(cluster, is_sweep=False, verify=verify)) as executor,
         open_output_directory(directory, marker_name, hint) as cache_directory,
     ):
         job = ScheduledJob(directory.name, scenario, directory)
-        if (directory / INPUTS_FILE_NAME).exists():
-            recorded_inputs = read_json(directory / INPUTS_FILE_NAME, dict[str, str])
+        if (directory / INPUTS_FILE).exists():
+            recorded_inputs = read_json(directory / INPUTS_FILE, dict[str, str])
             recorded_inputs = migrate_inputs(recorded_inputs, directory)
             require_same_inputs(recorded_inputs, job.inputs, str(directory))
-        if cluster is None and (directory / CLUSTER_ID_FILE_NAME).exists():
+        if cluster is None and (directory / CLUSTER_ID_FILE).exists():
             raise InputError(
                 f"the disks of {directory} are on a cluster's machines: give --cluster"
             )
@@ -95,7 +93,7 @@ def run_job(
             progress_callback=progress_callback,
         )
         scheduler.run_jobs()
-        has_report = report and (directory / "run.json").exists()
+        has_report = report and (directory / RUN_FILE).exists()
         report_path = scheduler.write_report(directory) if has_report else None
     return RunResult(directory, job.verdict, report_path)
 
@@ -132,7 +130,7 @@ def plan_scenarios(
         for name, task in tasks.items():
             require_completion(results[task], f"job {name}: " if name else "")
         return {
-            name: read_json(Path(task.directory, PLAN_FILE_NAME), dict[str, Any])
+            name: read_json(Path(task.directory, PLAN_FILE), dict[str, Any])
             for name, task in tasks.items()
         }
 

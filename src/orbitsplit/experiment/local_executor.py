@@ -31,6 +31,7 @@ from orbitsplit.experiment.fork_server import (
     TaskEnded,
     TaskStarted,
 )
+from orbitsplit.records.layout import STATUS_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.system_limits import MAX_JOB_COUNT
 
@@ -177,7 +178,7 @@ class LocalExecutor:
 
 def _read_status(task: Task, running: _RunningTask) -> None:
     try:
-        time_ns = (Path(task.directory) / "status.json").stat().st_mtime_ns
+        time_ns = (Path(task.directory) / STATUS_FILE).stat().st_mtime_ns
     except FileNotFoundError:
         return
     if time_ns != running.status_time_ns:

@@ -15,17 +15,16 @@ import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.files import sync_directory, write_atomically
+from orbitsplit.records.layout import (
+    CACHE_DIRECTORY,
+    INPUTS_FILE,
+    LOCK_FILE,
+    RUN_FILE,
+    SCENARIO_FILE,
+    SUMMARY_FILE,
+)
 from orbitsplit.scenario import Scenario, format_scenario
 from orbitsplit.scenario.files import is_utf8_text
-
-SCENARIO_FILE_NAME = "scenario.toml"
-INPUTS_FILE_NAME = "inputs.json"
-SWEEP_FILE_NAME = "sweep.json"
-VERDICT_FILE_NAME = "verdict.json"
-CLUSTER_ID_FILE_NAME = "cluster-id"  # Names a spanning job's directory on the workers.
-PLAN_FILE_NAME = "plan.json"
-LOCK_FILE_NAME = ".orbitsplit-lock"
-CACHE_DIRECTORY_NAME = ".orbitsplit-cache"
 
 Content = TypeVar("Content")
 
@@ -38,7 +37,7 @@ _WRITE_LOCK = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
 @contextlib.contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     """Hold the launcher's lock on `directory`. Raise InputError if another launcher holds it."""
-    with (directory / LOCK_FILE_NAME).open("ab") as stream:
+    with (directory / LOCK_FILE).open("ab") as stream:
         try:
             fcntl.fcntl(stream, fcntl.F_OFD_SETLK, _WRITE_LOCK)
         except OSError as error:
@@ -51,7 +50,7 @@ def lock_directory(directory: Path) -> Iterator[None]:
 def is_locked(directory: Path) -> bool:
     """Return whether a live launcher is using `directory`."""
     try:
-        with (directory / LOCK_FILE_NAME).open("rb") as stream:
+        with (directory / LOCK_FILE).open("rb") as stream:
             answer = fcntl.fcntl(stream, fcntl.F_OFD_GETLK, _WRITE_LOCK)
     except (FileNotFoundError, NotADirectoryError):
         return False
@@ -94,7 +93,7 @@ def open_output_directory(directory: Path, marker_name: str | None, hint: str) -
         except OSError as error:
             raise InputError(f"cannot use output directory {directory}: {error}") from error
         is_reopened = check_content()  # Another launcher may have run before the lock was taken.
-        cache_directory = directory / CACHE_DIRECTORY_NAME
+        cache_directory = directory / CACHE_DIRECTORY
         shutil.rmtree(cache_directory, ignore_errors=True)
         cache_directory.mkdir()
         try:
@@ -125,15 +124,15 @@ def initialize_run_directory(
     directory: Path, scenario: Scenario, inputs: Mapping[str, str]
 ) -> None:
     """Discard any earlier attempt, and write the files that a job starts from."""
-    (directory / "summary.json").unlink(missing_ok=True)  # First, so that no remainder is valid.
-    (directory / "run.json").unlink(missing_ok=True)
-    clear_directory(directory, (LOCK_FILE_NAME, CACHE_DIRECTORY_NAME, INPUTS_FILE_NAME))
-    write_json(directory / INPUTS_FILE_NAME, inputs)
+    (directory / SUMMARY_FILE).unlink(missing_ok=True)  # First, so that no remainder is valid.
+    (directory / RUN_FILE).unlink(missing_ok=True)
+    clear_directory(directory, (LOCK_FILE, CACHE_DIRECTORY, INPUTS_FILE))
+    write_json(directory / INPUTS_FILE, inputs)
     write_scenario(directory, scenario)
 
 
 def write_scenario(directory: Path, scenario: Scenario) -> None:
-    write_atomically(directory / SCENARIO_FILE_NAME, format_scenario(scenario).encode(), sync=True)
+    write_atomically(directory / SCENARIO_FILE, format_scenario(scenario).encode(), sync=True)
 
 
 def read_json(path: Path, content_type: type[Content]) -> Content:
@@ -149,10 +148,10 @@ def write_json(path: Path, content: object) -> None:
 
 def _list_entries(directory: Path) -> list[Path]:
     """List `directory` without what a launcher that was killed before its first write leaves."""
-    if not (directory / LOCK_FILE_NAME).exists():
+    if not (directory / LOCK_FILE).exists():
         return list(directory.iterdir())
     return [
         path
         for path in directory.iterdir()
-        if path.name not in (LOCK_FILE_NAME, CACHE_DIRECTORY_NAME) and not path.match(".*.tmp")
+        if path.name not in (LOCK_FILE, CACHE_DIRECTORY) and not path.match(".*.tmp")
     ]

@@ -8,11 +8,17 @@ from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.output_directory import (
-    INPUTS_FILE_NAME,
-    SCENARIO_FILE_NAME,
-    VERDICT_FILE_NAME,
     read_json,
     write_json,
+)
+from orbitsplit.records.layout import (
+    CHECKPOINT_DIRECTORY,
+    FIGURE_DIRECTORY,
+    INPUTS_FILE,
+    MEASURES_FILE,
+    REPORT_FILE,
+    SCENARIO_FILE,
+    VERDICT_FILE,
 )
 
 DIGEST_KEY = "evidence_sha256"
@@ -20,7 +26,15 @@ DIGEST_KEY = "evidence_sha256"
 _CHECKER_DIRECTORY = Path(__file__).parent.parent / "verify"
 # The checker reads none of these entries of a run directory, nor any hidden one.
 _IGNORED_NAMES = frozenset(
-    ("figures", "inputs", "measures.json", "report.html", INPUTS_FILE_NAME, VERDICT_FILE_NAME)
+    (
+        FIGURE_DIRECTORY,
+        CHECKPOINT_DIRECTORY,
+        "inputs",
+        MEASURES_FILE,
+        REPORT_FILE,
+        INPUTS_FILE,
+        VERDICT_FILE,
+    )
 )
 # A cluster's worker verifies a job under its own paths to the input files.
 _PATH_SETTING = re.compile(rb"^\w*(path|factory) = .*$", re.MULTILINE)
@@ -32,13 +46,13 @@ def save_verdict(run_directory: Path) -> None:
 
     digest = compute_evidence_digest(run_directory)  # First: a concurrent change invalidates it.
     verdict = verify_run(run_directory).to_dict()
-    write_json(run_directory / VERDICT_FILE_NAME, verdict | {DIGEST_KEY: digest})
+    write_json(run_directory / VERDICT_FILE, verdict | {DIGEST_KEY: digest})
 
 
 def load_saved_verdict(run_directory: Path) -> dict[str, Any] | None:
     """Return the saved `Verdict.to_dict()`, or None if it is absent, unreadable or stale."""
     try:
-        verdict = read_json(run_directory / VERDICT_FILE_NAME, dict[str, Any])
+        verdict = read_json(run_directory / VERDICT_FILE, dict[str, Any])
         is_current = verdict.get(DIGEST_KEY) == compute_evidence_digest(run_directory)
     except (InputError, OSError):
         return None
@@ -52,7 +66,7 @@ def compute_evidence_digest(run_directory: Path) -> str:
         digest.update(path.read_bytes())
     for name in sorted(_list_record_names(run_directory)):
         content = (run_directory / name).read_bytes()
-        if name == SCENARIO_FILE_NAME:
+        if name == SCENARIO_FILE:
             content = _PATH_SETTING.sub(b"", content)
         digest.update(b"%b\0%d\0" % (os.fsencode(name), len(content)))
         digest.update(content)

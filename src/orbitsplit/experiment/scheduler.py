@@ -19,8 +19,6 @@ from orbitsplit.experiment.inputs import (
     read_input_stamps,
 )
 from orbitsplit.experiment.output_directory import (
-    INPUTS_FILE_NAME,
-    VERDICT_FILE_NAME,
     initialize_run_directory,
     lock_directory,
     read_json,
@@ -28,6 +26,7 @@ from orbitsplit.experiment.output_directory import (
     write_scenario,
 )
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.records.layout import INPUTS_FILE, RUN_FILE, SUMMARY_FILE, VERDICT_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario, list_factories
 
@@ -165,7 +164,7 @@ class Scheduler:
             directory=str(directory),
             cache_directory=str(self.cache_directory),
             hang_timeout_s=job.scenario.runtime.hang_timeout_s,
-            resume=is_job and not self.is_sweep and (directory / "run.json").exists(),
+            resume=is_job and not self.is_sweep and (directory / RUN_FILE).exists(),
             process_limit=self.process_limit if is_job else None,
             pending_count=sum(other.state == "pending" for other in self.jobs) if is_job else 0,
             has_current_verdicts=kind == "report"
@@ -232,11 +231,11 @@ class Scheduler:
             except InputError as error:
                 raise JobError(str(error)) from error
         if task.resume:
-            for name in (VERDICT_FILE_NAME, "summary.json"):
+            for name in (VERDICT_FILE, SUMMARY_FILE):
                 (job.directory / name).unlink(missing_ok=True)
-            if read_json(job.directory / INPUTS_FILE_NAME, dict[str, str]) != job.inputs:
+            if read_json(job.directory / INPUTS_FILE, dict[str, str]) != job.inputs:
                 write_scenario(job.directory, job.scenario)  # The input files have moved.
-                write_json(job.directory / INPUTS_FILE_NAME, job.inputs)
+                write_json(job.directory / INPUTS_FILE, job.inputs)
         else:
             initialize_run_directory(job.directory, job.scenario, job.inputs)
         job.state = "running"
@@ -261,7 +260,7 @@ class Scheduler:
                 summary, restart_reason = _create_failure_summary(reason), None
             elif any(job.input_stamps.get(name) != stamp for name, stamp in start_stamps.items()):
                 restart_reason = "an input file was rewritten while the job ran"
-                (job.directory / "summary.json").unlink(missing_ok=True)
+                (job.directory / SUMMARY_FILE).unlink(missing_ok=True)
         if restart_reason is not None:
             if not self.is_sweep and len(run.list_manifest_paths()) > job.start_version_count:
                 job.attempt_count = 0
@@ -275,7 +274,7 @@ class Scheduler:
 
     def _end_job(self, job: ScheduledJob, summary: dict[str, Any]) -> None:
         if summary != Run(job.directory).summary:
-            write_json(job.directory / "summary.json", summary)
+            write_json(job.directory / SUMMARY_FILE, summary)
         if job.name in self._locks:
             self._locks.pop(job.name).close()
         self._accept_summary(job, summary)
@@ -286,7 +285,7 @@ class Scheduler:
             job.verdict = _read_verdict(job.directory)
         needs_verdict = self.verify and job.verdict is None
         job.state = (
-            "verifying" if needs_verdict and (job.directory / "run.json").exists() else "ended"
+            "verifying" if needs_verdict and (job.directory / RUN_FILE).exists() else "ended"
         )
 
     def _end_verification(self, job: ScheduledJob, result: TaskResult) -> None:
@@ -321,7 +320,7 @@ def _create_failure_summary(reason: str) -> dict[str, Any]:
 def _read_verdict(directory: Path) -> "Verdict":
     from orbitsplit.verify import Verdict
 
-    return read_json(directory / VERDICT_FILE_NAME, Verdict)
+    return read_json(directory / VERDICT_FILE, Verdict)
 
 
 def _create_error_verdict(directory: Path, reason: str) -> "Verdict":

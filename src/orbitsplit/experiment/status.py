@@ -6,11 +6,10 @@ from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.output_directory import (
-    INPUTS_FILE_NAME,
-    SWEEP_FILE_NAME,
     is_locked,
     read_json,
 )
+from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, SWEEP_FILE
 from orbitsplit.records.run import Run, load_run
 
 EMPTY_STATUS: dict[str, Any] = {
@@ -29,9 +28,9 @@ EMPTY_STATUS: dict[str, Any] = {
 def read_status(path: str | os.PathLike[str]) -> dict[str, Any]:
     """Return what `orbitsplit status --json` prints. A sweep's status has one entry per job."""
     directory = Path(path)
-    if (directory / SWEEP_FILE_NAME).is_file():
+    if (directory / SWEEP_FILE).is_file():
         return _read_sweep_status(directory)
-    if not (directory / INPUTS_FILE_NAME).is_file() and not is_locked(directory):
+    if not (directory / INPUTS_FILE).is_file() and not is_locked(directory):
         if not directory.is_dir():
             raise InputError(f"{directory} is not a directory")
         load_run(directory)
@@ -58,10 +57,10 @@ def _read_run_status(directory: Path) -> dict[str, Any]:
 def _read_sweep_status(directory: Path) -> dict[str, Any]:
     is_live = is_locked(directory)
     jobs = {
-        name: _read_run_status(directory / "jobs" / name)
-        if (directory / "jobs" / name).is_dir()
+        name: _read_run_status(directory / JOB_DIRECTORY / name)
+        if (directory / JOB_DIRECTORY / name).is_dir()
         else EMPTY_STATUS | {"state": "pending"}
-        for name in read_json(directory / SWEEP_FILE_NAME, dict[str, Any])["jobs"]
+        for name in read_json(directory / SWEEP_FILE, dict[str, Any])["jobs"]
     }
     if is_live:
         state = "running"

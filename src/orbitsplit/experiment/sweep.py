@@ -19,14 +19,13 @@ from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.inputs import is_format_1_run, migrate_inputs, require_same_inputs
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
 from orbitsplit.experiment.output_directory import (
-    INPUTS_FILE_NAME,
-    SWEEP_FILE_NAME,
     open_output_directory,
     read_json,
     write_json,
     write_scenario,
 )
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
+from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
 from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
 from orbitsplit.scenario.link_budget import check_crosslink_rate
 from orbitsplit.scenario.migration import apply_format_1_defaults
@@ -100,16 +99,16 @@ def run_sweep(
         apply_overrides(job.scenario, overrides) if overrides else job.scenario
         for job in sweep.jobs
     ]
-    if any(is_format_1_run(directory / "jobs" / job.name) for job in sweep.jobs):
+    if any(is_format_1_run(directory / JOB_DIRECTORY / job.name) for job in sweep.jobs):
         scenarios = [apply_format_1_defaults(scenario) for scenario in scenarios]
     jobs = [
-        ScheduledJob(job.name, scenario, directory / "jobs" / job.name, job.settings)
+        ScheduledJob(job.name, scenario, directory / JOB_DIRECTORY / job.name, job.settings)
         for job, scenario in zip(sweep.jobs, scenarios, strict=True)
     ]
-    table = _ResultTable(directory / "results.csv", progress_callback)
+    table = _ResultTable(directory / RESULTS_FILE, progress_callback)
     with (
         contextlib.closing(create_executor(cluster, is_sweep=True, verify=verify)) as executor,
-        open_output_directory(directory, SWEEP_FILE_NAME, "; it is not a sweep") as cache_directory,
+        open_output_directory(directory, SWEEP_FILE, "; it is not a sweep") as cache_directory,
     ):
         record = SweepRecord({job.name: JobRecord(job.settings, job.inputs) for job in jobs})
         scheduler = Scheduler(
@@ -121,10 +120,10 @@ def run_sweep(
             verify=verify,
             progress_callback=table.update,
         )
-        if (directory / SWEEP_FILE_NAME).exists():
+        if (directory / SWEEP_FILE).exists():
             _require_compatible_sweep(directory, record, jobs)
         _check_jobs(scheduler, [job for job in jobs if job.state == "pending"], cluster is None)
-        write_json(directory / SWEEP_FILE_NAME, msgspec.to_builtins(record))
+        write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
         scheduler.run_jobs()
         report_path = scheduler.write_report(directory) if report else None
     verdict = _combine_verdicts(directory, jobs) if verify else None
@@ -192,16 +191,16 @@ def _require_compatible_sweep(
 
     A pending job starts from scratch, so its recorded inputs do not matter.
     """
-    recorded = read_json(directory / SWEEP_FILE_NAME, SweepRecord)
+    recorded = read_json(directory / SWEEP_FILE, SweepRecord)
     for name in recorded.jobs:
-        if name not in current.jobs and (directory / "jobs" / name).exists():
+        if name not in current.jobs and (directory / JOB_DIRECTORY / name).exists():
             raise InputError(
                 f"{directory} holds job {name}, which the sweep no longer defines. "
                 f"Restore it, delete jobs/{name}, or choose another output directory."
             )
     for job in jobs:
         if job.state != "pending":
-            inputs = read_json(job.directory / INPUTS_FILE_NAME, dict[str, str])
+            inputs = read_json(job.directory / INPUTS_FILE, dict[str, str])
             require_same_inputs(
                 migrate_inputs(inputs, job.directory),
                 current.jobs[job.name].inputs,
@@ -245,7 +244,7 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bo
                 is_central=job.scenario.training.scheme == "central",
             )
             try:
-                if not (job.directory / "run.json").exists():
+                if not (job.directory / RUN_FILE).exists():
                     check_crosslink_rate(
                         job.scenario,
                         model_size.version_byte_count,

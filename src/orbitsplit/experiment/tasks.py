@@ -14,7 +14,7 @@ from orbitsplit.experiment.capacity import Resources
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.experiment.job_limits import check_training_duration, fit_job
-from orbitsplit.experiment.output_directory import PLAN_FILE_NAME, SCENARIO_FILE_NAME, write_json
+from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.preview.costs import (
     count_certain_versions,
     estimate_disk_bytes,
@@ -22,6 +22,7 @@ from orbitsplit.experiment.preview.costs import (
 )
 from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.learning import kernels
+from orbitsplit.records.layout import PLAN_FILE, SCENARIO_FILE
 from orbitsplit.scenario import Scenario, load_scenario
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import build_world
@@ -80,7 +81,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
             from orbitsplit.experiment.preview.job import preview_scenario
 
             preview = preview_scenario(_load_task_scenario(task), task.process_limit, machine)
-            write_json(directory / PLAN_FILE_NAME, preview)
+            write_json(directory / PLAN_FILE, preview)
         case "job":
             _execute_job_task(task, machine, hosts_directory)
         case "verify":
@@ -101,7 +102,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
 
 
 def _load_task_scenario(task: Task) -> Scenario:
-    return load_scenario(Path(task.directory) / SCENARIO_FILE_NAME)
+    return load_scenario(Path(task.directory) / SCENARIO_FILE)
 
 
 def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | None) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.layout import TENSORBOARD_DIRECTORY
 
 
 def check_tensorboard() -> None:
@@ -52,4 +53,4 @@ class MetricWriter:
 def open_metric_writer(run_directory: Path) -> MetricWriter:
     """Replace the event file in `tensorboard/`: a resumed job writes all of its rows again."""
     check_tensorboard()
-    return MetricWriter(run_directory / "tensorboard")
+    return MetricWriter(run_directory / TENSORBOARD_DIRECTORY)

@@ -1,4 +1,70 @@
 """The names of the files and directories of a run and of a sweep (docs/run-directory.md)."""
 
+from pathlib import Path
+
+SCENARIO_FILE = "scenario.toml"
+INPUTS_FILE = "inputs.json"
+RUN_FILE = "run.json"
+STATUS_FILE = "status.json"
+SUMMARY_FILE = "summary.json"
+VERDICT_FILE = "verdict.json"
+METRICS_FILE = "metrics.csv"
+CONTACTS_FILE = "contacts.csv"
+MEASURES_FILE = "measures.json"
+REPORT_FILE = "report.html"
+PLAN_FILE = "plan.json"
+VERSION_DIRECTORY = "versions"
+AUDIT_DIRECTORY = "audit"
+PAYLOAD_DIRECTORY = "payloads"
+PAYLOAD_DIGEST_DIRECTORY = f"{PAYLOAD_DIRECTORY}/by-digest"
+FIGURE_DIRECTORY = "figures"
+TENSORBOARD_DIRECTORY = "tensorboard"
+
+NODE_DIRECTORY = "nodes"
+SNAPSHOT_DIRECTORY = "snapshots"
+HISTORY_DIRECTORY = "history"
+LINK_DIRECTORY = "links"
+EVENT_LOG = "events.log"
+READER_LOG = f"{HISTORY_DIRECTORY}/reader.log"
+HISTORY_LOG_PATTERN = f"{HISTORY_DIRECTORY}/*.log"
+RELAY_LOG_PATTERN = f"{HISTORY_DIRECTORY}/relay*.log"
+LINK_LOG_PATTERN = f"{LINK_DIRECTORY}/*.log"
+LOG_PATTERNS = (EVENT_LOG, HISTORY_LOG_PATTERN, LINK_LOG_PATTERN)
+CLOCK_FILE = "clock.json"
+WATERMARK_FILE = "watermark.json"
+
 CHECKPOINT_DIRECTORY = "checkpoints"
 CHECKPOINT_BLOB_DIRECTORY = f"{CHECKPOINT_DIRECTORY}/blobs"
+CHECKPOINT_MANIFEST_FILE = "manifest"
+REWIND_FILE = "rewind.json"
+# Until a replay has caught up, this holds the interrupted job's `REPLAYED_ENTRIES`.
+BACKUP_DIRECTORY = "before-replay"
+DIVERGENCE_FILE = f"{BACKUP_DIRECTORY}/divergence.txt"
+REPLAYED_ENTRIES = (
+    NODE_DIRECTORY,
+    SNAPSHOT_DIRECTORY,
+    HISTORY_DIRECTORY,
+    LINK_DIRECTORY,
+    EVENT_LOG,
+    CLOCK_FILE,
+    WATERMARK_FILE,
+)
+
+CLUSTER_ID_FILE = "cluster-id"  # names a spanning job's directory on the workers
+CLUSTER_AGENTS_FILE = "cluster-agents.json"
+LOCK_FILE = ".orbitsplit-lock"
+CACHE_DIRECTORY = ".orbitsplit-cache"
+TRASH_DIRECTORY = ".orbitsplit-trash"
+
+SWEEP_FILE = "sweep.json"
+RESULTS_FILE = "results.csv"
+JOB_DIRECTORY = "jobs"
+
+
+def find_record_root(run_directory: Path, name: str) -> Path:
+    """Return the directory under which a reader finds the path or pattern `name`.
+
+    During a replay the run's own disks and logs lag behind what its clients have seen.
+    """
+    backup = run_directory / BACKUP_DIRECTORY
+    return backup if (backup / name.partition("/")[0]).exists() else run_directory

@@ -21,6 +21,20 @@ from orbitsplit.records.events import (
     Transmission,
 )
 from orbitsplit.records.files import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, format_version_stem
+from orbitsplit.records.layout import (
+    EVENT_LOG,
+    HISTORY_LOG_PATTERN,
+    JOB_DIRECTORY,
+    LINK_LOG_PATTERN,
+    METRICS_FILE,
+    READER_LOG,
+    RELAY_LOG_PATTERN,
+    RUN_FILE,
+    SCENARIO_FILE,
+    STATUS_FILE,
+    SUMMARY_FILE,
+    VERSION_DIRECTORY,
+)
 from orbitsplit.records.log import read_rows
 from orbitsplit.records.names import NodeNames
 from orbitsplit.records.watermark import read_watermark
@@ -45,12 +59,12 @@ class Run:
     @cached_property
     def info(self) -> dict[str, Any]:
         """The content of `run.json`: the facts that are fixed before the job starts."""
-        return _read_json(self.path / "run.json")
+        return _read_json(self.path / RUN_FILE)
 
     @cached_property
     def settings(self) -> dict[str, Any]:
         """The resolved scenario."""
-        path = self.path / "scenario.toml"
+        path = self.path / SCENARIO_FILE
         try:
             return tomllib.loads(path.read_text(encoding="utf-8"))
         except (OSError, ValueError) as error:
@@ -65,14 +79,14 @@ class Run:
     @property
     def summary(self) -> dict[str, Any] | None:
         """The content of `summary.json`, or None until the job has ended."""
-        path = self.path / "summary.json"
+        path = self.path / SUMMARY_FILE
         return _read_json(path) if path.exists() else None
 
     @property
     def status(self) -> dict[str, Any] | None:
         """The content of `status.json`, or None if it is absent or a power loss has damaged it."""
         try:
-            return _read_json(self.path / "status.json")
+            return _read_json(self.path / STATUS_FILE)
         except InputError:
             return None
 
@@ -90,7 +104,7 @@ class Run:
     @property
     def metrics(self) -> list[dict[str, Any]]:
         """The complete rows of `metrics.csv`. Numbers are converted, and blank cells are None."""
-        path = self.path / "metrics.csv"
+        path = self.path / METRICS_FILE
         if not path.exists():
             return []
         try:
@@ -112,16 +126,18 @@ class Run:
         return [_read_json(path) for path in self.list_manifest_paths()]
 
     def list_manifest_paths(self) -> list[Path]:
-        paths = (path for path in self.path.glob("versions/*.json") if path.stem.isdecimal())
+        paths = (
+            path for path in self.path.glob(f"{VERSION_DIRECTORY}/*.json") if path.stem.isdecimal()
+        )
         return sorted(paths, key=lambda path: int(path.stem))
 
     def read_history(self) -> Iterator[Row]:
         """Yield the clients' rows, file by file. Each client's rows are in the order written."""
-        return self._read_logs("history/*.log")
+        return self._read_logs(HISTORY_LOG_PATTERN)
 
     def read_relay_history(self) -> Iterator[Row]:
         """Yield the relays' rows alone, which are a small part of the history."""
-        return self._read_logs("history/relay*.log")
+        return self._read_logs(RELAY_LOG_PATTERN)
 
     def read_commit_times_s(self) -> dict[int, float]:
         """Return the time at which a client first saw each version, by version.
@@ -130,7 +146,7 @@ class Run:
         at which the round closed is the closest that is recorded.
         """
         times_s: dict[int, float] = {}
-        for row in self._read_logs("history/reader.log"):
+        for row in self._read_logs(READER_LOG):
             if isinstance(row, ReaderAdopted):
                 times_s.setdefault(row.version, to_seconds(row.time_us))
         return {
@@ -145,23 +161,23 @@ class Run:
 
     def read_transmissions(self) -> Iterator[Transmission]:
         """Yield the link model's rows, file by file."""
-        return (row for row in self._read_logs("links/*.log") if isinstance(row, Transmission))
+        return (row for row in self._read_logs(LINK_LOG_PATTERN) if isinstance(row, Transmission))
 
     def read_disk_changes(self) -> Iterator[DiskChanged | DiskListed]:
         """Yield what the satellites' disks gained and lost, file by file. Format 1 has none."""
-        rows = self._read_logs("links/*.log")
+        rows = self._read_logs(LINK_LOG_PATTERN)
         return (row for row in rows if isinstance(row, DiskChanged | DiskListed))
 
     def read_link_rows(self) -> Iterator[Row]:
         """Yield the transmissions and the disks' changes in one pass, file by file."""
-        return self._read_logs("links/*.log")
+        return self._read_logs(LINK_LOG_PATTERN)
 
     def read_events(self) -> Iterator[Row]:
         """Yield the handoffs, terms, faults, cold starts and the end of training."""
-        return self._read_logs("events.log")
+        return self._read_logs(EVENT_LOG)
 
     def get_version_path(self, number: int) -> Path:
-        return self.path / "versions" / f"{format_version_stem(number)}.safetensors"
+        return self.path / VERSION_DIRECTORY / f"{format_version_stem(number)}.safetensors"
 
     def load_version(self, number: int) -> "dict[str, NDArray[Any]]":
         """Return the `state_dict` of version `number` as NumPy arrays."""
@@ -202,7 +218,7 @@ def is_drain_version(
 def load_run(path: str | os.PathLike[str]) -> Run:
     """Open the run directory at `path`. Raise InputError for any other directory or format."""
     run = Run(Path(path))
-    info_path = run.path / "run.json"
+    info_path = run.path / RUN_FILE
     if not info_path.is_file():
         raise InputError(f"{run.path} is not a run directory: {_explain_missing_run(run.path)}")
     format_version = run.info.get("format_version")
@@ -228,11 +244,11 @@ def _explain_missing_run(path: Path) -> str:
 
 
 def is_sweep_directory(path: Path) -> bool:
-    return (path / "jobs").is_dir() and not (path / "run.json").exists()
+    return (path / JOB_DIRECTORY).is_dir() and not (path / RUN_FILE).exists()
 
 
 def list_job_directories(sweep_directory: Path) -> list[Path]:
-    return sorted(path for path in (sweep_directory / "jobs").iterdir() if path.is_dir())
+    return sorted(path for path in (sweep_directory / JOB_DIRECTORY).iterdir() if path.is_dir())
 
 
 def _read_json(path: Path) -> dict[str, Any]:

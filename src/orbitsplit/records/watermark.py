@@ -10,9 +10,7 @@ import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.events import LogsInterrupted
-
-WATERMARK_FILE_NAME = "watermark.json"
-LOG_PATTERNS = ("events.log", "history/*.log", "links/*.log")
+from orbitsplit.records.layout import WATERMARK_FILE
 
 
 class Watermark(msgspec.Struct):
@@ -27,7 +25,7 @@ class Watermark(msgspec.Struct):
 
 
 def read_watermark(run_directory: Path) -> Watermark | None:
-    path = run_directory / WATERMARK_FILE_NAME
+    path = run_directory / WATERMARK_FILE
     try:
         return msgspec.json.decode(path.read_bytes(), type=Watermark)
     except FileNotFoundError:

@@ -14,6 +14,7 @@ from orbitsplit.protocol.stored import parse_blob_keys, read_blob
 from orbitsplit.protocol.training.effects import Compute
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records.events import DiskChanged, DiskListed
+from orbitsplit.records.layout import HISTORY_DIRECTORY, LINK_DIRECTORY
 from orbitsplit.simulation.cell import Cell
 from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
@@ -25,7 +26,7 @@ from orbitsplit.units import NEVER_US
 
 
 def format_history_name(world: World, node: int) -> str:
-    return f"history/{world.names.format(node)}.log"
+    return f"{HISTORY_DIRECTORY}/{world.names.format(node)}.log"
 
 
 class Driver:
@@ -39,7 +40,7 @@ class Driver:
         self._storage = storage
         self._boot_us = boot_us
         self._history_name = format_history_name(world, node)
-        self._link_log_name = f"links/{world.names.format(node)}.log"
+        self._link_log_name = f"{LINK_DIRECTORY}/{world.names.format(node)}.log"
         self._inbox: list[tuple[int, int, int, int, AnyEnvelope]] = []
         self.have_rates_changed = False
         self.context = NodeContext(world, node, boot_us, self)

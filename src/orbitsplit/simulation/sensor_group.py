@@ -8,6 +8,7 @@ import numpy as np
 from orbitsplit.protocol.training.effects import Compute, TrainingEffects
 from orbitsplit.protocol.training.sensor import Sensor, deliver_message
 from orbitsplit.protocol.training.steps import FromSensor, Invitation, StepTag, ToSensor
+from orbitsplit.records.layout import HISTORY_DIRECTORY
 from orbitsplit.simulation.control import NodeRanges
 from orbitsplit.simulation.history import close_steps
 from orbitsplit.simulation.storage import Storage
@@ -25,7 +26,7 @@ class SensorGroup:
         self._storage = storage
         self._members = members
         self._member_nodes = members + world.names.satellite_count + world.names.relay_count
-        self._log_name = f"history/{format_group_name(index)}.log"
+        self._log_name = f"{HISTORY_DIRECTORY}/{format_group_name(index)}.log"
         self._effects = TrainingEffects()
         self._boot_us: dict[int, int] = {}  # of the sensors that are up
         self._sensors: dict[int, Sensor] = {}  # created on first use

@@ -7,6 +7,7 @@ from multiprocessing import get_context
 from pathlib import Path
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.layout import RUN_FILE, VERSION_DIRECTORY
 from orbitsplit.records.run import is_sweep_directory, list_job_directories, load_run
 from orbitsplit.system_limits import count_workers, read_memory_allowance
 from orbitsplit.units import NEVER_US
@@ -121,7 +122,7 @@ def verify_sweep(
 
 
 def _has_records(directory: Path) -> bool:
-    return (directory / "run.json").exists() or any(directory.glob("versions/*"))
+    return (directory / RUN_FILE).exists() or any(directory.glob(f"{VERSION_DIRECTORY}/*"))
 
 
 def _verify_job(directory: Path, is_exact: bool) -> Verdict | str:

@@ -8,6 +8,7 @@ from collections.abc import Collection
 from contextlib import closing
 from pathlib import Path
 
+from orbitsplit.records.layout import NODE_DIRECTORY
 from orbitsplit.verify.faults import list_third_losses
 from orbitsplit.verify.repairs import REQUIRED_COPY_COUNT, check_repairs
 from orbitsplit.verify.run_records import RunRecords, compute_digest
@@ -74,7 +75,7 @@ def _find_holders(
     """Add the satellites that hold each digest to `holders`. Return those with damaged disks."""
     damaged_satellites = []
     for satellite in satellites:
-        path = records.run.path / "nodes" / records.names.format(satellite) / "node.sqlite"
+        path = records.run.path / NODE_DIRECTORY / records.names.format(satellite) / "node.sqlite"
         intact_digests, is_damaged = _read_disk(path, digests)
         for digest in intact_digests:
             holders[digest].add(satellite)

@@ -16,6 +16,7 @@ from orbitsplit.learning.merge import Merger
 from orbitsplit.learning.strategies import MergeStrategy
 from orbitsplit.records import events
 from orbitsplit.records.files import format_version_stem
+from orbitsplit.records.layout import AUDIT_DIRECTORY
 from orbitsplit.units import to_microseconds
 from orbitsplit.verify.large_matrices import (
     MAX_RECOMPUTED_RANK,
@@ -217,7 +218,7 @@ def _load_merger(
 
 
 def _load_sum(records: RunRecords, check: Check, version: int) -> NDArray[np.int64] | None:
-    name = f"audit/{format_version_stem(version)}.safetensors"
+    name = f"{AUDIT_DIRECTORY}/{format_version_stem(version)}.safetensors"
     try:
         merged_sum = safetensors.numpy.load((records.run.path / name).read_bytes()).get("sum")
     except (OSError, safetensors.SafetensorError) as error:

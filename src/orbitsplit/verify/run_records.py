@@ -16,6 +16,7 @@ import numpy as np
 
 from orbitsplit.errors import InputError
 from orbitsplit.records import events
+from orbitsplit.records.layout import CONTACTS_FILE, RUN_FILE, SCENARIO_FILE, VERSION_DIRECTORY
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.run import Run
 from orbitsplit.records.watermark import read_watermark
@@ -72,9 +73,9 @@ class RunRecords:
     def __init__(self, run: Run) -> None:
         self.run = run
         self.names = run.names
-        self.facts = _convert_file(run, "run.json", run.info, RunFacts)
+        self.facts = _convert_file(run, RUN_FILE, run.info, RunFacts)
         # Not `load_scenario`: the job's input files need not exist where it is verified.
-        self.scenario = _convert_file(run, "scenario.toml", run.settings, Scenario)
+        self.scenario = _convert_file(run, SCENARIO_FILE, run.settings, Scenario)
         if run.info["format_version"] == 1:
             self.scenario = apply_format_1_defaults(self.scenario)
         self.pass_window_us = to_microseconds(self.facts.pass_window_s)
@@ -128,7 +129,7 @@ class RunRecords:
     @cached_property
     def contacts(self) -> Contacts | None:
         """The contacts that really opened, or None if `contacts.csv` is absent."""
-        path = self.run.path / "contacts.csv"
+        path = self.run.path / CONTACTS_FILE
         # A job that was interrupted while it wrote the file has left only a part of it.
         is_partial = self.interruptions.has_gap(NEVER_US - 1, NEVER_US)
         return load_contacts(path, self.names) if path.exists() and not is_partial else None
@@ -281,11 +282,11 @@ class RunRecords:
             try:
                 manifest = msgspec.json.decode(path.read_bytes(), type=Manifest)
             except msgspec.DecodeError as error:
-                self.manifest_errors.append(f"versions/{path.name} is invalid: {error}")
+                self.manifest_errors.append(f"{VERSION_DIRECTORY}/{path.name} is invalid: {error}")
                 continue
             if manifest.version != int(path.stem) or manifest.version in self.manifests:
                 self.manifest_errors.append(
-                    f"versions/{path.name} is a second manifest of version {manifest.version}"
+                    f"{VERSION_DIRECTORY}/{path.name} is a second manifest of version {manifest.version}"
                 )
             else:
                 self.manifests[manifest.version] = manifest

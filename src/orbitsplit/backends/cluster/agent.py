@@ -25,6 +25,7 @@ from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.backends.shared_buffers import Arena
 from orbitsplit.backends.transport import RequestStream
 from orbitsplit.backends.watchdog import Watchdog
+from orbitsplit.records.layout import NODE_DIRECTORY
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.placement import create_placement
 from orbitsplit.simulation.world import build_world
@@ -46,7 +47,7 @@ class Agent:
         self._directory = directory = Path(settings.directory)
         self._address = address
         self._credentials = credentials = settings.credentials
-        for name in ("cache", "nodes", INHERITED_NAME):
+        for name in ("cache", NODE_DIRECTORY, INHERITED_NAME):
             (directory / name).mkdir()
         self._inherit_attempts()
         self._world = build_world(load_scenario(Path(settings.scenario_path)), directory / "cache")
@@ -89,7 +90,7 @@ class Agent:
             case frames.ReadDisks():
                 return self._read_disks(request.is_inherited)
             case frames.ReplaceDisks():
-                unpack_files(directory / "nodes", request.archive, sync=True)
+                unpack_files(directory / NODE_DIRECTORY, request.archive, sync=True)
                 shutil.rmtree(directory / INHERITED_NAME, ignore_errors=True)
             case frames.RemoveFiles():
                 shutil.rmtree(directory, ignore_errors=True)
@@ -121,7 +122,7 @@ class Agent:
 
     def _read_disks(self, is_inherited: bool) -> list[tuple[str, Archive]]:
         """Return the disks, with the id of the agent that they belong to."""
-        pattern = f"{INHERITED_NAME}/**/nodes" if is_inherited else "nodes"
+        pattern = f"{INHERITED_NAME}/**/{NODE_DIRECTORY}" if is_inherited else NODE_DIRECTORY
         return [
             (path.parent.name, pack_files(path, os.listdir(path)))
             for path in self._directory.glob(pattern)

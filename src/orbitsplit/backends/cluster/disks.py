@@ -18,14 +18,13 @@ from orbitsplit.backends.storage import erase_disk, open_for_reading
 from orbitsplit.protocol.consensus.record import NO_POSITION, Position
 from orbitsplit.protocol.stored import read_record
 from orbitsplit.records.files import sync_directory, write_atomically
-
-AGENTS_FILE_NAME = "cluster-agents.json"
+from orbitsplit.records.layout import CLUSTER_AGENTS_FILE, NODE_DIRECTORY
 
 
 class ClusterDisks:
     def __init__(self, run_directory: Path, agents: AgentPool) -> None:
-        self._nodes_directory = run_directory / "nodes"
-        self._agents_path = run_directory / AGENTS_FILE_NAME
+        self._nodes_directory = run_directory / NODE_DIRECTORY
+        self._agents_path = run_directory / CLUSTER_AGENTS_FILE
         self._agents = agents
         self._recorded_machines: list[int] = []
 

@@ -15,6 +15,7 @@ from orbitsplit.backends.cluster import frames
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.records.events import Row, Transmission
+from orbitsplit.records.layout import LINK_DIRECTORY
 from orbitsplit.records.log import encode_frame
 from orbitsplit.simulation.world import World
 
@@ -91,7 +92,8 @@ class RemoteFiles(RunFiles):
     ) -> None:
         super().__init__(world, directory, descriptor_limit)
         self._root = root
-        self._link_log_name = f"links/host-{index}.log"  # one append at the root for each slot
+        # One log for all nodes is one append at the root for each slot.
+        self._link_log_name = f"{LINK_DIRECTORY}/host-{index}.log"
 
     def commit(
         self, node: int, time_us: int, stores: Mapping[str, bytes | None], needs_sync: bool
@@ -102,7 +104,7 @@ class RemoteFiles(RunFiles):
         super().commit(node, time_us, stores, needs_sync)
 
     def append_log(self, name: str, rows: Sequence[Row]) -> None:
-        if name.startswith("links/"):
+        if name.startswith(LINK_DIRECTORY):
             # A handoff's transmissions are the evidence that it crossed a link.
             has_handoff = any(
                 isinstance(row, Transmission) and row.kind == "handoff" for row in rows

@@ -26,8 +26,8 @@ from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.inputs import FileStamp
 from orbitsplit.experiment.local_executor import LocalExecutor
-from orbitsplit.experiment.output_directory import CLUSTER_ID_FILE_NAME, SCENARIO_FILE_NAME
 from orbitsplit.records.files import sync_directory, sync_tree, write_atomically
+from orbitsplit.records.layout import CLUSTER_ID_FILE, SCENARIO_FILE, SUMMARY_FILE
 from orbitsplit.scenario import load_scenario
 
 TRANSFER_TIMEOUT_S = 600.0
@@ -139,7 +139,7 @@ class ClusterExecutor:
 
     def _pack_inputs(self, task: Task, worker: str) -> tuple[str, dict[str, Any]]:
         """Return the scenario with relative paths, and its files as data on `worker`."""
-        text, stamps = relocate_inputs(load_scenario(Path(task.directory) / SCENARIO_FILE_NAME))
+        text, stamps = relocate_inputs(load_scenario(Path(task.directory) / SCENARIO_FILE))
         with self._scatter_locks.setdefault(worker, threading.Lock()):
             for stamp in stamps.values():
                 if getattr(self._scattered.get((worker, stamp)), "status", None) != "finished":
@@ -191,16 +191,16 @@ class ClusterExecutor:
                 unpack_files(Path(staging), archive)
             sync_tree(Path(staging))
             # summary.json marks a job as complete, so it moves last.
-            for name in sorted(os.listdir(staging), key=lambda name: name == "summary.json"):
-                if name == "summary.json":
+            for name in sorted(os.listdir(staging), key=lambda name: name == SUMMARY_FILE):
+                if name == SUMMARY_FILE:
                     sync_directory(Path(task.directory))
                 os.rename(f"{staging}/{name}", f"{task.directory}/{name}")
         return result
 
     def _start_agents(self, task: Task) -> Task:
-        if load_scenario(Path(task.directory) / SCENARIO_FILE_NAME).training.scheme == "central":
+        if load_scenario(Path(task.directory) / SCENARIO_FILE).training.scheme == "central":
             return task  # it has no nodes
-        id_path, secret = Path(task.directory) / CLUSTER_ID_FILE_NAME, os.urandom(wire.TOKEN_BYTES)
+        id_path, secret = Path(task.directory) / CLUSTER_ID_FILE, os.urandom(wire.TOKEN_BYTES)
         if not id_path.exists():
             write_atomically(id_path, uuid.uuid4().hex.encode(), sync=True)
         arguments = (tasks.start_agent, id_path.read_text(), uuid.uuid4().hex, secret)

@@ -25,15 +25,15 @@ from orbitsplit.experiment.capacity import measure_machine
 from orbitsplit.experiment.cluster.session import Session, join_session
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
-from orbitsplit.experiment.output_directory import SCENARIO_FILE_NAME
 from orbitsplit.experiment.scheduler import POLL_INTERVAL_S
 from orbitsplit.records.files import write_atomically
+from orbitsplit.records.layout import METRICS_FILE, SCENARIO_FILE, STATUS_FILE
 
 SCRATCH_NAME = "orbitsplit"
 PROGRESS_TOPIC = "orbitsplit-progress"
 PROGRESS_INTERVAL_S = 2.0
 WORKER_LOSS_ERRORS = (OSError, KeyError, CancelledError, distributed.KilledWorker)
-PROGRESS_FILE_NAMES = ("status.json", "metrics.csv")
+PROGRESS_FILE_NAMES = (STATUS_FILE, METRICS_FILE)
 
 
 def _compute_source_digest() -> str:
@@ -99,7 +99,7 @@ def run_remote_job(
         if verify and result.outcome == "completed":
             verify_task = msgspec.structs.replace(local_task, kind="verify")
             _run_task(session, verify_task, partial(publish_progress, is_computed=True))
-        names = set(os.listdir(directory)) - {SCENARIO_FILE_NAME}
+        names = set(os.listdir(directory)) - {SCENARIO_FILE}
         archive = pack_files(directory, names if result.outcome != "lost" else [])
     return msgspec.msgpack.encode((msgspec.structs.replace(result, task=task), archive))
 
@@ -125,7 +125,7 @@ def start_agent(
         )
         settings = AgentSettings(
             str(directory),
-            str(directory / "scenario" / SCENARIO_FILE_NAME),
+            str(directory / "scenario" / SCENARIO_FILE),
             listener.fileno(),
             wire.Credentials(secret, tls),
         )
@@ -177,7 +177,7 @@ def _get_scratch_directory() -> Path:
 
 def _write_inputs(directory: Path, scenario_text: str, inputs: dict[str, bytes]) -> None:
     """`inputs` has the files by the relative paths that `scenario_text` names."""
-    for name, content in {**inputs, SCENARIO_FILE_NAME: scenario_text.encode()}.items():
+    for name, content in {**inputs, SCENARIO_FILE: scenario_text.encode()}.items():
         path = Path(os.path.normpath(directory / name))
         if not path.exists():  # jobs share an input, so that a fork server loads it once
             path.parent.mkdir(parents=True, exist_ok=True)

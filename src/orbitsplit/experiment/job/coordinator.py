@@ -30,6 +30,21 @@ from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStopped
 from orbitsplit.records.files import sync_directory, write_atomically
+from orbitsplit.records.layout import (
+    AUDIT_DIRECTORY,
+    CLOCK_FILE,
+    CONTACTS_FILE,
+    EVENT_LOG,
+    HISTORY_DIRECTORY,
+    LINK_DIRECTORY,
+    NODE_DIRECTORY,
+    PAYLOAD_DIGEST_DIRECTORY,
+    RUN_FILE,
+    SNAPSHOT_DIRECTORY,
+    STATUS_FILE,
+    SUMMARY_FILE,
+    VERSION_DIRECTORY,
+)
 from orbitsplit.records.log import LogWriter, read_rows
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.backend import Backend
@@ -38,7 +53,6 @@ from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World, build_world
 
 STATUS_INTERVAL_S = 0.25
-CLOCK_NAME = "clock.json"
 SYNCED_EVENTS = (FaultFired, ColdStarted, TrainingStopped)  # a resumed job depends on them
 
 
@@ -86,14 +100,14 @@ class Job:
         self._cluster: ClusterSpawner | None = None
         self._process_count = 0
         self._create_directories()
-        clock_path = run_directory / CLOCK_NAME
+        clock_path = run_directory / CLOCK_FILE
         self._start_us: int = (
             msgspec.json.decode(clock_path.read_bytes())["resume_us"]
             if resume and clock_path.exists()
             else 0
         )
         self._syncer = LogSyncer(run_directory, self._start_us)
-        self._event_log = LogWriter(run_directory / "events.log")
+        self._event_log = LogWriter(run_directory / EVENT_LOG)
         self._events = list(read_rows(self._event_log.path))
         world.prepare_until(0)
         self._results = Results(world, run_directory, self.show_progress)
@@ -115,7 +129,7 @@ class Job:
         if self._simulation:
             end_us = self._simulation.now_us
             world.plan.write_contacts_csv(
-                self._directory / "contacts.csv", end_us + world.timing.slot_us
+                self._directory / CONTACTS_FILE, end_us + world.timing.slot_us
             )
         try:
             self._results.finish_evaluations()
@@ -123,7 +137,7 @@ class Job:
             failure = failure or str(error)
         self._results.close()
         self._event_log.close()
-        shutil.rmtree(self._directory / "snapshots", ignore_errors=True)
+        shutil.rmtree(self._directory / SNAPSHOT_DIRECTORY, ignore_errors=True)
         summary = summarize_job(world, self._results, self._events, failure, end_us) | {
             "wall_time_s": round(time.monotonic() - self._started_s, 3),
             "cpu_time_s": round(sum(os.times()[:4]) + self._hosts_cpu_s - self._started_cpu_s, 3),
@@ -134,7 +148,7 @@ class Job:
         self._state = str(summary["status"])
         self._write_status()
         self._syncer.sync_run()  # first: the summary marks the job as complete
-        self._write_json("summary.json", summary)
+        self._write_json(SUMMARY_FILE, summary)
         return summary
 
     def record_event(self, row: Row) -> None:
@@ -153,7 +167,7 @@ class Job:
         return self._results.has_conflicting_version(version)
 
     def reserve_time(self, until_us: int) -> None:
-        self._write_json(CLOCK_NAME, {"resume_us": until_us})
+        self._write_json(CLOCK_FILE, {"resume_us": until_us})
         if self._simulation:  # a cell can lag behind the clock by a round of training
             timing = self._world.timing
             lag_us = timing.max_training_us + timing.slot_us
@@ -174,25 +188,32 @@ class Job:
         return list_satellite_disks(self._directory)
 
     def read_history(self) -> Iterator[Row]:
-        for path in sorted(self._directory.glob("history/re*.log")):
+        for path in sorted(self._directory.glob(f"{HISTORY_DIRECTORY}/re*.log")):
             yield from read_rows(path)
 
     def _create_directories(self) -> None:
         names = self._world.names
         nodes = [
-            f"nodes/{names.format(node)}"
+            f"{NODE_DIRECTORY}/{names.format(node)}"
             for node in range(names.satellite_count + names.relay_count)
         ]
         check_path_length(self._directory / max(nodes, key=len))
-        payloads = ["payloads/by-digest"] if self._world.scenario.record.payloads else []
-        for name in ("versions", "audit", "history", "links", *nodes, *payloads):
+        payloads = [PAYLOAD_DIGEST_DIRECTORY] if self._world.scenario.record.payloads else []
+        for name in (
+            VERSION_DIRECTORY,
+            AUDIT_DIRECTORY,
+            HISTORY_DIRECTORY,
+            LINK_DIRECTORY,
+            *nodes,
+            *payloads,
+        ):
             (self._directory / name).mkdir(parents=True, exist_ok=True)
-        for directory in (self._directory / "nodes", self._directory.parent):
+        for directory in (self._directory / NODE_DIRECTORY, self._directory.parent):
             sync_directory(directory)
-        for name in ("summary.json", "contacts.csv"):  # an interruption may have truncated it
+        for name in (SUMMARY_FILE, CONTACTS_FILE):  # an interruption may have truncated it
             (self._directory / name).unlink(missing_ok=True)
-        if not (self._directory / "run.json").exists():
-            self._write_json("run.json", describe_run(self._world))
+        if not (self._directory / RUN_FILE).exists():
+            self._write_json(RUN_FILE, describe_run(self._world))
 
     def _run_simulation(self, process_limit: int, agents: AgentGroup | None) -> None:
         world = self._world
@@ -228,7 +249,7 @@ class Job:
             "wall_time_s": round(self._status_s - self._started_s, 3),
             **describe_status(self._world.names, self._results, self._simulation, self._backend),
         }
-        write_atomically(self._directory / "status.json", msgspec.json.encode(status))
+        write_atomically(self._directory / STATUS_FILE, msgspec.json.encode(status))
 
     def _write_json(self, name: str, content: object) -> None:
         write_atomically(

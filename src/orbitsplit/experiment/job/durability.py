@@ -7,10 +7,17 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.records.files import sync_directory, sync_paths, sync_tree, write_atomically
+from orbitsplit.records.layout import (
+    AUDIT_DIRECTORY,
+    EVENT_LOG,
+    LOG_PATTERNS,
+    NODE_DIRECTORY,
+    PAYLOAD_DIRECTORY,
+    VERSION_DIRECTORY,
+    WATERMARK_FILE,
+)
 from orbitsplit.records.log import LogWriter, truncate_unsynced_damage
 from orbitsplit.records.watermark import (
-    LOG_PATTERNS,
-    WATERMARK_FILE_NAME,
     Watermark,
     read_boot_id,
     read_watermark,
@@ -19,7 +26,7 @@ from orbitsplit.records.watermark import (
 MIN_SYNC_INTERVAL_S = 10.0
 SYNC_INTERVAL_FACTOR = 50  # times the last sync's duration, so syncs take 2% of the wall time
 # Their writers sync these directories' files.
-SYNCED_DIRECTORY_NAMES = ("nodes", "versions", "audit", "payloads")
+SYNCED_DIRECTORY_NAMES = (NODE_DIRECTORY, VERSION_DIRECTORY, AUDIT_DIRECTORY, PAYLOAD_DIRECTORY)
 
 
 class LogSyncer:
@@ -31,7 +38,7 @@ class LogSyncer:
             for name in self._measure_logs():
                 truncate_unsynced_damage(run_directory / name, inherited.byte_counts.get(name, 0))
             if start_us:
-                with LogWriter(run_directory / "events.log") as event_log:
+                with LogWriter(run_directory / EVENT_LOG) as event_log:
                     event_log.write([inherited.create_interruption(start_us)])
         self._sync_logs(start_us)
 
@@ -43,7 +50,7 @@ class LogSyncer:
     def sync_run(self) -> None:
         """Sync the whole run directory, and remove the watermark. No row may follow."""
         sync_tree(self._directory, SYNCED_DIRECTORY_NAMES)
-        (self._directory / WATERMARK_FILE_NAME).unlink(missing_ok=True)
+        (self._directory / WATERMARK_FILE).unlink(missing_ok=True)
         sync_directory(self._directory)
 
     def _measure_logs(self) -> dict[str, int]:
@@ -63,6 +70,6 @@ class LogSyncer:
         sync_paths([*paths, *{path.parent for path in paths}])
         self._watermark = Watermark(time_us, self._watermark.boot_id, byte_counts)
         content = msgspec.json.encode(self._watermark)
-        write_atomically(self._directory / WATERMARK_FILE_NAME, content, sync=True)
+        write_atomically(self._directory / WATERMARK_FILE, content, sync=True)
         now_s = time.monotonic()
         self._due_s = now_s + max(MIN_SYNC_INTERVAL_S, SYNC_INTERVAL_FACTOR * (now_s - started_s))

@@ -21,6 +21,14 @@ from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.records.events import ReaderAdopted
 from orbitsplit.records.files import format_version_stem, write_atomically
+from orbitsplit.records.layout import (
+    AUDIT_DIRECTORY,
+    METRICS_FILE,
+    PAYLOAD_DIGEST_DIRECTORY,
+    PAYLOAD_DIRECTORY,
+    READER_LOG,
+    VERSION_DIRECTORY,
+)
 from orbitsplit.records.log import LogWriter
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.run import Run, is_drain_version
@@ -50,7 +58,7 @@ class Results:
         self._world = world
         self._directory = run_directory
         self._handle_idle = handle_idle
-        self._reader_log = LogWriter(run_directory / "history" / "reader.log")
+        self._reader_log = LogWriter(run_directory / READER_LOG)
         self._metric_writer = (
             open_metric_writer(run_directory) if world.scenario.record.tensorboard else None
         )
@@ -59,8 +67,8 @@ class Results:
         # The results describe `final_version`. Later versions commit only to drain the fleet.
         self.final_version: int | None = None
         self.target_version: int | None = None
-        self.evaluator = Evaluator(world, run_directory / "versions", self._write_metrics)
-        (run_directory / "metrics.csv").write_bytes(b"")
+        self.evaluator = Evaluator(world, run_directory / VERSION_DIRECTORY, self._write_metrics)
+        (run_directory / METRICS_FILE).write_bytes(b"")
         commit_times_s = Run(run_directory).read_commit_times_s()  # empty unless resuming
         while (number := len(self.versions)) in commit_times_s:
             self._add_version(number, commit_times_s[number])
@@ -89,7 +97,7 @@ class Results:
         return "max_versions" if info.number >= stop.max_versions else None
 
     def has_conflicting_version(self, version: StoredVersion) -> bool:
-        path = self._get_path("versions", version.info.number, ".json")
+        path = self._get_path(VERSION_DIRECTORY, version.info.number, ".json")
         return path.exists() and path.read_bytes() != format_manifest(version)
 
     def save_payload(self, created: PayloadCreated) -> None:
@@ -118,12 +126,12 @@ class Results:
         return self._directory / directory / f"{format_version_stem(version)}{suffix}"
 
     def _get_payload_path(self, digest: bytes) -> Path:
-        return self._directory / "payloads" / "by-digest" / f"{digest.hex()}.safetensors"
+        return self._directory / PAYLOAD_DIGEST_DIRECTORY / f"{digest.hex()}.safetensors"
 
     def _get_id_path(self, relay: int, base_version: int) -> Path:
         return (
             self._directory
-            / "payloads"
+            / PAYLOAD_DIRECTORY
             / f"{format_contribution_id(relay, base_version)}.safetensors"
         )
 
@@ -132,13 +140,15 @@ class Results:
         if published.merged_sum:
             merged_sum = np.frombuffer(published.merged_sum, dtype=np.int64)
             write_atomically(
-                self._get_path("audit", number),
+                self._get_path(AUDIT_DIRECTORY, number),
                 safetensors.numpy.save({"sum": merged_sum}),
                 sync=True,
             )
         if self._world.scenario.record.payloads:
             write_atomically(
-                self._directory / "payloads" / f"state-{format_version_stem(number)}.safetensors",
+                self._directory
+                / PAYLOAD_DIRECTORY
+                / f"state-{format_version_stem(number)}.safetensors",
                 published.state,
                 sync=True,
             )
@@ -147,13 +157,15 @@ class Results:
                 id_path = self._get_id_path(entry.relay, entry.base_version)
                 if not id_path.exists() or id_path.read_bytes() != content:
                     write_atomically(id_path, content, sync=True)
-        write_version(self._directory / "versions", version)  # last: its manifest marks it as saved
+        write_version(
+            self._directory / VERSION_DIRECTORY, version
+        )  # last: its manifest marks it as saved
         self._reader_log.write(
             [ReaderAdopted(published.time_us, number, compute_digest(version.file))]
         )
 
     def _add_version(self, number: int, commit_time_s: float) -> None:
-        manifest = json.loads(self._get_path("versions", number, ".json").read_bytes())
+        manifest = json.loads(self._get_path(VERSION_DIRECTORY, number, ".json").read_bytes())
         contributions = manifest["contributions"]
         stalenesses = [number - 1 - entry["base_version"] for entry in contributions]
         self.versions.append(
@@ -183,7 +195,7 @@ class Results:
         }
         row |= {f"recall_{label}": recall for label, recall in enumerate(evaluation.recalls)}
         row["is_drain"] = int(is_drain)
-        with (self._directory / "metrics.csv").open("a", newline="") as stream:
+        with (self._directory / METRICS_FILE).open("a", newline="") as stream:
             csv.writer(stream).writerows(
                 [row.keys(), row.values()] if number == 0 else [row.values()]
             )

@@ -4,12 +4,12 @@ import os
 from pathlib import Path
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.output_directory import SWEEP_FILE_NAME
 from orbitsplit.experiment.report.charts import use_report_style
 from orbitsplit.experiment.report.job_page import build_job_page
 from orbitsplit.experiment.report.page import write_page
 from orbitsplit.experiment.report.sweep_page import build_sweep_page
 from orbitsplit.experiment.report.verdicts import obtain_verdict
+from orbitsplit.records.layout import SWEEP_FILE
 from orbitsplit.records.run import load_run
 
 __all__ = ["write_report"]
@@ -24,7 +24,7 @@ def write_report(path: str | os.PathLike[str], *, has_current_verdicts: bool = F
     directory = Path(os.path.abspath(path))
     try:
         with use_report_style():
-            if (directory / SWEEP_FILE_NAME).is_file():
+            if (directory / SWEEP_FILE).is_file():
                 page = build_sweep_page(directory, has_current_verdicts)
             else:
                 page = build_job_page(load_run(directory), obtain_verdict(directory))

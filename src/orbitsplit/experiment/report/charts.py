@@ -20,10 +20,10 @@ from matplotlib.figure import Figure
 from matplotlib.typing import LineStyleType
 
 from orbitsplit.records.files import write_atomically
+from orbitsplit.records.layout import FIGURE_DIRECTORY
 from orbitsplit.system_limits import count_workers
 from orbitsplit.tables.writer import write_table
 
-FIGURE_DIRECTORY = "figures"
 WIDTH_INCHES = 7.0  # the text width of a two-column paper
 HOUR_S = 3600.0
 

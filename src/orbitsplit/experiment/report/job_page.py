@@ -11,7 +11,7 @@ from orbitsplit.experiment.measures import (
     get_end_time_s,
     list_class_recalls,
 )
-from orbitsplit.experiment.output_directory import SCENARIO_FILE_NAME, write_json
+from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.report.charts import HOUR_S, Chart, save_charts
 from orbitsplit.experiment.report.learning_charts import (
     plot_recall_by_bytes,
@@ -25,10 +25,9 @@ from orbitsplit.experiment.report.timeline import plot_timeline
 from orbitsplit.experiment.report.timeline_entries import list_timeline_entries
 from orbitsplit.experiment.report.verdicts import Verdict, build_job_verdict_table, format_verdict
 from orbitsplit.experiment.report.world_map import plot_map
+from orbitsplit.records.layout import MEASURES_FILE, SCENARIO_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.scenario.sections.learning import Strategy
-
-MEASURES_FILE_NAME = "measures.json"
 
 
 def build_job_page(run: Run, verdict: Verdict) -> Page:
@@ -36,7 +35,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
     state, summary = read_state(run)
     metrics, names = run.training_metrics, run.names
     measures = compute_measures(run, verdict)
-    write_json(run.path / MEASURES_FILE_NAME, measures)
+    write_json(run.path / MEASURES_FILE, measures)
     last_metrics = metrics[-1] if metrics else {}
     facts = {
         "State": format_state(state),
@@ -81,7 +80,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
             *tables,
         ],
         listings={
-            "Resolved scenario": (run.path / SCENARIO_FILE_NAME).read_text(encoding="utf-8"),
+            "Resolved scenario": (run.path / SCENARIO_FILE).read_text(encoding="utf-8"),
             "Provenance": json.dumps(run.info.get("provenance"), indent=2, ensure_ascii=False),
         },
     )

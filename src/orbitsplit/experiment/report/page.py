@@ -7,8 +7,9 @@ from pathlib import Path
 
 import jinja2
 
-from orbitsplit.experiment.report.charts import FIGURE_DIRECTORY, SavedChart
+from orbitsplit.experiment.report.charts import SavedChart
 from orbitsplit.records.files import write_atomically
+from orbitsplit.records.layout import FIGURE_DIRECTORY, REPORT_FILE
 
 MISSING_TEXT = "\N{EN DASH}"
 
@@ -57,7 +58,7 @@ def write_page(page: Page, output_directory: Path) -> Path:
     source = resources.files(__package__).joinpath("page.html").read_text(encoding="utf-8")
     template = jinja2.Environment(autoescape=True, trim_blocks=True).from_string(source)
     html = template.render(page=page, figure_directory=FIGURE_DIRECTORY)
-    path = output_directory / "report.html"
+    path = output_directory / REPORT_FILE
     # A directory's name can hold bytes that are not UTF-8.
     write_atomically(path, html.encode("utf-8", errors="replace"))
     return path

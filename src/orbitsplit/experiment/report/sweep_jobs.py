@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.measures import count_uploaded_bytes
-from orbitsplit.experiment.output_directory import SWEEP_FILE_NAME, read_json
+from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.states import COMPLETE_STATES, read_state
+from orbitsplit.records.layout import JOB_DIRECTORY, RUN_FILE, SWEEP_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import SEED_KEYS
 from orbitsplit.scenario.keys import format_value
@@ -76,8 +77,8 @@ class JobGroup:
 def load_jobs(sweep_directory: Path) -> list[JobResult]:
     """Return every job that the sweep defines. An unreadable job counts as failed."""
     jobs = []
-    for name, entry in read_json(sweep_directory / SWEEP_FILE_NAME, dict[str, Any])["jobs"].items():
-        directory = sweep_directory / "jobs" / name
+    for name, entry in read_json(sweep_directory / SWEEP_FILE, dict[str, Any])["jobs"].items():
+        directory = sweep_directory / JOB_DIRECTORY / name
         try:
             jobs.append(_load_job(name, directory, entry["settings"]))
         except InputError as error:
@@ -119,7 +120,7 @@ def _load_job(name: str, directory: Path, settings: dict[str, Any]) -> JobResult
     run = Run(directory)
     state, summary = read_state(run)
     reason = summary.get("reason") or "" if state == "failed" else ""
-    if not (directory / "run.json").exists():
+    if not (directory / RUN_FILE).exists():
         return JobResult(name, directory, settings, state, reason, summary)
     metrics = run.training_metrics
     byte_counts = summary.get("uploaded_byte_counts") or count_uploaded_bytes(

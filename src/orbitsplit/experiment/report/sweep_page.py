@@ -28,6 +28,7 @@ from orbitsplit.experiment.report.verdicts import (
     format_verdict,
     obtain_verdicts,
 )
+from orbitsplit.records.layout import RUN_FILE
 
 # These columns are omitted if no job has a target.
 TARGET_COLUMNS = (
@@ -45,7 +46,7 @@ def build_sweep_page(directory: Path, has_current_verdicts: bool) -> Page:
     jobs = load_jobs(directory)
     groups = group_jobs(jobs)
     verdicts = obtain_verdicts(
-        [job.directory for job in jobs if job.summary and (job.directory / "run.json").exists()],
+        [job.directory for job in jobs if job.summary and (job.directory / RUN_FILE).exists()],
         has_current_verdicts,
     )
     charts = []

@@ -9,6 +9,7 @@ import numpy as np
 
 from orbitsplit.contacts.rows import CONTACT_DTYPE, compute_region_passes, create_rows
 from orbitsplit.records import events
+from orbitsplit.records.layout import CONTACTS_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.units import to_seconds
 from orbitsplit.verify.links import load_contacts
@@ -43,7 +44,7 @@ def list_timeline_entries(run: Run, end_s: float) -> list[TimelineEntry]:
 
 
 def _iterate_passes(run: Run) -> Iterator[TimelineEntry]:
-    path = run.path / "contacts.csv"
+    path = run.path / CONTACTS_FILE
     if not path.exists():
         return
     contacts = load_contacts(path, run.names)

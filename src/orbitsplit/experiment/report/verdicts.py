@@ -6,9 +6,10 @@ from pathlib import Path
 from typing import Any
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.output_directory import VERDICT_FILE_NAME, read_json
+from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.page import MISSING_TEXT, Cell, Table, format_number
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.records.layout import VERDICT_FILE
 from orbitsplit.system_limits import count_workers
 from orbitsplit.verify import verify_run
 
@@ -30,7 +31,7 @@ def obtain_verdicts(run_directories: list[Path], are_current: bool) -> dict[str,
     """Return each run's verdict by its directory's name. The saved ones are hashed in parallel."""
     if are_current:
         return {
-            directory.name: read_json(directory / VERDICT_FILE_NAME, dict[str, Any])
+            directory.name: read_json(directory / VERDICT_FILE, dict[str, Any])
             for directory in run_directories
         }
     with ThreadPoolExecutor(min(MAX_THREAD_COUNT, count_workers())) as executor:
