@@ -131,7 +131,8 @@ def run_rounds(workload: Workload, worker_count: int, round_count: int) -> list[
     relays = range(len(workload.relay_sensors))
     task_count = min(worker_count * TASKS_PER_WORKER, len(relays))
     weights, rates = workload.get_weights().numpy(), []
-    with multiprocessing.get_context("fork").Pool(worker_count) as pool:
+    train_relays(weights, relays[:1], 0)  # Every worker inherits PyTorch's lazy initialization.
+    with multiprocessing.get_context("fork").Pool(min(worker_count, task_count)) as pool:
         for round_index in range(round_count):
             start_s = time.perf_counter()
             tasks = [
