@@ -31,6 +31,8 @@ the late version, so the new text allows it. Only the former P4 made it a violat
 | Where the W/2 of a loss goes | After the upload in rule 2; before the fetch in rule 4 | After the fetch in rule 4: a loss at the commit, 20 s before a gap, would demand the impossible. |
 | Training time | Planned, or the real time of an overlapping training | Planned alone: seed 235 was a false alarm, with two of three sensors paused. |
 | A round trip | Two slots, the latency and 256 bytes | No bytes: at 0.25 kbit/s the request and the header alone take 8 s. |
+| A relay whose sensors were all silent | It can train from W/2 after their return. | From the slot of their return: it learns of that only by asking. |
+| Lossy ground links | The mean loss, and at least one chunk of 32 KiB a transfer | The mean alone: a deadline without slack is then missed whenever a chunk is lost. |
 | Whose loss opens a repair | Only that of a satellite with that version. It stays open if the satellite regains the version. | Closing it then: a rolled-back disk can list a replica's old copy and delete it 5 s later (seed 123). |
 | Lost messages and F1 | They exempt lateness of W/2, and no repeat. | Exempting both hid faults.toml's failed handoffs. |
 
@@ -47,6 +49,7 @@ CPU seconds of `verify_run`, on a machine under other load, so the differences a
 | Job | Before | After |
 |---|---|---|
 | lab.toml, 7 versions | 1.0 | 0.53 to 0.59 |
+| lab.toml with the present defaults, 5 versions | | 0.32 to 0.44 |
 | 4 versions of 5 million parameters | 42, as reported | 2.8 to 3.0 |
 
 On the lab job, steps as columns gave about 0.25 s. Listing each disk's keys without threads, hashing each file

@@ -127,6 +127,32 @@ def test_cycle_takes_as_long_as_the_sensors_really_did(late, finish_s, rules):
     assert list_violated_rules(late) == rules
 
 
+@pytest.mark.parametrize(
+    ("sensor_groups", "end_s", "rules"),
+    [([[8, 9], [10, 11]], 1110, [1]), ([[8, 9], [10, 11]], 1120, []), ([[8, 9], [10]], 1120, [1])],
+)
+def test_training_resumes_half_a_window_after_the_sensors_return(late, sensor_groups, end_s, rules):
+    for nodes in sensor_groups:
+        late.add_fault("pause", nodes, 402, end_s)
+    assert list_violated_rules(late) == rules
+
+
+@pytest.mark.parametrize(("crash_s", "rules"), [(410, [2]), (427, [])])
+def test_restarted_relay_fetches_again(late, crash_s, rules):
+    remove_late_contacts(late, [0, 1])
+    late.facts["training_duration_s"] = 30.0
+    late.add_fault("crash", RELAY_NODES, crash_s, crash_s + 1)
+    assert list_violated_rules(late) == rules
+
+
+@pytest.mark.parametrize(("loss_fraction", "rules"), [(0.0, [2]), (0.01, [])])
+def test_transfer_on_a_lossy_link_repeats_a_chunk(late, loss_fraction, rules):
+    remove_late_contacts(late, [0, 1])
+    late.settings = {"links": {"loss_fraction": loss_fraction}}
+    late.add_ground_contact(0, 2, 600, 601.02)  # a round trip, and 640 bytes
+    assert list_violated_rules(late) == rules
+
+
 def test_contact_with_crashed_satellite_does_not_count(late):
     late.add_fault("crash", [1], 420, 1100)
     assert list_violated_rules(late) == []

@@ -7,6 +7,7 @@ from orbitsplit.units import compute_transmission_us, round_up, to_microseconds
 
 # A round trip's request and reply, and the header that names the payload's digest.
 ROUND_TRIP_BYTE_COUNT = 256
+CHUNK_BYTE_COUNT = 32768  # the unit in which a link loses and repeats data
 
 
 @dataclass(frozen=True)
@@ -37,9 +38,16 @@ def compute_cycle_costs(
     return CycleCosts(
         _compute_round_trip_us(scenario, "relay"),
         hop_count * hop_us,
-        (version_byte_count + ROUND_TRIP_BYTE_COUNT) / (1 - loss_fraction),
-        (update_byte_count + ROUND_TRIP_BYTE_COUNT) / (1 - loss_fraction),
+        _add_overhead(version_byte_count, loss_fraction),
+        _add_overhead(update_byte_count, loss_fraction),
     )
+
+
+def _add_overhead(byte_count: int, loss_fraction: float) -> float:
+    """Add the round trip and the mean loss. No protocol can lose less than one whole chunk."""
+    byte_count += ROUND_TRIP_BYTE_COUNT
+    min_lost_count = min(byte_count, CHUNK_BYTE_COUNT) if loss_fraction else 0
+    return max(byte_count / (1 - loss_fraction), byte_count + min_lost_count)
 
 
 def _compute_round_trip_us(scenario: Scenario, tier: str) -> int:

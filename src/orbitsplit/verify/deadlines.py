@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbitsplit.records.events import DEFECTS, ContributionRefused, TrainingFinished
+from orbitsplit.records.events import DEFECTS, ContributionRefused, GradientsSent, TrainingFinished
 from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
@@ -161,13 +161,20 @@ class Deadlines:
         facts, faults = self._records.facts, self._records.faults
         training_us = to_microseconds(facts.training_duration_s)
         downlink, uplink = self._links.get_links(relay)
-        time_us = downlink.find_transfer_end_us(time_us, self._costs.fetch_byte_count)
-        interruptions = [
-            (fault.time_us, fault.end_us)
-            for fault in faults.list_node_faults(facts.satellite_count + relay)
-            if fault.kind in ("crash", "pause")
-        ]
-        for first_us, last_us in sorted(interruptions + self._sensor_outages):
+        relay_faults = faults.list_node_faults(facts.satellite_count + relay)
+        fetched_us = downlink.find_transfer_end_us(time_us, self._costs.fetch_byte_count)
+        for fault in relay_faults:
+            if (
+                fault.kind == "crash"
+                and fault.time_us < fetched_us + training_us
+                and time_us < fault.end_us
+            ):
+                # The relay has lost the version, and must learn the latest from a quorum write.
+                time_us = fault.end_us + self._costs.round_trip_us + self._costs.quorum_write_us
+                fetched_us = downlink.find_transfer_end_us(time_us, self._costs.fetch_byte_count)
+        time_us = fetched_us
+        pauses = [(fault.time_us, fault.end_us) for fault in relay_faults if fault.kind == "pause"]
+        for first_us, last_us in sorted(pauses + self._sensor_outages[relay]):
             if first_us < time_us + training_us and time_us < last_us:
                 time_us = last_us
         trained_us = time_us + training_us
@@ -228,15 +235,28 @@ class Deadlines:
         return _invert_intervals(intersect_majority(relays, starts_us, ends_us, names.relay_count))
 
     @cached_property
-    def _sensor_outages(self) -> list[Interval]:
-        """The periods in which no relay can train, because every sensor is silent."""
+    def _sensor_outages(self) -> list[list[Interval]]:
+        """By relay, when all of the sensors that it ever used are silent, and W/2 more.
+
+        A relay learns of their return only by asking them again.
+        """
         names = self._records.names
         first_sensor = names.satellite_count + names.relay_count
-        return [
-            (fault.time_us, fault.end_us)
+        faults = [
+            (fault, {node - first_sensor for node in fault.nodes if node >= first_sensor})
             for fault in self._records.faults.faults
-            if is_disconnecting(fault)
-            and sum(node >= first_sensor for node in fault.nodes) == names.sensor_count
+            if is_disconnecting(fault) and max(fault.nodes, default=0) >= first_sensor
+        ]
+        used_sensors: list[set[int]] = [set() for _ in range(names.relay_count)]
+        for row in self._records.get_rows(GradientsSent) if faults else ():
+            used_sensors[row.relay].update(row.sensors)
+        return [
+            [
+                (fault.time_us, fault.end_us + self._window_us // 2)
+                for fault, victims in faults
+                if len(victims) == names.sensor_count or (sensors and sensors <= victims)
+            ]
+            for sensors in used_sensors
         ]
 
     @cached_property
