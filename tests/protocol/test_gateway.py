@@ -150,13 +150,27 @@ def test_a_repeated_request_is_served_again_only_after_a_loss(fixture):
     assert fixture.collect_replies() == [(0, part)]
 
 
-def test_one_prefetch_is_served_and_another_only_after_a_loss(fixture):
+@pytest.mark.parametrize("is_upload", [False, True])
+def test_a_lost_reply_is_repeated_twice_without_a_new_request(fixture, is_upload):
+    fixture.announce_version(3)
+    if is_upload:
+        fixture.request_upload(0, 100)
+    else:
+        fixture.request_download(0)
+    ((_, reply),) = fixture.collect_replies()
+    for expected in ([(0, reply)], [(0, reply)], []):
+        fixture.gateway.handle_undelivered(FIRST_RELAY, reply)
+        assert fixture.collect_replies(1) == expected
+
+
+def test_one_prefetch_is_served_and_another_only_if_it_cannot_be_delivered(fixture):
     fixture.announce_version(3)
     for relay in range(3):
         fixture.request_download(relay, is_prefetch=True)
     ((relay, part),) = fixture.collect_replies(5)
-    fixture.gateway.handle_undelivered(FIRST_RELAY + relay, part)
-    assert fixture.collect_replies(5) == [(relay + 1, part)]
+    for expected_relay in (relay, relay, relay + 1):
+        fixture.gateway.handle_undelivered(FIRST_RELAY + relay, part)
+        assert fixture.collect_replies(5) == [(expected_relay, part)]
 
 
 def test_a_prefetch_keeps_the_upload_request_and_yields_to_a_download(fixture):

@@ -104,7 +104,7 @@ class Relay:
             # Sensors that restarted accept only a version that was confirmed since.
             self._is_confirmed, self._confirmed_us = False, context.now_us
             self._held = self._held or job
-            self._schedule_request(self._job_started_us + context.timing.request_timeout_us)
+            self._schedule_request(self._job_started_us + context.timing.tick_us)
         else:
             check_invariant(self.contribution is None, "a relay has two outstanding contributions")
             self._payload = result.update.payload

@@ -23,9 +23,11 @@ from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.policies import AdmissionRequest, rank_option
+from orbitsplit.protocol.timing import RATE_MARGIN
 from orbitsplit.units import compute_transmission_us, to_seconds
 
 CACHED_VERSION_COUNT = 2
+MAX_REPEAT_COUNT = 2  # of lost messages to a relay, until it is heard from
 
 
 class ActiveDownload(NamedTuple):
@@ -53,12 +55,14 @@ class Gateway:
         self._is_query_unanswered = False
         self._downloads: dict[int, ActiveDownload] = {}  # by node
         self._expected_uploads_us: deque[int] = deque()  # from relays that are training
+        self._loss_counts: dict[int, int] = {}  # by node
         self._prefetches: dict[int, WaitingRelay] = {}
         self._delivered_version = -1  # the latest whose last part was sent to a relay
 
     def handle_message(self, node: int, message: m.RelayMessage) -> None:
         context = self._context
         self._postpone_eviction()
+        self._loss_counts.pop(node, None)
         if isinstance(message, m.DownloadRequest):
             self._prefetches.pop(node, None)
             if self._is_in_progress(node, message):
@@ -84,12 +88,25 @@ class Gateway:
                 self._submitter.submit_request(message.relay, message)
 
     def handle_undelivered(self, node: int, message: m.GatewayMessage) -> None:
-        """Let a relay whose download was lost ask again at once. It repeats anything else."""
-        if isinstance(message, m.VersionPart | m.VersionTail):
-            self._downloads.pop(node, None)
-            self._delivered_version = -1
-            if self._prefetches:
-                self._context.set_timer(self._serve_relays, self._context.now_us)
+        """Repeat a lost message, because the relay would notice only at its request's timeout."""
+        context = self._context
+        loss_count = self._loss_counts[node] = self._loss_counts.get(node, 0) + 1
+        is_repeated = loss_count <= MAX_REPEAT_COUNT and self._environment.plan.get_contact(
+            context.node, node, context.now_us
+        )
+        if not isinstance(message, m.VersionPart | m.VersionTail):
+            if is_repeated:
+                context.send(node, message)
+            return
+        self._delivered_version = -1
+        download = self._downloads.pop(node, None)
+        if download and is_repeated and isinstance(message, m.VersionPart):
+            request = download.request
+            waiting = self._prefetches if request.is_prefetch else self._downlink.waiting
+            if node not in waiting:
+                self._add_request(waiting, node, request, None)
+        if self._prefetches:
+            context.set_timer(self._serve_relays, context.now_us)
 
     def handle_replies(self, replies: m.Replies) -> None:
         context, plan = self._context, self._environment.plan
@@ -276,6 +293,8 @@ class Gateway:
         byte_count, finish_us = self._uplink.book_transfer(relay, rest_count)
         if not byte_count and (finish_us := self._uplink.book_margin(relay, 0, rest_count, 0)):
             byte_count = rest_count
+        elif byte_count < rest_count:  # the relay asks again in time to use the margin too
+            finish_us -= round((finish_us - self._context.now_us) * (1 - RATE_MARGIN))
         if byte_count:
             self._context.send(
                 relay.node,
