@@ -79,12 +79,14 @@ def test_an_upload_that_outlasts_the_pass_is_granted_in_part(fixture):
     assert grant.finish_us <= WINDOW_S * SECOND_US
 
 
-@pytest.mark.parametrize(("upload_s", "is_granted"), [(4.5, True), (5.5, False)])
-def test_the_last_seconds_of_a_pass_go_only_to_an_upload_that_fits(fixture, upload_s, is_granted):
+@pytest.mark.parametrize(("upload_s", "granted_s"), [(4.5, 4.5), (5.5, 2.7)])
+def test_the_last_seconds_of_a_pass_take_a_whole_upload_only_if_it_fits(
+    fixture, upload_s, granted_s
+):
     advance_time(fixture.context, WINDOW_S - 5)
-    byte_count = round(upload_s * BYTES_PER_S)
-    fixture.request_upload(0, byte_count)
-    assert [grant.byte_count for _, grant in fixture.collect_replies()] == [byte_count] * is_granted
+    fixture.request_upload(0, round(upload_s * BYTES_PER_S))
+    ((_, grant),) = fixture.collect_replies()
+    assert grant.byte_count == round(granted_s * BYTES_PER_S)
 
 
 def test_a_cancelled_request_is_not_granted(fixture):

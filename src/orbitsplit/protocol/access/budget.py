@@ -49,7 +49,10 @@ class Budget:
         available_us = relay.pass_end_us - start_us - 2 * timing.link_timeout_us
         kbit_s = min(relay.kbit_s, self.kbit_s) * RATE_MARGIN
         if compute_transmission_us(byte_count, kbit_s) > available_us:
-            if available_us < timing.tick_us // 8:
+            whole_us = compute_transmission_us(byte_count, kbit_s / RATE_MARGIN)
+            # A short transfer that `book_margin` can take whole is not worth splitting.
+            fits_margin = start_us + whole_us < relay.pass_end_us
+            if available_us < timing.tick_us // (2 if fits_margin else 8):
                 return 0, start_us
             byte_count = int(available_us * kbit_s / 8000)
         self.booked_until_us = booked_us + compute_transmission_us(byte_count, self.kbit_s)
