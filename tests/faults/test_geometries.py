@@ -7,9 +7,6 @@ import pytest
 from benchmarks.campaigns.harness import PROGRAM, TINY_SCENARIO_PATH
 from tests.faults.geometries import draw_overrides, run_geometry
 
-from orbitsplit.experiment.preview.job import preview_scenario
-from orbitsplit.scenario import load_scenario
-
 KEPT = {"refusal": None, "problems": []}
 
 
@@ -50,6 +47,7 @@ def test_contact_plan_that_ends_during_the_job_fails_without_a_violation(tmp_pat
         pytest.param(78, id="long_round"),
         pytest.param(256, id="acknowledgement_just_before_the_close"),
         pytest.param(90, id="gap_after_version_0"),
+        *(pytest.param(seed, id=f"little_slack_{seed}") for seed in (45, 55, 59, 69, 81, 83, 116)),
     ],
 )
 def test_p4_holds_on_a_random_geometry(seed, tmp_path):
@@ -65,10 +63,3 @@ def test_p5_drain_waits_for_a_pass_after_the_commit_timeout(tmp_path):
 def test_job_without_handoffs_violates_at_most_p4(tmp_path):
     result = run_geometry(draw_overrides(81), tmp_path)
     assert [problem for problem in result["problems"] if not problem.startswith("P4")] == []
-
-
-@pytest.mark.parametrize("seed", [45, 55, 59, 69, 81, 83, 116])
-def test_plan_reports_a_cycle_that_leaves_no_time_for_the_commit(seed):
-    preview = preview_scenario(load_scenario(TINY_SCENARIO_PATH, draw_overrides(seed)))
-    (reason,) = preview["three_window_promise"]["reasons"]
-    assert "leave no time for requests" in reason
