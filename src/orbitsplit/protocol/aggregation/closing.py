@@ -4,8 +4,8 @@ A close leaves a reserve for two takeovers and the commit before its deadline, u
 condition below needs that time. It is chosen from the contact plan, as near to `round.duration_s`
 as these conditions allow, in order of importance:
 
-1. The next round can commit in time. A version must not arrive when a pass has just enough time
-   left for a relay's cycle without the protocol's own round trips.
+1. A relay gets the version, and the next round commits, in time. A version must not arrive when a
+   pass has just enough time left for a fetch or a cycle without the protocol's own round trips.
 2. Relays can fetch the version before a coverage gap, and so train during it.
 
 Each should also hold if a takeover intervenes. Every choice is a pure function of the plan
@@ -41,6 +41,7 @@ class Forecast:
     # Of this version, by relays that have contributed since the first of `close_s`. Row i is
     # the time of the (i + 1)th of them.
     delivery_s: FloatArray
+    is_fetch_timely: NDArray[np.bool_]  # a relay has it within W of when half of them could
 
     def delay_samples(self, delay_us: int) -> NDArray[np.intp]:
         """Return the index of the close that is `delay_us` later than each one, or the last."""
@@ -119,8 +120,7 @@ def schedule_late_close(environment: Environment, closed_us: int, merge_us: int)
     window_us = timing.pass_window_us
     deadline_us = max(closed_us + 3 * window_us, merge_us + window_us)  # an open round's
     forecast = _forecast_closes(environment, max(closed_us, merge_us - 4 * window_us), deadline_us)
-    # A deadline long past means that a fault has made the plan's intervals ineligible.
-    if to_seconds(merge_us - window_us // 2) <= forecast.deadline_s[0] < np.inf:
+    if forecast.deadline_s[0] < np.inf:
         deadline_us = min(deadline_us, to_microseconds(forecast.deadline_s[0]))
     return choose_close(environment, forecast, merge_us, close_us, deadline_us)
 
@@ -168,9 +168,11 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
     covered_counts, has_cycle = np.zeros(len(times_s)), np.zeros(len(times_s), dtype=bool)
     first_merge_s = np.full(len(times_s), np.inf)
     delivery_s = np.full((RECEIVER_COUNT + 1, len(times_s)), np.inf)
+    ideal_fetches_s, first_fetch_s = [], np.full(len(times_s), np.inf)
     for relay in range(relay_count):
         uplink, downlink = (links.build_capacity(relay) for links in ideal_links)
-        trained_s = downlink.compute_end_s(times_s, version_bytes) + to_seconds(timing.training_us)
+        ideal_fetches_s.append(downlink.compute_end_s(times_s, version_bytes))
+        trained_s = ideal_fetches_s[-1] + to_seconds(timing.training_us)
         cycle_s = uplink.compute_end_s(trained_s, update_bytes)
         # The first eligible start may lie anywhere before the next sample.
         step_s = to_seconds(step_us)
@@ -183,6 +185,11 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
         merge_s = uplink.compute_end_s(fetch_s + training_s, update_bytes / RATE_MARGIN)
         merge_s += submission_s
         first_merge_s = np.minimum(first_merge_s, merge_s)
+        # A busy relay asks only once the version is due, and its gateway must then ask for it.
+        prefetch_s = downlink.compute_end_s(
+            times_s + 2 * publication_s, version_bytes / RATE_MARGIN
+        )
+        first_fetch_s = np.minimum(first_fetch_s, prefetch_s)
         next_fetch_s = downlink.compute_end_s(
             merge_s[:1] + publication_s, version_bytes / RATE_MARGIN
         )
@@ -191,7 +198,9 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
 
     eligible_starts_s = np.append(times_s[has_cycle & (2 * covered_counts >= relay_count)], np.inf)
     deadline_s = eligible_starts_s[np.searchsorted(eligible_starts_s, times_s)] + 3 * window_s
-    return Forecast(times_s, deadline_s, first_merge_s, delivery_s[:-1])
+    half_fetch_s = np.sort(ideal_fetches_s, axis=0)[(relay_count - 1) // 2]
+    is_fetch_timely = first_fetch_s <= half_fetch_s + window_s
+    return Forecast(times_s, deadline_s, first_merge_s, delivery_s[:-1], is_fetch_timely)
 
 
 def choose_close(
@@ -212,28 +221,34 @@ def choose_close(
     is_candidate = (close_s >= to_seconds(earliest_us)) & (close_s <= to_seconds(latest_us))
     is_candidate[nearest] = True
 
-    # The delays that the next round's first contribution should survive, least first.
-    delays_us = [0, timing.takeover_us, 2 * timing.takeover_us]
+    def is_next_round_timely(delay_us: int) -> NDArray[np.bool_]:
+        merge_s = forecast.merge_s[forecast.delay_samples(delay_us)]
+        return merge_s + to_seconds(timing.write_us) <= forecast.deadline_s
+
+    is_safe = [is_next_round_timely(0), forecast.is_fetch_timely]
     if environment.scenario.round.max_staleness_versions == 0:
         # A relay first finishes its work on the older version, and that work is refused.
         cycle_s = min((forecast.merge_s - close_s).min(), to_seconds(timing.pass_window_us))
-        delays_us += [timing.expected_training_us, to_microseconds(cycle_s)]
-    next_commit_s = forecast.merge_s + to_seconds(timing.write_us)
-    conditions = [
-        next_commit_s[forecast.delay_samples(delay_us)] <= forecast.deadline_s
-        for delay_us in sorted(delays_us)
-    ]
-    # Only a next round that would be late without any fault may take from the reserve.
+        delays_us = (timing.expected_training_us, to_microseconds(cycle_s))
+        is_safe += map(is_next_round_timely, delays_us)
+    is_always_safe = np.logical_and.reduce(is_safe) & is_candidate
     is_usual = close_s <= to_seconds(usual_us)
     is_usual[nearest] = True
-    conditions.insert(1, is_usual)
+    if is_always_safe.any() and not (is_always_safe & is_usual).any():
+        # Only a next round that would be late without any fault may take from the reserve.
+        return to_microseconds(float(close_s[is_always_safe][0]))
+    is_candidate &= is_usual
     is_delivered = forecast.delivery_s <= forecast.deadline_s[0]
-    conditions += [*is_delivered, *is_delivered[:, forecast.delay_samples(timing.takeover_us)]]
-    for condition in conditions:
+    for condition in (
+        is_always_safe,
+        *is_safe,
+        is_next_round_timely(timing.takeover_us),
+        is_next_round_timely(2 * timing.takeover_us),
+        *is_delivered,
+        *is_delivered[:, forecast.delay_samples(timing.takeover_us)],
+    ):
         if (is_candidate & condition).any():
             is_candidate &= condition
-        if not (is_candidate & is_usual).any():
-            break  # take no more of the reserve than necessary
     if is_candidate[nearest]:
         return preferred_us
     return to_microseconds(float(close_s[is_candidate][distances_s[is_candidate].argmin()]))
