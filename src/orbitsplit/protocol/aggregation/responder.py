@@ -68,7 +68,8 @@ class Responder:
             return
         info = self.confirmed.round.versions[-1]
         has_latest = query.known_version >= info.number
-        if has_latest:
+        # During a commit's write, the reply is outdated before its gateway would ask again.
+        if has_latest or self._ledger.get_latest() != info:
             self._subscribers.add(gateway)
         self._send_version(info, [gateway], includes_file=not has_latest)
 
