@@ -65,3 +65,8 @@ possible upload. The gateway's poll (up to 10 s) was then a violation. Removing 
 letting a close use its reserve where the next round would be late without a fault, cleared 8 of 21
 such random geometries together. The others had request bytes on links of 0.25 kbit/s, sensors slower
 than the median, or `max_staleness_versions = 0`, where a close wastes the work in progress.
+
+Moving a close for the first condition alone made one geometry worse: with no staleness allowed, the
+later close wasted the training of the relay that mattered. A close now leaves its usual range only
+for a time that meets every fault-free condition. After that, and the checker's allowance for request
+bytes, 4 of 25 geometries that had failed or were known to be tight still violate P4.
