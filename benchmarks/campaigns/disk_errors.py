@@ -1,8 +1,9 @@
 """Corrupts nodes' databases and fills the file system. Each case needs a repair or a clear error.
 
 `corrupt_live` and `corrupt_stopped` overwrite bytes on two replicas and a relay, under the running
-job or before `--resume`; the job must finish. `full` runs in a small tmpfs, in a private mount
-namespace; the job must name the cause, and finish once it is resumed on a larger disk.
+job or before `--resume`; the job must finish. `full` runs in a tmpfs, in a private mount
+namespace, that another program fills after the job's check of the free space; the job must name the
+cause, and finish once it is resumed on a larger disk.
 """
 
 import contextlib
@@ -24,7 +25,12 @@ CASES = ("corrupt_live", "corrupt_stopped", "full")
 TMPFS_KIB_RANGE = (200, 12000)
 TMPFS_SCRIPT = """
 mount_point=$1 size_kib=$2 copy=$3; shift 3
-mount -t tmpfs -o size=${size_kib}k tmpfs "$mount_point" || exit 99
+filler_kib=65536
+mount -t tmpfs -o size=$((size_kib + filler_kib))k tmpfs "$mount_point" || exit 99
+(
+    until [ -e "$mount_point/run/run.json" ]; do sleep 0.005; done
+    head -c ${filler_kib}K /dev/zero >"$mount_point/filler" 2>/dev/null
+) &
 "$@"; exit_status=$?
 cp -a "$mount_point/run" "$copy"; exit $exit_status
 """
