@@ -8,6 +8,7 @@ from orbitsplit.backends.storage import (
     Database,
     DiskLostError,
     check_path_length,
+    list_stored_keys,
     open_for_reading,
 )
 from orbitsplit.errors import InputError, JobError
@@ -67,3 +68,25 @@ def test_longest_accepted_directory_can_hold_a_database(tmp_path):
     Database(parent / ("b" * padding_length)).commit({"record": b"1"}, needs_sync=True)
     with pytest.raises(InputError, match="SQLite accepts at most 504"):
         check_path_length(parent / ("b" * (padding_length + 1)))
+
+
+def write_damaged_disk(directory, original, replacement):
+    database = Database(directory)
+    database.commit({"first": b"1", "second": b"2"}, needs_sync=True)
+    database.release_descriptors()
+    path = directory / "node.sqlite"
+    path.write_bytes(path.read_bytes().replace(original, replacement))
+
+
+def test_key_that_is_not_utf8_hides_no_other_key(tmp_path):
+    write_damaged_disk(tmp_path, b"first", b"f\xffrst")
+    assert "second" in list_stored_keys(tmp_path)
+    assert "second" in Database(tmp_path).list_keys()
+
+
+def test_schema_that_is_not_utf8_boots_as_an_empty_disk(tmp_path):
+    write_damaged_disk(tmp_path, b"CREATE TABLE", b"CREATE T\xffBLE")
+    assert list_stored_keys(tmp_path) == []
+    with open_for_reading(tmp_path) as read:
+        assert read("second") is None
+    assert Database(tmp_path).list_keys() == []

@@ -12,7 +12,9 @@ from orbitsplit.protocol.stored import Reader
 from orbitsplit.records.files import FORMAT_VERSION, sync_directory
 
 DATABASE_NAME = "node.sqlite"
-CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+# An error message that quotes a corrupt schema is not always UTF-8.
+READ_ERRORS = (sqlite3.Error, UnicodeDecodeError)
 MAX_PATH_BYTE_COUNT = 504  # SQLite's MAX_PATHNAME, less the suffix "-journal"
 PAGE_BYTES = 16384
 CHECKPOINT_PAGE_COUNT = 128
@@ -116,7 +118,7 @@ class Database:
     def _connect(self) -> sqlite3.Connection:
         if self._connection is None:
             _create_directory(self._directory)
-            self._connection = sqlite3.connect(self._path, isolation_level=None)
+            self._connection = _open_connection(self._path)
             self._is_synchronous = True
             self._connection.executescript(
                 f"PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
@@ -151,9 +153,9 @@ class Database:
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
-        except sqlite3.Error as error:
+        except READ_ERRORS as error:
             code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-            if code in CORRUPTION_CODES or code == sqlite3.SQLITE_ERROR:
+            if code in CORRUPTION_CODES or isinstance(error, UnicodeDecodeError):
                 if self._connection:
                     self._connection.close()
                 self._connection = None
@@ -178,13 +180,20 @@ def read_snapshot(path: Path) -> dict[str, bytes]:
     if not path.stat().st_size:
         return {}
     address = f"{path.absolute().as_uri()}?immutable=1"
-    with contextlib.closing(sqlite3.connect(address, uri=True)) as connection:
+    with contextlib.closing(_open_connection(address, is_uri=True)) as connection:
         return dict(connection.execute("SELECT key, value FROM entries"))
 
 
 def erase_disk(directory: Path) -> None:
     shutil.rmtree(directory, ignore_errors=True)
     _create_directory(directory)
+
+
+def _open_connection(address: str, is_uri: bool = False) -> sqlite3.Connection:
+    """A corrupt key that is not UTF-8 reads as an unknown key, as any other corrupt key does."""
+    connection = sqlite3.connect(address, isolation_level=None, uri=is_uri)
+    connection.text_factory = lambda data: data.decode(errors="replace")
+    return connection
 
 
 def _create_directory(directory: Path) -> None:
@@ -203,7 +212,7 @@ def _connect_read_only(directory: Path) -> Iterator[sqlite3.Connection | None]:
         mode = "mode=ro" if path.with_name(path.name + "-wal").exists() else "immutable=1"
         with contextlib.suppress(sqlite3.Error):
             if path.exists():
-                connection = sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", uri=True)
+                connection = _open_connection(f"{path.absolute().as_uri()}?{mode}", is_uri=True)
                 stack.callback(connection.close)
         yield connection
 
@@ -211,7 +220,7 @@ def _connect_read_only(directory: Path) -> Iterator[sqlite3.Connection | None]:
 def list_stored_keys(directory: Path) -> list[str]:
     """Return the keys of a disk that no node is using, as far as they are readable."""
     keys = []
-    with _connect_read_only(directory) as connection, contextlib.suppress(sqlite3.DatabaseError):
+    with _connect_read_only(directory) as connection, contextlib.suppress(*READ_ERRORS):
         for (key,) in connection.execute("SELECT key FROM entries") if connection else ():
             if isinstance(key, str):
                 keys.append(key)
@@ -225,7 +234,7 @@ def open_for_reading(directory: Path) -> Iterator[Reader]:
 
         def read(key: str) -> bytes | None:
             row = None
-            with contextlib.suppress(sqlite3.DatabaseError):
+            with contextlib.suppress(*READ_ERRORS):
                 if connection:
                     row = connection.execute(
                         "SELECT value FROM entries WHERE key = ?", (key,)

@@ -114,13 +114,13 @@ def _read_blobs(uri: str, digests: Collection[str]) -> tuple[list[str], bool]:
         try:
             keys = {key for (key,) in connection.execute("SELECT key FROM entries")}
             digests = [digest for digest in digests if f"blob/{digest}" in keys]
-        except sqlite3.Error:  # Single values may still be readable.
+        except (sqlite3.Error, UnicodeDecodeError):  # Single values may still be readable.
             is_damaged = True
         for digest in digests:
             try:
                 query = "SELECT value FROM entries WHERE key = ?"
                 row = connection.execute(query, (f"blob/{digest}",)).fetchone()
-            except sqlite3.Error:
+            except (sqlite3.Error, UnicodeDecodeError):
                 is_damaged = True
                 continue
             if row and isinstance(row[0], bytes) and compute_digest(row[0]) == digest:
