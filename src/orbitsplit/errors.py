@@ -31,5 +31,9 @@ def is_user_file(path: Path) -> bool:
     )
 
 
-class HostsLostError(Exception):
+class RestartError(Exception):
+    """A job's attempt ends without a result, and the scheduler starts another."""
+
+
+class HostsLostError(RestartError):
     """A process that a job shares with others has died, so the job must start again."""

@@ -80,7 +80,7 @@ def test_run_resumes_after_its_coordinator_or_fork_server_fails(
     assert "Verdict: no violation" in command.expect_exit(0).stdout
     assert command.stderr.count("restarting") == 3
     assert "runtime.hang_timeout_s = 2" in command.stderr
-    assert len(load_run(tmp_path).summary["unplanned_faults"]) >= 3
+    assert load_run(tmp_path).summary["unplanned_faults"] == []
 
 
 def test_api_runs_in_a_thread_of_a_script_without_main_guard(tiny_scenario_path, tmp_path):

@@ -112,7 +112,7 @@ def test_job_resumes_after_the_launcher_dies(cluster, scenario_path, tmp_path):
     launcher.kill()
     wait_until(lambda: not any(psutil.Process(worker.pid).children() for worker in cluster.workers))
     assert cluster.start_command(*arguments, "--resume").wait(WAIT_TIMEOUT_S) == 0
-    assert read_json(tmp_path / "run/summary.json")["cold_start_count"] == 1
+    assert read_json(tmp_path / "run/summary.json")["unplanned_faults"] == []
 
 
 def test_sweep_sends_its_inputs_again_to_a_worker_restarted_at_its_address(

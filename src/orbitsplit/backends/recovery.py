@@ -20,7 +20,7 @@ from orbitsplit.protocol.stored import (
     read_version,
 )
 from orbitsplit.records.files import format_version_stem, write_atomically
-from orbitsplit.records.layout import NODE_DIRECTORY
+from orbitsplit.records.layout import NODE_DIRECTORY, find_record_root
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.units import to_seconds
 
@@ -104,6 +104,7 @@ def write_version(directory: Path, version: StoredVersion) -> None:
 
 def recover_versions(run_directory: Path, output_directory: Path) -> int:
     """Write every version that the satellites' disks hold, and return their count."""
+    run_directory = find_record_root(run_directory, NODE_DIRECTORY)
     if not (run_directory / NODE_DIRECTORY).is_dir():
         raise InputError(f"{run_directory} is not a run directory: it has no nodes/")
     if output_directory.exists() and (

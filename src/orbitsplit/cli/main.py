@@ -119,7 +119,13 @@ def launch_job(
     output_directory: OutputDirectory,
     overrides: Overrides = None,
     process_limit: ProcessLimit = None,
-    resume: Annotated[bool, typer.Option("--resume", help="Continue an interrupted run.")] = False,
+    resume: Annotated[
+        bool,
+        typer.Option(
+            "--resume",
+            help="Continue an interrupted run, or extend one whose stop limit was raised.",
+        ),
+    ] = False,
     cluster: Cluster = None,
     verify: VerifyFlag = True,
     report: ReportFlag = True,

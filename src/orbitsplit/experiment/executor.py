@@ -40,6 +40,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     cache_directory: str
     hang_timeout_s: float
     resume: bool = False
+    is_in_sweep: bool = False
     process_limit: int | None = None
     encoded_agents: bytes = b""  # The `AgentGroup` of a job that spans machines.
     pending_count: int = 0  # The jobs that have yet to start, this one included.

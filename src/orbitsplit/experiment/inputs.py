@@ -4,12 +4,15 @@ import contextlib
 import functools
 import hashlib
 import json
+import math
 import tomllib
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.output_directory import read_json
+from orbitsplit.records.layout import INPUTS_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import (
     Scenario,
@@ -23,6 +26,8 @@ from orbitsplit.scenario.keys import SettingError
 from orbitsplit.scenario.migration import apply_format_1_defaults
 
 MAX_LISTED_DIFFERENCE_COUNT = 5
+TARGET_KEYS = ("stop.target_macro_recall", "stop.min_class_recall")
+LIMIT_KEYS = ("stop.max_versions", "stop.max_time_s", "stop.max_commit_gap_s", *TARGET_KEYS)
 
 
 class FileStamp(NamedTuple):
@@ -101,17 +106,51 @@ def format_differences(recorded: Mapping[str, str], current: Mapping[str, str]) 
     return "; ".join(differences[:MAX_LISTED_DIFFERENCE_COUNT])
 
 
+def list_raised_limits(recorded: Mapping[str, str], current: Mapping[str, str]) -> list[str]:
+    """Return the keys of `[stop]` whose current values let a job run longer than the recorded."""
+
+    def read_limit(inputs: Mapping[str, str], key: str) -> float:
+        is_unset = key in TARGET_KEYS and not _has_target(inputs)
+        return math.inf if is_unset else float(inputs.get(key, math.inf))
+
+    return [key for key in LIMIT_KEYS if read_limit(current, key) > read_limit(recorded, key)]
+
+
+def format_conflicts(recorded: Mapping[str, str], current: Mapping[str, str]) -> str:
+    """Like `format_differences`, without those with which a job can continue."""
+    ignored_keys = set(list_raised_limits(recorded, current))
+    if not _has_target(current):
+        ignored_keys.add("stop.class_recall_versions")
+    recorded, current = (
+        {
+            key: value
+            for key, value in inputs.items()
+            if key not in ignored_keys and not key.startswith("runtime.")
+        }
+        for inputs in (recorded, current)
+    )
+    return format_differences(recorded, current)
+
+
+def read_recorded_inputs(run_directory: Path) -> dict[str, str]:
+    return migrate_inputs(read_json(run_directory / INPUTS_FILE, dict[str, str]), run_directory)
+
+
 def require_same_inputs(
     recorded: Mapping[str, str],
     current: Mapping[str, str],
     subject: str,
     remedy: str = "Restore them, or choose another output directory.",
 ) -> None:
-    """Raise InputError, naming the keys and values, if two input descriptions differ."""
-    if differences := format_differences(recorded, current):
+    """Raise InputError, naming the keys and values, if the job cannot continue with `current`."""
+    if differences := format_conflicts(recorded, current):
         raise InputError(
             f"{subject} was started with other settings or input files: {differences}. {remedy}"
         )
+
+
+def _has_target(description: Mapping[str, str]) -> bool:
+    return float(description.get("stop.target_macro_recall", 0)) > 0
 
 
 def _remove_path(description: Mapping[str, str], key: str) -> str | None:

@@ -10,7 +10,11 @@ from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.executor import Executor, Task
-from orbitsplit.experiment.inputs import is_format_1_run, migrate_inputs, require_same_inputs
+from orbitsplit.experiment.inputs import (
+    is_format_1_run,
+    read_recorded_inputs,
+    require_same_inputs,
+)
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import (
     open_output_directory,
@@ -24,7 +28,12 @@ from orbitsplit.experiment.scheduler import (
     require_completion,
     run_tasks,
 )
-from orbitsplit.records.layout import CLUSTER_ID_FILE, INPUTS_FILE, PLAN_FILE, RUN_FILE
+from orbitsplit.records.layout import (
+    CLUSTER_AGENTS_FILE,
+    INPUTS_FILE,
+    PLAN_FILE,
+    RUN_FILE,
+)
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Overrides, Scenario, apply_overrides, load_scenario
 from orbitsplit.scenario.migration import apply_format_1_defaults
@@ -76,10 +85,8 @@ def run_job(
     ):
         job = ScheduledJob(directory.name, scenario, directory)
         if (directory / INPUTS_FILE).exists():
-            recorded_inputs = read_json(directory / INPUTS_FILE, dict[str, str])
-            recorded_inputs = migrate_inputs(recorded_inputs, directory)
-            require_same_inputs(recorded_inputs, job.inputs, str(directory))
-        if cluster is None and (directory / CLUSTER_ID_FILE).exists():
+            require_same_inputs(read_recorded_inputs(directory), job.inputs, str(directory))
+        if cluster is None and (directory / CLUSTER_AGENTS_FILE).exists():
             raise InputError(
                 f"the disks of {directory} are on a cluster's machines: give --cluster"
             )

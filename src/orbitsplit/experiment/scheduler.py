@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import shutil
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -11,22 +12,35 @@ from typing import TYPE_CHECKING, Any, Literal
 import msgspec
 
 from orbitsplit.errors import InputError, JobError
+from orbitsplit.experiment.continuation import (
+    can_continue_job,
+    find_last_checkpoint,
+    is_job_extended,
+    prepare_continuation,
+    update_settings,
+)
 from orbitsplit.experiment.executor import Executor, JobSize, Task, TaskKind, TaskResult
 from orbitsplit.experiment.inputs import (
     FileStamp,
     describe_inputs,
     format_differences,
+    list_raised_limits,
     read_input_stamps,
+    read_recorded_inputs,
 )
 from orbitsplit.experiment.output_directory import (
     initialize_run_directory,
     lock_directory,
     read_json,
     write_json,
-    write_scenario,
 )
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
-from orbitsplit.records.layout import INPUTS_FILE, RUN_FILE, SUMMARY_FILE, VERDICT_FILE
+from orbitsplit.records.layout import (
+    CHECKPOINT_DIRECTORY,
+    RUN_FILE,
+    SUMMARY_FILE,
+    VERDICT_FILE,
+)
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario, list_factories
 
@@ -53,8 +67,8 @@ class ScheduledJob:
     summary: dict[str, Any] | None = None
     verdict: "Verdict | None" = None
     restart_reasons: list[str] = field(default_factory=list)
-    attempt_count: int = 0  # Since the last attempt that committed a version.
-    start_version_count: int = 0
+    attempt_count: int = 0  # Since the last attempt that made progress.
+    start_progress: tuple[int, str] = (0, "")
     inputs: dict[str, str] = field(init=False)  # The one version that every attempt must read.
     input_stamps: dict[str, FileStamp] = field(default_factory=dict)  # At the attempt's start.
 
@@ -105,8 +119,8 @@ def require_completion(result: TaskResult, message_prefix: str = "") -> None:
 class Scheduler:
     """Runs jobs as the executor's capacity allows.
 
-    A single run continues from its nodes' disks after an unplanned fault, and the caller holds
-    its lock. A sweep's job starts again from scratch, so that its result is the seed's own.
+    A single run continues after an unplanned fault, and the caller holds its lock. A sweep's job
+    returns to its last checkpoint before the fault, so that its result is the seed's own.
     """
 
     executor: Executor
@@ -116,6 +130,7 @@ class Scheduler:
     process_limit: int | None
     verify: bool
     progress_callback: ProgressCallback | None = None
+    has_local_jobs: bool = True  # A cluster's worker starts a sweep's job in an empty directory.
     _active: dict[Task, ScheduledJob] = field(default_factory=dict)
     _locks: dict[str, contextlib.ExitStack] = field(default_factory=dict)
     _verification_counts: dict[str, int] = field(default_factory=dict)
@@ -132,6 +147,9 @@ class Scheduler:
         for job in self.jobs:
             groups.setdefault(self._get_hosts_key(job), []).append(job)
         ordered_jobs = [job for group in groups.values() for job in group]
+        for job in self.jobs:
+            if job.state != "pending":
+                self._record_raised_limits(job)
         try:
             while True:
                 self._start_tasks(ordered_jobs)
@@ -164,7 +182,8 @@ class Scheduler:
             directory=str(directory),
             cache_directory=str(self.cache_directory),
             hang_timeout_s=job.scenario.runtime.hang_timeout_s,
-            resume=is_job and not self.is_sweep and (directory / RUN_FILE).exists(),
+            resume=is_job and self._can_resume_job(job),
+            is_in_sweep=self.is_sweep,
             process_limit=self.process_limit if is_job else None,
             pending_count=sum(other.state == "pending" for other in self.jobs) if is_job else 0,
             has_current_verdicts=kind == "report"
@@ -172,6 +191,20 @@ class Scheduler:
             size=job.size if is_job else None,
             hosts_key=self._get_hosts_key(job) if is_job and self.is_sweep else "",
         )
+
+    def _can_resume_job(self, job: ScheduledJob) -> bool:
+        if not self.is_sweep:
+            return (job.directory / RUN_FILE).exists()
+        return (
+            self.has_local_jobs
+            and bool(find_last_checkpoint(job.directory))
+            and can_continue_job(job.directory, job.inputs)
+        )
+
+    def _measure_progress(self, job: ScheduledJob) -> tuple[int, str]:
+        """Return what grows only if the next attempt would start or resume further on."""
+        version_count = 0 if self.is_sweep else len(Run(job.directory).list_manifest_paths())
+        return version_count, find_last_checkpoint(job.directory)
 
     def _get_hosts_key(self, job: ScheduledJob) -> str:
         """Return what the jobs on one set of standing hosts have in common, or nothing.
@@ -196,12 +229,21 @@ class Scheduler:
         )
         return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()
 
+    def _record_raised_limits(self, job: ScheduledJob) -> None:
+        """A complete job did not reach them, so only its settings change."""
+        if list_raised_limits(read_recorded_inputs(job.directory), job.inputs):
+            update_settings(job.directory, job.scenario, job.inputs)
+            job.verdict = None
+            self._accept_summary(job, job.summary or {})
+
     def _read_complete_summary(self, job: ScheduledJob) -> dict[str, Any] | None:
         try:
             summary = Run(job.directory).summary
         except InputError:  # Truncated by a power loss.
             return None
         if summary is None or summary.get("status") not in COMPLETE_STATUSES:
+            return None
+        if is_job_extended(job.directory, job.inputs, summary):
             return None
         return None if self.is_sweep and summary.get("unplanned_faults") else summary
 
@@ -231,16 +273,12 @@ class Scheduler:
             except InputError as error:
                 raise JobError(str(error)) from error
         if task.resume:
-            for name in (VERDICT_FILE, SUMMARY_FILE):
-                (job.directory / name).unlink(missing_ok=True)
-            if read_json(job.directory / INPUTS_FILE, dict[str, str]) != job.inputs:
-                write_scenario(job.directory, job.scenario)  # The input files have moved.
-                write_json(job.directory / INPUTS_FILE, job.inputs)
+            prepare_continuation(job.directory, job.scenario, job.inputs)
         else:
             initialize_run_directory(job.directory, job.scenario, job.inputs)
         job.state = "running"
         job.attempt_count += 1
-        job.start_version_count = len(Run(job.directory).list_manifest_paths())
+        job.start_progress = self._measure_progress(job)
 
     def _end_attempt(self, job: ScheduledJob, result: TaskResult) -> None:
         run = Run(job.directory)
@@ -261,8 +299,10 @@ class Scheduler:
             elif any(job.input_stamps.get(name) != stamp for name, stamp in start_stamps.items()):
                 restart_reason = "an input file was rewritten while the job ran"
                 (job.directory / SUMMARY_FILE).unlink(missing_ok=True)
+            if job.input_stamps != start_stamps or reason:  # They may hold the other input.
+                shutil.rmtree(job.directory / CHECKPOINT_DIRECTORY, ignore_errors=True)
         if restart_reason is not None:
-            if not self.is_sweep and len(run.list_manifest_paths()) > job.start_version_count:
+            if self._measure_progress(job) > job.start_progress:
                 job.attempt_count = 0
             if job.attempt_count < MAX_ATTEMPT_COUNT:
                 job.restart_reasons.append(restart_reason)

@@ -16,7 +16,11 @@ from orbitsplit.experiment.capacity import (
     measure_machine,
 )
 from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.experiment.inputs import is_format_1_run, migrate_inputs, require_same_inputs
+from orbitsplit.experiment.inputs import (
+    is_format_1_run,
+    read_recorded_inputs,
+    require_same_inputs,
+)
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
 from orbitsplit.experiment.output_directory import (
     open_output_directory,
@@ -25,7 +29,7 @@ from orbitsplit.experiment.output_directory import (
     write_scenario,
 )
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
-from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
+from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
 from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
 from orbitsplit.scenario.link_budget import check_crosslink_rate
 from orbitsplit.scenario.migration import apply_format_1_defaults
@@ -89,7 +93,8 @@ def run_sweep(
 
     Raises InputError, leaving no new directory behind, if a job's scenario is invalid, or if
     `output_directory` holds anything but a sweep. An earlier sweep may gain jobs, and its
-    incomplete jobs may change; it cannot lose a job, or change the inputs of a complete one.
+    incomplete jobs may change. It cannot lose a job, or change the inputs of a complete one except
+    to raise a limit or target of `[stop]`, which extends that job.
     """
     if not isinstance(sweep, Sweep):
         sweep, overrides = load_sweep(Path(sweep), overrides), ()
@@ -119,6 +124,7 @@ def run_sweep(
             process_limit=process_limit,
             verify=verify,
             progress_callback=table.update,
+            has_local_jobs=cluster is None,
         )
         if (directory / SWEEP_FILE).exists():
             _require_compatible_sweep(directory, record, jobs)
@@ -189,7 +195,7 @@ def _require_compatible_sweep(
 ) -> None:
     """Raise InputError if results in `directory` would be orphaned or mixed with other inputs.
 
-    A pending job starts from scratch, so its recorded inputs do not matter.
+    A pending job with other inputs starts from scratch.
     """
     recorded = read_json(directory / SWEEP_FILE, SweepRecord)
     for name in recorded.jobs:
@@ -200,9 +206,8 @@ def _require_compatible_sweep(
             )
     for job in jobs:
         if job.state != "pending":
-            inputs = read_json(job.directory / INPUTS_FILE, dict[str, str])
             require_same_inputs(
-                migrate_inputs(inputs, job.directory),
+                read_recorded_inputs(job.directory),
                 current.jobs[job.name].inputs,
                 f"job {job.name} of {directory}",
                 f"Restore them, delete jobs/{job.name} to run that job again, "

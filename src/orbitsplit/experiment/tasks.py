@@ -9,7 +9,7 @@ import msgspec
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.standing_hosts import run_standing_hosts
 from orbitsplit.data.datasets import load_dataset
-from orbitsplit.errors import HostsLostError, InputError, JobError
+from orbitsplit.errors import InputError, JobError, RestartError
 from orbitsplit.experiment.capacity import Resources
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.job.coordinator import execute_job
@@ -55,7 +55,7 @@ def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -
         return _dispatch_task(task, machine, hosts_directory)
     except InputError as error:
         return create_failure(task, str(error), "invalid_input")
-    except HostsLostError as error:
+    except RestartError as error:
         return create_failure(task, str(error), "lost")
     except (JobError, OSError) as error:
         return create_failure(task, str(error))
@@ -111,6 +111,7 @@ def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | No
         Path(task.directory),
         choose_process_limit=lambda world: fit_job(world, task, machine),
         resume=task.resume,
+        is_in_sweep=task.is_in_sweep,
         hosts_directory=hosts_directory,
         agents=msgspec.msgpack.decode(task.encoded_agents, type=AgentGroup)
         if task.encoded_agents

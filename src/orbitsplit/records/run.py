@@ -34,10 +34,12 @@ from orbitsplit.records.layout import (
     STATUS_FILE,
     SUMMARY_FILE,
     VERSION_DIRECTORY,
+    WATERMARK_FILE,
+    find_record_root,
 )
 from orbitsplit.records.log import read_rows
 from orbitsplit.records.names import NodeNames
-from orbitsplit.records.watermark import read_watermark
+from orbitsplit.records.watermark import Watermark, read_watermark
 from orbitsplit.units import to_seconds
 
 if TYPE_CHECKING:
@@ -176,6 +178,13 @@ class Run:
         """Yield the handoffs, terms, faults, cold starts and the end of training."""
         return self._read_logs(EVENT_LOG)
 
+    def read_watermark(self) -> Watermark | None:
+        return read_watermark(find_record_root(self.path, WATERMARK_FILE))
+
+    def find_record_path(self, name: str) -> Path:
+        """Return the path of a disk or log. During a replay, it is the interrupted job's."""
+        return find_record_root(self.path, name) / name
+
     def get_version_path(self, number: int) -> Path:
         return self.path / VERSION_DIRECTORY / f"{format_version_stem(number)}.safetensors"
 
@@ -193,16 +202,14 @@ class Run:
             raise InputError(f"{path}: cannot load version {number}: {error}") from error
 
     def _read_logs(self, pattern: str) -> Iterator[Row]:
-        watermark = read_watermark(self.path)
+        root, watermark = find_record_root(self.path, pattern), self.read_watermark()
 
         def read_log(path: Path) -> Iterator[Row]:
             if watermark is None:
                 return read_rows(path)
-            return read_rows(path, watermark.byte_counts.get(str(path.relative_to(self.path)), 0))
+            return read_rows(path, watermark.byte_counts.get(str(path.relative_to(root)), 0))
 
-        return itertools.chain.from_iterable(
-            map(read_log, sorted(self.path.glob(pattern), key=str))
-        )
+        return itertools.chain.from_iterable(map(read_log, sorted(root.glob(pattern), key=str)))
 
 
 def is_drain_version(

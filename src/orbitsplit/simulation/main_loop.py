@@ -1,6 +1,6 @@
 """The main loop: it advances the clock, injects faults, and ends the job once it has drained."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from operator import itemgetter
 from typing import Protocol
 
@@ -107,10 +107,14 @@ class Simulation:
                 self.supervisor.apply_commands(start_us, [control.StopTraining()])
         self._install_record("resume" if start_us else None, ground_boot_us=start_us)
 
-    def run(self) -> None:
-        """Run until training has stopped and the fleet has drained."""
+    def run(self, finish_slot: Callable[[], None] = lambda: None) -> None:
+        """Run until training has stopped and the fleet has drained.
+
+        `finish_slot` is called between slots, where the simulation can be saved.
+        """
         while not self._is_finished():
             self.run_slot()
+            finish_slot()
         end_us = self.now_us + self._timing.slot_us
         self.backend.apply_commands(end_us, [control.EndJob()])
         while self.replace_dead_hosts():  # a replacement closes what its predecessor left open

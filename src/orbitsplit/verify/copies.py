@@ -75,7 +75,11 @@ def _find_holders(
     """Add the satellites that hold each digest to `holders`. Return those with damaged disks."""
     damaged_satellites = []
     for satellite in satellites:
-        path = records.run.path / NODE_DIRECTORY / records.names.format(satellite) / "node.sqlite"
+        path = (
+            records.run.find_record_path(NODE_DIRECTORY)
+            / records.names.format(satellite)
+            / "node.sqlite"
+        )
         intact_digests, is_damaged = _read_disk(path, digests)
         for digest in intact_digests:
             holders[digest].add(satellite)

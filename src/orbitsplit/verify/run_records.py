@@ -19,7 +19,6 @@ from orbitsplit.records import events
 from orbitsplit.records.layout import CONTACTS_FILE, RUN_FILE, SCENARIO_FILE, VERSION_DIRECTORY
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.run import Run
-from orbitsplit.records.watermark import read_watermark
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.migration import apply_format_1_defaults
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
@@ -84,7 +83,7 @@ class RunRecords:
         # A live job's files grow, so each is read before the files that record its causes.
         self.state = _read_state(run)
         self.is_finished = self.state == "finished"
-        watermark = None if self.is_finished else read_watermark(run.path)
+        watermark = None if self.is_finished else run.read_watermark()
         self.manifests: dict[int, Manifest] = {}
         self.manifest_errors: list[str] = []
         self._file_digests: dict[int, str | None] = {}

@@ -55,6 +55,7 @@ class ClusterDisks:
                         shutil.rmtree(target, ignore_errors=True)
                         source.rename(target)
         sync_directory(self._nodes_directory)  # the machines delete their copies next
+        self._agents_path.unlink(missing_ok=True)
 
     def distribute_disks(self, machines_by_node: Mapping[str, int]) -> None:
         names: dict[int, list[str]] = {machine: [] for machine in self._agents.list_live_machines()}

@@ -50,6 +50,9 @@ class ClusterSpawner:
         self.placement = place_on_machines(world, process_limit, list(core_counts.values()))
         self._machine_placement = MachinePlacement(world, self.placement, core_counts)
         self._machines = self._machine_placement.machines
+
+    def distribute_disks(self) -> None:
+        """Move the disks from the run directory to the machines, before any host starts."""
         self._disks.distribute_disks(self._map_nodes())
 
     def start_hosts(self, hosts: list[int], command_log: CommandLog) -> list[socket.socket]:

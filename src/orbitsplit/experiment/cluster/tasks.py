@@ -1,7 +1,6 @@
 """What a Dask worker runs. Inputs arrive as bytes, because no file system is shared."""
 
 import contextlib
-import hashlib
 import os
 import subprocess
 import sys
@@ -26,6 +25,7 @@ from orbitsplit.experiment.cluster.session import Session, join_session
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
 from orbitsplit.experiment.scheduler import POLL_INTERVAL_S
+from orbitsplit.experiment.source_digest import compute_source_digest
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import METRICS_FILE, SCENARIO_FILE, STATUS_FILE
 
@@ -36,14 +36,7 @@ WORKER_LOSS_ERRORS = (OSError, KeyError, CancelledError, distributed.KilledWorke
 PROGRESS_FILE_NAMES = (STATUS_FILE, METRICS_FILE)
 
 
-def _compute_source_digest() -> str:
-    paths = sorted(Path(__file__).parents[2].glob("**/*.py"))
-    return hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()
-
-
-SOURCE_DIGEST = (
-    _compute_source_digest()
-)  # at import, so that it shows a worker that needs a restart
+SOURCE_DIGEST = compute_source_digest()  # at import, so that it shows a worker that needs a restart
 
 
 def measure_worker() -> tuple[str, tuple[float, ...]]:

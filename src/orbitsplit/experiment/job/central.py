@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 
-from orbitsplit.experiment.job.results import Results
 from orbitsplit.learning.central import iterate_central_versions
 from orbitsplit.protocol.consensus.record import VersionInfo, compute_digest, encode
 from orbitsplit.protocol.observations import VersionPublished
@@ -12,7 +11,11 @@ from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, to_microseconds
 
 
-def train_centrally(world: World, results: Results, record_event: Callable[[Row], None]) -> int:
+def train_centrally(
+    world: World,
+    publish_version: Callable[[VersionPublished], str | None],
+    record_event: Callable[[Row], None],
+) -> int:
     """Train until a stop rule holds, and return the simulated time at which it did."""
     max_time_s = world.scenario.stop.max_time_s
     max_time_us = to_microseconds(max_time_s) if max_time_s else NEVER_US
@@ -23,7 +26,7 @@ def train_centrally(world: World, results: Results, record_event: Callable[[Row]
         info = VersionInfo(
             number, compute_digest(file), parent_digest, compute_digest(manifest), time_us
         )
-        reason = results.publish_version(
+        reason = publish_version(
             VersionPublished(time_us, -1, StoredVersion(info, file, manifest), b"", b"")
         )
         if reason or time_us + world.timing.round_us > max_time_us:

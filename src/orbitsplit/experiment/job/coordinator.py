@@ -4,6 +4,7 @@ import os
 import shutil
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -20,12 +21,20 @@ from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.backends.spawner import ForkSpawner
 from orbitsplit.backends.standing_hosts import StandingSpawner
 from orbitsplit.backends.storage import check_path_length
-from orbitsplit.errors import InputError, JobError
+from orbitsplit.errors import InputError, JobError, RestartError
 from orbitsplit.experiment.job.central import train_centrally
+from orbitsplit.experiment.job.checkpointer import Checkpointer
+from orbitsplit.experiment.job.checkpoints import CheckpointStore, format_checkpoint_name
 from orbitsplit.experiment.job.durability import LogSyncer
+from orbitsplit.experiment.job.replay import StartPoint, prepare_resume
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.experiment.job.status import describe_status
-from orbitsplit.experiment.job.summary import describe_run, summarize_job
+from orbitsplit.experiment.job.summary import (
+    describe_fault,
+    describe_run,
+    is_unplanned_fault,
+    summarize_job,
+)
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStopped
@@ -48,6 +57,7 @@ from orbitsplit.records.layout import (
 from orbitsplit.records.log import LogWriter, read_rows
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.backend import Backend
+from orbitsplit.simulation.checkpoint import restore_simulation
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World, build_world
@@ -65,32 +75,44 @@ def execute_job(
     cache_directory: Path | None,
     hosts_directory: Path | None = None,
     agents: AgentGroup | None = None,
+    is_in_sweep: bool = False,
 ) -> dict[str, Any]:
     """Run the job to its end and return its summary. The caller must have no other threads.
 
     With `hosts_directory`, it runs on the standing hosts whose sockets are there.
+    Raise RestartError if it must continue in another attempt.
     """
     started = (time.monotonic(), sum(os.times()[:4]))
-    world = build_world(scenario, cache_directory)
+    world, directory = build_world(scenario, cache_directory), run_directory.absolute()
     process_limit = choose_process_limit(world)
-    return Job(world, run_directory.absolute(), hosts_directory, started, resume).run(
-        process_limit, agents
-    )
+    _create_directories(world, directory)
+    # The disks that an earlier attempt left on the machines are collected first.
+    cluster = ClusterSpawner(world, process_limit, directory, agents) if agents else None
+    store, start = CheckpointStore(directory), StartPoint()
+    if resume:
+        start = prepare_resume(directory, store, is_in_sweep)
+        _create_directories(world, directory)
+    coordinator = JobCoordinator(world, directory, store, start, started, is_in_sweep)
+    return coordinator.run(process_limit, hosts_directory, cluster)
 
 
-class Job:
+class JobCoordinator:
     def __init__(
         self,
         world: World,
         run_directory: Path,
-        hosts_directory: Path | None,
+        store: CheckpointStore,
+        start: StartPoint,
         started: tuple[float, float],
-        resume: bool,
+        is_in_sweep: bool,
     ) -> None:
         """`started` holds the wall time and the CPU time at which the job began."""
         self._world = world
         self._directory = run_directory
-        self._hosts_directory = hosts_directory
+        self._store = store
+        self._start = start
+        self._replay = start.replay  # until it has caught up
+        self._is_in_sweep = is_in_sweep
         self._hosts_cpu_s = 0.0  # of processes that are not children of this one
         self._started_s, self._started_cpu_s = started
         self._status_s = 0.0
@@ -99,26 +121,34 @@ class Job:
         self._simulation: Simulation | None = None
         self._cluster: ClusterSpawner | None = None
         self._process_count = 0
-        self._create_directories()
-        clock_path = run_directory / CLOCK_FILE
-        self._start_us: int = (
-            msgspec.json.decode(clock_path.read_bytes())["resume_us"]
-            if resume and clock_path.exists()
-            else 0
-        )
+        checkpoint = start.checkpoint
+        self._start_us = checkpoint.time_us if checkpoint else start.cold_start_us
         self._syncer = LogSyncer(run_directory, self._start_us)
         self._event_log = LogWriter(run_directory / EVENT_LOG)
         self._events = list(read_rows(self._event_log.path))
+        self._has_unplanned_faults = any(map(is_unplanned_fault, self._events))
         world.prepare_until(0)
         self._results = Results(world, run_directory, self.show_progress)
+        if checkpoint:
+            self._results.load_versions(checkpoint.version_count, checkpoint.evaluations)
+        elif start.divergence:
+            self._results.load_versions(None, ())
+        interval_s = world.scenario.runtime.checkpoint_interval_s
+        self._checkpointer = Checkpointer(
+            store, self._results, self._syncer, interval_s, is_resumed=start != StartPoint()
+        )
 
-    def run(self, process_limit: int, agents: AgentGroup | None) -> dict[str, Any]:
+    def run(
+        self, process_limit: int, hosts_directory: Path | None, cluster: ClusterSpawner | None
+    ) -> dict[str, Any]:
         world, failure, end_us = self._world, None, 0
+        self._cluster = cluster
         try:
             if world.scenario.training.scheme == "central":
-                end_us = train_centrally(world, self._results, self.record_event)
+                end_us = train_centrally(world, self.publish_version, self.record_event)
             else:
-                self._run_simulation(process_limit, agents)
+                self._run_simulation(process_limit, hosts_directory)
+            self._finish_replay()
         except (JobError, InputError, OSError) as error:
             failure = str(error)
         finally:
@@ -138,17 +168,22 @@ class Job:
         self._results.close()
         self._event_log.close()
         shutil.rmtree(self._directory / SNAPSHOT_DIRECTORY, ignore_errors=True)
+        if not failure:
+            self._store.retain_checkpoints(self._store.list_extension_start())
         summary = summarize_job(world, self._results, self._events, failure, end_us) | {
             "wall_time_s": round(time.monotonic() - self._started_s, 3),
             "cpu_time_s": round(sum(os.times()[:4]) + self._hosts_cpu_s - self._started_cpu_s, 3),
             "process_count": self._process_count,
+            "checkpoint_count": self._checkpointer.checkpoint_count,
+            "checkpoint_time_s": round(self._checkpointer.total_time_s, 3),
+            "replay_failure": self._start.divergence,
         }
         if self._cluster:
             summary |= self._cluster.summarize_machines()
         self._state = str(summary["status"])
         self._write_status()
         self._syncer.sync_run()  # first: the summary marks the job as complete
-        self._write_json(SUMMARY_FILE, summary)
+        _write_json(self._directory / SUMMARY_FILE, summary)
         return summary
 
     def record_event(self, row: Row) -> None:
@@ -156,18 +191,28 @@ class Job:
         self._event_log.write([row])
         if isinstance(row, SYNCED_EVENTS):
             self._event_log.sync()
+        if is_unplanned_fault(row):
+            self._has_unplanned_faults = True
+            if self._is_in_sweep and isinstance(row, FaultFired):
+                raise RestartError(f"unplanned faults: {[describe_fault(self._world, row)]}")
 
     def save_payload(self, created: PayloadCreated) -> None:
         self._results.save_payload(created)
 
     def publish_version(self, published: VersionPublished) -> str | None:
+        if replay := self._replay:
+            number = published.version.info.number
+            if number >= replay.version_count:
+                self._finish_replay(self._simulation)
+            elif self._results.has_conflicting_version(published.version):
+                replay.report_divergence(f"version {number}")
         return self._results.publish_version(published)
 
     def has_conflicting_version(self, version: StoredVersion) -> bool:
         return self._results.has_conflicting_version(version)
 
     def reserve_time(self, until_us: int) -> None:
-        self._write_json(CLOCK_FILE, {"resume_us": until_us})
+        _write_json(self._directory / CLOCK_FILE, {"resume_us": until_us})
         if self._simulation:  # a cell can lag behind the clock by a round of training
             timing = self._world.timing
             lag_us = timing.max_training_us + timing.slot_us
@@ -191,56 +236,57 @@ class Job:
         for path in sorted(self._directory.glob(f"{HISTORY_DIRECTORY}/re*.log")):
             yield from read_rows(path)
 
-    def _create_directories(self) -> None:
-        names = self._world.names
-        nodes = [
-            f"{NODE_DIRECTORY}/{names.format(node)}"
-            for node in range(names.satellite_count + names.relay_count)
-        ]
-        check_path_length(self._directory / max(nodes, key=len))
-        payloads = [PAYLOAD_DIGEST_DIRECTORY] if self._world.scenario.record.payloads else []
-        for name in (
-            VERSION_DIRECTORY,
-            AUDIT_DIRECTORY,
-            HISTORY_DIRECTORY,
-            LINK_DIRECTORY,
-            *nodes,
-            *payloads,
-        ):
-            (self._directory / name).mkdir(parents=True, exist_ok=True)
-        for directory in (self._directory / NODE_DIRECTORY, self._directory.parent):
-            sync_directory(directory)
-        for name in (SUMMARY_FILE, CONTACTS_FILE):  # an interruption may have truncated it
-            (self._directory / name).unlink(missing_ok=True)
-        if not (self._directory / RUN_FILE).exists():
-            self._write_json(RUN_FILE, describe_run(self._world))
-
-    def _run_simulation(self, process_limit: int, agents: AgentGroup | None) -> None:
+    def _create_backend(self, process_limit: int, hosts_directory: Path | None) -> Backend:
         world = self._world
-        if agents:
-            self._cluster = ClusterSpawner(world, process_limit, self._directory, agents)
         placement = self._cluster.placement if self._cluster else place_nodes(world, process_limit)
         self._process_count = placement.host_count
         if self._cluster:
-            self._backend = ProcessBackend(placement, self._cluster, self.show_progress)
-        elif placement.host_count == 1:
-            self._backend = InProcessBackend(
-                world, RunFiles(world, self._directory, count_free_descriptors(1))
-            )
+            self._cluster.distribute_disks()
+            return ProcessBackend(placement, self._cluster, self.show_progress)
+        if placement.host_count == 1:
+            files = RunFiles(world, self._directory, count_free_descriptors(1))
+            return InProcessBackend(world, files)
+        assignment = Assignment(world, placement, self._directory)
+        spawner = (
+            StandingSpawner(hosts_directory, assignment)
+            if hosts_directory
+            else ForkSpawner(assignment)
+        )
+        return ProcessBackend(placement, spawner, self.show_progress)
+
+    def _run_simulation(self, process_limit: int, hosts_directory: Path | None) -> None:
+        world = self._world
+        self._backend = backend = self._create_backend(process_limit, hosts_directory)
+        if self._start.checkpoint:
+            name = format_checkpoint_name(self._start_us)
+            self._simulation = restore_simulation(world, backend, self, self._store.files, name)
         else:
-            assignment = Assignment(world, placement, self._directory)
-            spawner = (
-                StandingSpawner(self._hosts_directory, assignment)
-                if self._hosts_directory
-                else ForkSpawner(assignment)
-            )
-            self._backend = ProcessBackend(placement, spawner, self.show_progress)
-        self._simulation = Simulation(world, self._backend, self)
-        self._simulation.start(self._start_us, list(self._events))
+            self._simulation = Simulation(world, backend, self)
+            self._simulation.start(self._start_us, list(self._events))
         self._state = "running"
-        self._simulation.run()
-        if isinstance(self._backend, ProcessBackend) and self._hosts_directory:
-            self._hosts_cpu_s = sum(self._backend.cpu_times_s.values())
+        self._simulation.run(partial(self._finish_slot, self._simulation))
+        if isinstance(backend, ProcessBackend) and hosts_directory:
+            self._hosts_cpu_s = sum(backend.cpu_times_s.values())
+
+    def _finish_slot(self, simulation: Simulation) -> None:
+        if self._replay is None:
+            self._checkpointer.save_if_due(simulation, self._has_unplanned_faults)
+        elif self._replay.has_caught_up(simulation.now_us, len(self._results.versions)):
+            self._finish_replay(simulation)
+
+    def _finish_replay(self, running: Simulation | None = None) -> None:
+        """Make the replay the job, unless it lacks something that a client saw."""
+        replay, version_count = self._replay, len(self._results.versions)
+        if replay is None:
+            return
+        if version_count < replay.version_count:
+            replay.report_divergence(f"version {version_count}")
+        if running:  # the hosts answer once they have written the slot's rows
+            running.backend.apply_commands(running.now_us, [])
+        replay.check_outcomes()
+        self._syncer.sync_logs()
+        replay.commit_replay()
+        self._replay = None
 
     def _write_status(self) -> None:
         self._status_s = time.monotonic()
@@ -249,11 +295,36 @@ class Job:
             "wall_time_s": round(self._status_s - self._started_s, 3),
             **describe_status(self._world.names, self._results, self._simulation, self._backend),
         }
+        if self._replay:
+            status["version"] = version = max(self._replay.version_count - 1, 0)
+            status["waiting_for"] = f"the replay to pass version {version}"
         write_atomically(self._directory / STATUS_FILE, msgspec.json.encode(status))
 
-    def _write_json(self, name: str, content: object) -> None:
-        write_atomically(
-            self._directory / name,
-            msgspec.json.format(msgspec.json.encode(content)) + b"\n",
-            sync=True,
-        )
+
+def _create_directories(world: World, run_directory: Path) -> None:
+    names = world.names
+    nodes = [
+        f"{NODE_DIRECTORY}/{names.format(node)}"
+        for node in range(names.satellite_count + names.relay_count)
+    ]
+    check_path_length(run_directory / max(nodes, key=len))
+    payloads = [PAYLOAD_DIGEST_DIRECTORY] if world.scenario.record.payloads else []
+    for name in (
+        VERSION_DIRECTORY,
+        AUDIT_DIRECTORY,
+        HISTORY_DIRECTORY,
+        LINK_DIRECTORY,
+        *nodes,
+        *payloads,
+    ):
+        (run_directory / name).mkdir(parents=True, exist_ok=True)
+    for directory in (run_directory / NODE_DIRECTORY, run_directory.parent):
+        sync_directory(directory)
+    for name in (SUMMARY_FILE, CONTACTS_FILE):  # an interruption may have truncated it
+        (run_directory / name).unlink(missing_ok=True)
+    if not (run_directory / RUN_FILE).exists():
+        _write_json(run_directory / RUN_FILE, describe_run(world))
+
+
+def _write_json(path: Path, content: object) -> None:
+    write_atomically(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n", sync=True)

@@ -47,6 +47,11 @@ class LogSyncer:
         if time.monotonic() >= self._due_s and time_us > self._watermark.time_us:
             self._sync_logs(time_us)
 
+    def sync_logs(self) -> dict[str, int]:
+        """Sync the logs now, and return their lengths."""
+        self._sync_logs(self._watermark.time_us)
+        return self._watermark.byte_counts
+
     def sync_run(self) -> None:
         """Sync the whole run directory, and remove the watermark. No row may follow."""
         sync_tree(self._directory, SYNCED_DIRECTORY_NAMES)
@@ -73,3 +78,9 @@ class LogSyncer:
         write_atomically(self._directory / WATERMARK_FILE, content, sync=True)
         now_s = time.monotonic()
         self._due_s = now_s + max(MIN_SYNC_INTERVAL_S, SYNC_INTERVAL_FACTOR * (now_s - started_s))
+
+
+def mark_logs_synced(run_directory: Path, end_us: int) -> None:
+    """Give a job that ended at `end_us` a watermark again, which covers all of its logs."""
+    if read_watermark(run_directory) is None:
+        LogSyncer(run_directory, end_us)

@@ -2,7 +2,7 @@
 
 import csv
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -69,9 +69,16 @@ class Results:
         self.target_version: int | None = None
         self.evaluator = Evaluator(world, run_directory / VERSION_DIRECTORY, self._write_metrics)
         (run_directory / METRICS_FILE).write_bytes(b"")
-        commit_times_s = Run(run_directory).read_commit_times_s()  # empty unless resuming
-        while (number := len(self.versions)) in commit_times_s:
+
+    def load_versions(self, count: int | None, evaluations: Sequence[Evaluation]) -> None:
+        """Continue after the first `count` saved versions, of which some have `evaluations`."""
+        commit_times_s = Run(self._directory).read_commit_times_s()
+        while (number := len(self.versions)) in commit_times_s and number != count:
             self._add_version(number, commit_times_s[number])
+            if number < len(evaluations):
+                self._write_metrics(number, evaluations[number])
+            else:
+                self.evaluator.submit_version(number)
 
     def publish_version(self, published: VersionPublished) -> str | None:
         """Save a committed version. Return the reason to stop training, if there is one."""
@@ -86,6 +93,7 @@ class Results:
         else:
             self._write_files(published)
             self._add_version(info.number, to_seconds(published.time_us))
+            self.evaluator.submit_version(info.number)
         stop = self._world.scenario.stop
         if stop.target_macro_recall and info.number:
             # The clock waits for a version that could meet the target, so no round is trained in vain.
@@ -157,9 +165,8 @@ class Results:
                 id_path = self._get_id_path(entry.relay, entry.base_version)
                 if not id_path.exists() or id_path.read_bytes() != content:
                     write_atomically(id_path, content, sync=True)
-        write_version(
-            self._directory / VERSION_DIRECTORY, version
-        )  # last: its manifest marks it as saved
+        # Last, because its manifest marks the version as saved.
+        write_version(self._directory / VERSION_DIRECTORY, version)
         self._reader_log.write(
             [ReaderAdopted(published.time_us, number, compute_digest(version.file))]
         )
@@ -178,7 +185,6 @@ class Results:
                 "digest": manifest["digest"],
             }
         )
-        self.evaluator.submit_version(number)
 
     def _write_metrics(self, number: int, evaluation: Evaluation) -> None:
         self.evaluations.append(evaluation)

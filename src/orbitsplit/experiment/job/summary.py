@@ -64,6 +64,12 @@ def describe_run(world: World) -> dict[str, Any]:
     }
 
 
+def is_unplanned_fault(row: Row) -> bool:
+    if isinstance(row, events.ColdStarted):
+        return row.reason == "resume"
+    return isinstance(row, events.FaultFired) and row.fault_index < 0
+
+
 def describe_fault(world: World, row: events.FaultFired) -> dict[str, Any]:
     return {
         **({"index": row.fault_index} if row.fault_index >= 0 else {}),
@@ -88,12 +94,12 @@ def summarize_job(
     times_us = [0, *(to_microseconds(version["time_s"]) for version in versions), end_us]
     causes = [row.cause for row in rows if isinstance(row, events.TermStarted)]
     faults = [row for row in rows if isinstance(row, events.FaultFired)]
-    unplanned = [describe_fault(world, row) for row in faults if row.fault_index < 0]
+    unplanned = [describe_fault(world, row) for row in faults if is_unplanned_fault(row)]
     cold_starts = [row for row in rows if isinstance(row, events.ColdStarted)]
     unplanned += [
         {"kind": "resume", "time_s": to_seconds(row.time_us), "victims": []}
         for row in cold_starts
-        if row.reason == "resume"
+        if is_unplanned_fault(row)
     ]
     return {
         "format_version": FORMAT_VERSION,

@@ -94,6 +94,13 @@ class Runtime(Section):
             description="Wall time after which a stopped or silent process is killed and restarted.",
         ),
     ] = 60.0
+    checkpoint_interval_s: Annotated[
+        float,
+        Meta(
+            gt=0,
+            description="Wall time between checkpoints, from which `--resume` continues. A shorter job takes none.",
+        ),
+    ] = 45.0
 
 
 class Fault(Section):

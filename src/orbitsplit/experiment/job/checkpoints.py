@@ -1,0 +1,135 @@
+"""A run's `checkpoints/`: which are complete and intact, and which are kept.
+
+A checkpoint's manifest is written last, after its files and the logs that it covers are synced.
+"""
+
+import contextlib
+import os
+import shutil
+from collections.abc import Collection, Iterator
+from pathlib import Path
+
+import msgspec
+
+from orbitsplit.backends.host_files import LogFiles
+from orbitsplit.errors import JobError
+from orbitsplit.experiment.source_digest import compute_source_digest
+from orbitsplit.learning.losses import Evaluation
+from orbitsplit.records.files import sync_paths, sync_tree
+from orbitsplit.records.layout import (
+    CHECKPOINT_BLOB_DIRECTORY,
+    CHECKPOINT_DIRECTORY,
+    CHECKPOINT_MANIFEST_FILE,
+)
+from orbitsplit.records.run import Run
+from orbitsplit.simulation.state_files import (
+    format_blob_name,
+    read_blob_file,
+    read_checked,
+    write_checked,
+)
+
+RECENT_CHECKPOINT_COUNT = 2  # so that one damaged checkpoint costs only one more interval
+
+
+class Checkpoint(msgspec.Struct, kw_only=True):
+    time_us: int
+    version_count: int
+    is_stopped: bool  # training has, so no extension can start here
+    has_unplanned_faults: bool
+    evaluations: list[Evaluation]
+    log_byte_counts: dict[str, int]
+    blob_digests: list[bytes]
+    file_names: list[str] = []
+    source_digest: str = ""
+
+
+def format_checkpoint_name(time_us: int) -> str:
+    """Return the checkpoint's directory, relative to the run's."""
+    return f"{CHECKPOINT_DIRECTORY}/{time_us:015d}"
+
+
+class CheckpointStore:
+    def __init__(self, run_directory: Path) -> None:
+        self._directory = run_directory
+        self.files = LogFiles(run_directory, open_limit=0)
+        self.checkpoints: list[Checkpoint] = []  # the intact ones, oldest first
+
+    def load_checkpoints(self) -> None:
+        """Find the checkpoints that this release can restore. It changes no file."""
+        self.checkpoints = []
+        intact_digests: set[bytes] = set()
+        for name in sorted(self._list_entries(CHECKPOINT_DIRECTORY)):
+            with contextlib.suppress(JobError, OSError, msgspec.DecodeError):
+                checkpoint = read_checked(
+                    self.files, f"{name}/{CHECKPOINT_MANIFEST_FILE}", Checkpoint
+                )
+                if self._is_restorable(checkpoint, intact_digests):
+                    self.checkpoints.append(checkpoint)
+
+    def create_directory(self, time_us: int) -> str:
+        name = format_checkpoint_name(time_us)
+        shutil.rmtree(self._directory / name, ignore_errors=True)
+        for directory in (name, CHECKPOINT_BLOB_DIRECTORY):
+            (self._directory / directory).mkdir(parents=True, exist_ok=True)
+        return name
+
+    def commit_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Complete `checkpoint`, whose units are written, and delete those that it supersedes."""
+        name, root = format_checkpoint_name(checkpoint.time_us), self._directory
+        checkpoint.file_names = sorted(os.listdir(root / name))
+        checkpoint.source_digest = compute_source_digest()
+        new_digests = set(checkpoint.blob_digests).difference(
+            *(other.blob_digests for other in self.checkpoints)
+        )
+        sync_paths([root / format_blob_name(digest) for digest in new_digests])
+        sync_tree(root / name)
+        manifest_name = f"{name}/{CHECKPOINT_MANIFEST_FILE}"
+        write_checked(self.files, manifest_name, checkpoint)
+        synced_names = (CHECKPOINT_BLOB_DIRECTORY, manifest_name, name, CHECKPOINT_DIRECTORY, "")
+        sync_paths([root / synced_name for synced_name in synced_names])
+        self.checkpoints.append(checkpoint)
+        self.retain_checkpoints(
+            [*self.list_extension_start(), *self.checkpoints[-RECENT_CHECKPOINT_COUNT:]]
+        )
+
+    def list_extension_start(self) -> list[Checkpoint]:
+        """Return the last checkpoint before training stopped, if there is one."""
+        return [entry for entry in self.checkpoints if not entry.is_stopped][-1:]
+
+    def retain_checkpoints(self, retained: Collection[Checkpoint]) -> None:
+        """Delete every other checkpoint, complete or not, and the blobs that only those use."""
+        self.checkpoints = [entry for entry in self.checkpoints if entry in retained]
+        if not self.checkpoints:
+            shutil.rmtree(self._directory / CHECKPOINT_DIRECTORY, ignore_errors=True)
+            return
+        kept_names = {CHECKPOINT_BLOB_DIRECTORY}
+        for checkpoint in self.checkpoints:
+            kept_names.add(format_checkpoint_name(checkpoint.time_us))
+            kept_names.update(map(format_blob_name, checkpoint.blob_digests))
+        for name in self._list_entries(CHECKPOINT_DIRECTORY):
+            if name not in kept_names:
+                shutil.rmtree(self._directory / name, ignore_errors=True)
+        for name in self._list_entries(CHECKPOINT_BLOB_DIRECTORY):
+            if name not in kept_names:
+                (self._directory / name).unlink()
+
+    def _list_entries(self, parent: str) -> Iterator[str]:
+        with contextlib.suppress(FileNotFoundError):
+            yield from (f"{parent}/{name}" for name in os.listdir(self._directory / parent))
+
+    def _is_restorable(self, checkpoint: Checkpoint, intact_digests: set[bytes]) -> bool:
+        """Raise JobError or OSError if one of its files is damaged or missing."""
+        if checkpoint.source_digest != compute_source_digest():
+            return False
+        directory = format_checkpoint_name(checkpoint.time_us)
+        for name in checkpoint.file_names:
+            read_checked(self.files, f"{directory}/{name}", msgspec.Raw)
+        for digest in set(checkpoint.blob_digests) - intact_digests:
+            read_blob_file(self.files, digest)
+            intact_digests.add(digest)
+        run = Run(self._directory)
+        return len(run.list_manifest_paths()) >= checkpoint.version_count and all(
+            run.find_record_path(name).stat().st_size >= byte_count
+            for name, byte_count in checkpoint.log_byte_counts.items()
+        )

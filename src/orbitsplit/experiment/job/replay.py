@@ -1,0 +1,174 @@
+"""Chooses where a resumed job starts, and checks that it repeats what its clients have seen.
+
+The job replays from its last checkpoint, or from time 0. Until it has reproduced every version and
+every outcome, its former disks and logs are kept. If it cannot, the next attempt restores them and
+makes a cold start, which keeps those versions but changes the later ones.
+"""
+
+import contextlib
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from orbitsplit.errors import InputError, JobError, RestartError
+from orbitsplit.experiment.job.backup import (
+    copy_log_prefixes,
+    create_backup,
+    delete_backup,
+    restore_backup,
+)
+from orbitsplit.experiment.job.checkpoints import Checkpoint, CheckpointStore
+from orbitsplit.experiment.job.durability import mark_logs_synced
+from orbitsplit.experiment.rewind import Rewind, read_rewind
+from orbitsplit.records import events, layout
+from orbitsplit.records.events import Row
+from orbitsplit.records.files import format_version_stem, sync_directory, write_atomically
+from orbitsplit.records.log import encode_frame, read_rows
+from orbitsplit.records.names import format_contribution_id
+from orbitsplit.records.run import Run
+from orbitsplit.units import NEVER_US, to_microseconds
+
+Outcome = events.ContributionAcknowledged | events.ContributionRefused
+
+
+class Replay:
+    """A job on its way back to the last thing that a client saw."""
+
+    def __init__(
+        self, run_directory: Path, store: CheckpointStore, start_us: int, rewind: Rewind | None
+    ) -> None:
+        self._directory = run_directory
+        self._store = store
+        self._start_us = start_us
+        self._rewind = rewind
+        run, end_us = Run(run_directory), rewind.time_us if rewind else NEVER_US
+        times_us = [to_microseconds(time_s) for time_s in run.read_commit_times_s().values()]
+        times_us = [time_us for time_us in times_us if time_us < end_us]
+        times_us = times_us[: rewind.version_count if rewind else None]
+        self.version_count = len(times_us)
+        self._outcomes = [
+            row
+            for row in _select_outcomes(run.read_relay_history())
+            if start_us < row.time_us < end_us
+        ]
+        self._end_us = max([*times_us, *(row.time_us for row in self._outcomes)], default=0)
+
+    def has_caught_up(self, now_us: int, version_count: int) -> bool:
+        return now_us >= self._end_us and version_count >= self.version_count
+
+    def check_outcomes(self) -> None:
+        """Report a divergence unless the relays' new logs hold every former outcome."""
+        paths = self._directory.glob(layout.RELAY_LOG_PATTERN)
+        rows = _select_outcomes(row for path in paths for row in read_rows(path))
+        replayed = set(map(msgspec.msgpack.encode, rows))
+        for row in self._outcomes:
+            if msgspec.msgpack.encode(row) not in replayed:
+                name = format_contribution_id(row.relay, row.base_version)
+                self.report_divergence(f"the outcome of {name}")
+
+    def report_divergence(self, subject: str) -> NoReturn:
+        reason = f"the replay did not reproduce {subject}"
+        if self._rewind and self._rewind.fork_source:
+            raise InputError(
+                f"--fork {self._rewind.fork_source}: {reason}. That run had an unplanned fault, or "
+                "another CPU type or release, or [stop] now ends the job before --at-version"
+            )
+        write_atomically(self._directory / layout.DIVERGENCE_FILE, reason.encode(), sync=True)
+        raise RestartError(f"{reason}; the job continues with a cold start")
+
+    def commit_replay(self) -> None:
+        """Let the new disks and logs, which must be synced, replace the former ones."""
+        _delete_versions(self._directory, self.version_count)
+        self._store.retain_checkpoints(
+            [entry for entry in self._store.checkpoints if entry.time_us <= self._start_us]
+        )
+        delete_backup(self._directory)
+        _delete_rewind(self._directory)
+
+
+@dataclass(frozen=True)
+class StartPoint:
+    """With no field set, the job starts at time 0."""
+
+    checkpoint: Checkpoint | None = None
+    replay: Replay | None = None
+    cold_start_us: int = 0
+    divergence: str | None = None  # why the job makes a cold start
+
+
+def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: bool) -> StartPoint:
+    """Leave the logs as they were at the returned point. No process of the job is running.
+
+    A sweep's job must give its seed's own result, so it discards whatever follows that point.
+    """
+    divergence = None
+    with contextlib.suppress(FileNotFoundError):
+        divergence = (run_directory / layout.DIVERGENCE_FILE).read_text()
+    restore_backup(run_directory)
+    store.load_checkpoints()
+    store.retain_checkpoints(store.checkpoints)
+    rewind = read_rewind(run_directory)
+    reserved_us = _read_reserved_us(run_directory)
+    mark_logs_synced(run_directory, reserved_us)
+    if divergence:
+        if rewind:
+            _cancel_stop(run_directory, store)
+        return StartPoint(cold_start_us=reserved_us, divergence=divergence)
+    candidates = [
+        entry
+        for entry in store.checkpoints
+        if not (rewind and entry.time_us >= rewind.time_us)
+        and not (is_in_sweep and entry.has_unplanned_faults)
+    ]
+    checkpoint = candidates[-1] if candidates else None
+    start_us = checkpoint.time_us if checkpoint else -1
+    if is_in_sweep:
+        rewind = Rewind(start_us + 1, checkpoint.version_count if checkpoint else 0)
+    replay = Replay(run_directory, store, start_us, rewind)
+    create_backup(run_directory)
+    if checkpoint:
+        backup = run_directory / layout.BACKUP_DIRECTORY
+        copy_log_prefixes(backup, run_directory, checkpoint.log_byte_counts)
+    return StartPoint(checkpoint, replay)
+
+
+def _select_outcomes(rows: Iterable[Row]) -> list[Outcome]:
+    return [row for row in rows if isinstance(row, Outcome)]
+
+
+def _read_reserved_us(run_directory: Path) -> int:
+    path = run_directory / layout.CLOCK_FILE
+    try:
+        return int(msgspec.json.decode(path.read_bytes())["resume_us"]) if path.exists() else 0
+    except msgspec.DecodeError as error:
+        raise JobError(f"{path}: {error}") from error
+
+
+def _cancel_stop(run_directory: Path, store: CheckpointStore) -> None:
+    """Extend the job from the end of its drain, whose versions stay."""
+    store.retain_checkpoints([])  # they hold the length of the event log
+    rows = Run(run_directory).read_events()
+    frames = [encode_frame([row]) for row in rows if not isinstance(row, events.TrainingStopped)]
+    write_atomically(run_directory / layout.EVENT_LOG, b"".join(frames), sync=True)
+    _delete_rewind(run_directory)
+
+
+def _delete_rewind(run_directory: Path) -> None:
+    (run_directory / layout.REWIND_FILE).unlink(missing_ok=True)
+    sync_directory(run_directory)
+
+
+def _delete_versions(run_directory: Path, first_number: int) -> None:
+    for path in reversed(Run(run_directory).list_manifest_paths()[first_number:]):
+        stem = format_version_stem(int(path.stem))
+        path.unlink()
+        for name in (
+            f"{layout.VERSION_DIRECTORY}/{stem}",
+            f"{layout.AUDIT_DIRECTORY}/{stem}",
+            f"{layout.PAYLOAD_DIRECTORY}/state-{stem}",
+        ):
+            (run_directory / f"{name}.safetensors").unlink(missing_ok=True)
+    sync_directory(run_directory / layout.VERSION_DIRECTORY)

@@ -1,0 +1,209 @@
+"""An interrupted or extended job ends as an uninterrupted one does."""
+
+import shutil
+
+import pytest
+from tests.experiment.interruptions import (
+    SCENARIO_PATH,
+    assert_same_record,
+    list_checkpoint_paths,
+    read_versions,
+    run_until_killed,
+)
+
+from orbitsplit import InputError, load_run, run_job, run_sweep, verify_run
+from orbitsplit.backends.recovery import recover_versions
+from orbitsplit.experiment.job import checkpoints
+from orbitsplit.experiment.job.checkpoints import CheckpointStore
+
+FREQUENT_CHECKPOINTS = {"runtime.checkpoint_interval_s": 0.1}
+
+
+def resume_job(directory, overrides=(), process_limit=1):
+    run = run_job(
+        SCENARIO_PATH,
+        directory,
+        overrides=overrides,
+        process_limit=process_limit,
+        resume=True,
+        report=False,
+    )
+    assert run.verdict.passed, run.verdict.format_text()
+    return run
+
+
+@pytest.fixture(scope="module")
+def expected_directory(tmp_path_factory):
+    run = resume_job(
+        tmp_path_factory.mktemp("expected") / "run", {"runtime.checkpoint_interval_s": 1e9}
+    )
+    assert run.summary["unfired_faults"] == []
+    assert not (run.path / "checkpoints").exists()
+    return run.path
+
+
+@pytest.fixture(scope="module")
+def interrupted_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("interrupted") / "run"
+    run_until_killed(directory, 2200, [500, 1100, 1600], process_limit=3)
+    assert len(list_checkpoint_paths(directory)) == 2
+    return directory
+
+
+@pytest.fixture
+def directory(interrupted_directory, tmp_path):
+    return shutil.copytree(interrupted_directory, tmp_path / "run")
+
+
+def test_checkpoints_do_not_change_a_job(expected_directory, tmp_path):
+    run = resume_job(tmp_path / "run", FREQUENT_CHECKPOINTS, process_limit=4)
+    assert run.summary["checkpoint_count"] > 0
+    assert len(list_checkpoint_paths(run.path)) == 1
+    assert_same_record(run.path, expected_directory)
+
+
+def test_job_resumes_exactly_on_other_placements(expected_directory, tmp_path):
+    directory = tmp_path / "run"
+    run_until_killed(directory, 300)
+    for process_limit, kill_s in ((4, 560), (1000, 1080), (9, 1500), (2, 2000)):
+        run_until_killed(directory, kill_s, [kill_s - 50], process_limit=process_limit)
+        assert int(list_checkpoint_paths(directory)[-1].name) >= (kill_s - 50) * 10**6
+    resume_job(directory)
+    assert_same_record(directory, expected_directory)
+
+
+def test_packets_with_detached_bodies_are_restored(expected_directory, tmp_path):
+    directory = tmp_path / "run"
+    pattern = "checkpoints/*/body-*"
+    run_until_killed(directory, 1000, [480] * 100, process_limit=3, kill_pattern=pattern)
+    assert any(list_checkpoint_paths(directory)[-1].glob("body-*"))
+    resume_job(directory, process_limit=2)
+    assert_same_record(directory, expected_directory)
+
+
+def test_job_that_is_killed_during_its_replay_loses_nothing(
+    directory, expected_directory, tmp_path
+):
+    history, versions = list(load_run(directory).read_history()), read_versions(directory)
+    run_until_killed(directory, 1700)
+    assert (directory / "before-replay").exists()
+    assert list(load_run(directory).read_history()) == history
+    assert verify_run(directory).passed
+    recover_versions(directory, tmp_path / "versions")
+    assert read_versions(tmp_path) == read_versions(directory) == versions
+    resume_job(directory)
+    assert not (directory / "before-replay").exists()
+    assert_same_record(directory, expected_directory)
+
+
+def flip_last_bit(path):
+    data = path.read_bytes()
+    path.write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda path: (path / "manifest").unlink(),
+        lambda path: (path / "manifest").write_bytes(b""),
+        lambda path: (path / "relay-2").unlink(),
+        lambda path: flip_last_bit(path / "satellite-3"),
+    ],
+)
+def test_damaged_checkpoint_is_passed_over(directory, damage):
+    older_path, newer_path = list_checkpoint_paths(directory)
+    damage(newer_path)
+    store = CheckpointStore(directory)
+    store.load_checkpoints()
+    assert [entry.time_us for entry in store.checkpoints] == [int(older_path.name)]
+
+
+def test_checkpoint_of_another_release_is_passed_over(directory, monkeypatch):
+    monkeypatch.setattr(checkpoints, "compute_source_digest", lambda: "another")
+    store = CheckpointStore(directory)
+    store.load_checkpoints()
+    assert store.checkpoints == []
+
+
+def test_job_with_corrupt_blobs_replays_from_the_start(directory, expected_directory):
+    for path in directory.glob("checkpoints/blobs/*"):
+        flip_last_bit(path)
+    resume_job(directory)
+    assert_same_record(directory, expected_directory)
+
+
+def test_versions_after_an_unplanned_fault_are_kept_by_a_cold_start(tmp_path):
+    directory = tmp_path / "run"
+    run_until_killed(directory, 2000, [300], crash_s=450)
+    versions = read_versions(directory)
+    summary = resume_job(directory).summary
+    assert versions.items() < read_versions(directory).items()
+    assert [fault["kind"] for fault in summary["unplanned_faults"]] == ["crash", "resume"]
+    assert summary["replay_failure"].startswith("the replay did not reproduce version")
+
+
+def test_checkpoint_after_an_unplanned_fault_needs_no_cold_start(tmp_path):
+    directory = tmp_path / "run"
+    run_until_killed(directory, 2000, [600], crash_s=450)
+    summary = resume_job(directory).summary
+    assert [fault["kind"] for fault in summary["unplanned_faults"]] == ["crash"]
+
+
+@pytest.mark.parametrize(
+    "overrides",
+    [
+        {"stop.max_versions": 2},
+        {"stop.max_versions": 4} | FREQUENT_CHECKPOINTS,
+        {"stop.max_time_s": 1500} | FREQUENT_CHECKPOINTS,
+        {"stop.target_macro_recall": 0.01},
+    ],
+)
+def test_extended_job_equals_a_longer_one(expected_directory, tmp_path, overrides):
+    assert resume_job(tmp_path / "run", overrides).summary["version_count"] < 6
+    resume_job(tmp_path / "run")
+    assert_same_record(tmp_path / "run", expected_directory)
+
+
+def test_job_that_cannot_be_replayed_is_extended_after_its_drain(tmp_path):
+    directory, overrides = tmp_path / "run", {"stop.max_versions": 3}
+    run_until_killed(directory, 1100, crash_s=450, overrides=overrides)
+    resume_job(directory, overrides)
+    versions = read_versions(directory)
+    summary = resume_job(directory).summary
+    assert versions.items() < read_versions(directory).items()
+    assert (summary["version_count"], summary["cold_start_count"]) == (6, 2)
+
+
+def test_lower_limit_is_refused(directory):
+    with pytest.raises(InputError, match=r"stop.max_versions was 6 and is now 5"):
+        resume_job(directory, {"stop.max_versions": 5})
+
+
+def run_single_job_sweep(directory, overrides=()):
+    path = directory.parent / "sweep.toml"
+    path.write_text(f'base = "{SCENARIO_PATH}"\n[grid]\nseed = [1]\n')
+    result = run_sweep(path, directory, overrides=overrides, process_limit=1, report=False)
+    assert result.verdict.passed
+    return result.jobs[0].directory
+
+
+def test_sweep_is_extended_and_its_job_returns_to_an_undisturbed_checkpoint(
+    expected_directory, tmp_path
+):
+    job_directory = run_single_job_sweep(tmp_path / "sweep", {"stop.max_versions": 2})
+    run_single_job_sweep(tmp_path / "sweep")
+    assert_same_record(job_directory, expected_directory)
+
+    shutil.rmtree(job_directory)
+    run_until_killed(job_directory, 2000, [1000, 1800], crash_s=1400)
+    stamp = (job_directory / "versions/000001.json").stat().st_mtime_ns
+    run_single_job_sweep(tmp_path / "sweep")
+    assert (job_directory / "versions/000001.json").stat().st_mtime_ns == stamp
+    assert_same_record(job_directory, expected_directory)
+
+
+def test_limit_that_a_job_did_not_reach_runs_nothing(expected_directory, tmp_path):
+    overrides = {"stop.max_time_s": 1500}
+    summary = resume_job(tmp_path / "run", overrides).summary
+    run = resume_job(tmp_path / "run", overrides | {"stop.max_versions": 9})
+    assert (run.summary, run.settings["stop"]["max_versions"]) == (summary, 9)
