@@ -30,7 +30,7 @@ a repair would read more than it restores, and the crosslinks are the bottleneck
 
 Simulated seconds from a loss of two holders of one shard until every version is on three disks
 again, from the drivers' log of the disks. 3W is 1,314 s. The shards and the windows were not
-measured separately.
+timed separately.
 
 | Job | Losses | Versions to rebuild | Repair |
 |---|---|---|---|
@@ -57,6 +57,10 @@ work that no aggregator decided, and for a manifest that has no copy left.
   gateway served one prefetch at a time, although each relay has its own link; it sent a version
   twice when the relay became idle during its prefetch; and at 0.25 kbit/s the repeated requests
   took 1.6 s each from an upload.
+- A gateway whose query met a commit in progress got the previous version, was not subscribed to the
+  next, and asked again only after a tick, when its pass had ended.
+- With one shard and everything else as it is, `test_repair_outruns_the_loss_of_two_holders_in_every_three_windows`
+  loses two versions for good. So the windows alone are not enough.
 
 ## Memory
 
