@@ -62,7 +62,7 @@ def replay_seed(seed, run_directory):
         sys.exit("\n".join(error.args))
 
 
-def run_campaign(seeds, worker_count, fails_fast):
+def run_campaign(seeds, worker_count):
     failure_count, branch_counts, promise_counts, cpu_times_s = 0, Counter(), Counter(), Counter()
     with multiprocessing.get_context("fork").Pool(worker_count, maxtasksperchild=200) as pool:
         for seed, violations, counts, cpu_s in pool.imap_unordered(run_seed, seeds):
@@ -72,8 +72,6 @@ def run_campaign(seeds, worker_count, fails_fast):
             failure_count += bool(violations)
             for text in violations.values():
                 print(f"seed {seed} ({get_profile(seed)}) {text}", flush=True)
-            if violations and fails_fast:
-                sys.exit(1)
     unreached = [
         name
         for profile in cpu_times_s
@@ -99,7 +97,6 @@ def main():
         help="skip the seeds of the others",
     )
     parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
-    parser.add_argument("--fail-fast", action="store_true")
     parser.add_argument("--replay", type=int, metavar="SEED")
     parser.add_argument("--output", type=Path, help="a new run directory, with --replay")
     arguments = parser.parse_args()
@@ -108,7 +105,7 @@ def main():
         return
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
     selected = [seed for seed in seeds if get_profile(seed) in arguments.profiles]
-    run_campaign(selected, arguments.workers, arguments.fail_fast)
+    run_campaign(selected, arguments.workers)
 
 
 if __name__ == "__main__":

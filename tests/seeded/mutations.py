@@ -1,19 +1,24 @@
-"""Removes one safety rule at a time from a copy of the source, and expects a violation.
+"""Removes one rule at a time from a copy of the source, and expects a violation.
 
     python -m tests.seeded.mutations [--seeds N] [NAME]...
 
-Each mutation meets both the directed tests in `test_rules.py` and the campaign. Either may catch it.
+Each mutation meets both the directed tests and the campaign. Either may catch it.
 """
 
 import argparse
 import os
+import re
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
+from tests.seeded.__main__ import run_seed
+
 REPOSITORY = Path(__file__).resolve().parents[2]
+DIRECTED_TESTS = ("tests/seeded/test_rules.py", "tests/protocol")
 
 # Name: file in src/orbitsplit, text, replacement.
 MUTATIONS = {
@@ -108,7 +113,46 @@ MUTATIONS = {
         "or invitation.confirmed_us < self._boot_us",
         "",
     ),
+    "hop_forwards_duplicates": ("protocol/network.py", "self._received.add(key)", "pass"),
+    "stalled_aggregator_stays": (
+        "protocol/aggregation/aggregator.py",
+        "if self.stall_detector.detect_stall():",
+        "if False:",
+    ),
+    "handoff_overtakes_the_record": (
+        "protocol/aggregation/aggregator.py",
+        "if self._replicator.is_stored_by(successor):",
+        "if True:",
+    ),
 }
+
+
+def find_new_violation(environment, seed_count):
+    """Return the mutated campaign's first violation of a promise that the source itself keeps."""
+    command = [sys.executable, "-m", "tests.seeded", f"--seeds={seed_count}"]
+    with subprocess.Popen(
+        command, cwd=REPOSITORY, env=environment, stdout=subprocess.PIPE, text=True, process_group=0
+    ) as process:
+        line = ""
+        for line in process.stdout:
+            match = re.match(r"seed (\d+) \(\w+\) ([^:]+):", line)
+            if match and match[2] not in run_seed(int(match[1]))[1]:
+                os.killpg(process.pid, signal.SIGKILL)
+                return [line.strip()[:150]]
+    if not line.startswith(f"{seed_count} seeds"):
+        sys.exit(f"{command} did not run to its end")
+    return []
+
+
+def list_failing_tests(environment):
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", *DIRECTED_TESTS]
+    process = subprocess.run(
+        command, cwd=REPOSITORY, env=environment, capture_output=True, text=True, check=False
+    )
+    if process.returncode not in (0, 1) or not process.stdout:
+        sys.exit(f"{command} did not run:\n{process.stdout}{process.stderr}")
+    lines = process.stdout.splitlines()
+    return [line.split("::")[1].split()[0] for line in lines if line.startswith("FAILED")]
 
 
 def run_mutation(name, seed_count):
@@ -117,27 +161,9 @@ def run_mutation(name, seed_count):
     with tempfile.TemporaryDirectory() as directory:
         package = shutil.copytree(REPOSITORY / "src/orbitsplit", Path(directory) / "orbitsplit")
         (package / file).write_text((package / file).read_text().replace(text, replacement))
-
-        def run_python(*arguments):
-            search_path = os.pathsep.join([directory, os.environ.get("PYTHONPATH", "")])
-            process = subprocess.run(
-                [sys.executable, *arguments],
-                cwd=REPOSITORY,
-                env=os.environ | {"PYTHONPATH": search_path},
-                capture_output=True,
-                text=True,
-                check=False,
-            )
-            if process.returncode not in (0, 1) or not process.stdout:
-                sys.exit(f"{name}: {arguments} did not run:\n{process.stdout}{process.stderr}")
-            return process.stdout.splitlines()
-
-        lines = run_python(
-            "-m", "pytest", "-q", "-p", "no:cacheprovider", "tests/seeded/test_rules.py"
-        )
-        failures = [line.split("::")[1].split()[0] for line in lines if line.startswith("FAILED")]
-        lines = run_python("-m", "tests.seeded", f"--seeds={seed_count}", "--fail-fast")
-        return failures + [line[:150] for line in lines if line.startswith("seed ")][:1]
+        search_path = os.pathsep.join([directory, os.environ.get("PYTHONPATH", "")])
+        environment = os.environ | {"PYTHONPATH": search_path}
+        return list_failing_tests(environment) + find_new_violation(environment, seed_count)
 
 
 def main():

@@ -19,7 +19,6 @@ BATCH_SIZES = {
     "long_job": (1, 1),
 }
 MAX_SEARCH_SEED_COUNT = 200
-JUDGED_PROMISES = ("P1", "P2", "P5", "F2", "F3", "exception")
 
 
 def list_seeds(profile, start, stop):
@@ -35,7 +34,7 @@ def test_seeds_keep_the_promises(profile, batch_index):
     size = BATCH_SIZES[profile][1]
     for seed in list_seeds(profile, batch_index * size, (batch_index + 1) * size):
         _, violations, _, _ = run_seed(seed)
-        assert not violations.keys() & JUDGED_PROMISES, f"seed {seed}: {violations}"
+        assert violations == {}, f"seed {seed}"
 
 
 @pytest.mark.parametrize("profile", REQUIRED_BRANCHES)
