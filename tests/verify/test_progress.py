@@ -218,11 +218,31 @@ def test_open_round_at_the_end_of_a_failed_job(builder):
 
 @pytest.mark.parametrize(
     ("adoption_s", "victims", "rules"),
-    [(301, [], []), (302, [], [4]), (351, [4], []), (352, [4], [4]), (302, [5], [4])],
+    [(302, [], []), (303, [], [4]), (352, [4], []), (353, [4], [4]), (303, [5], [4])],
 )
 def test_delivery_within_a_window(builder, adoption_s, victims, rules):
+    """The commit is at 200 s. Its fetch includes a quorum write and a round trip, of 1 s each."""
     delay_adoptions(builder, 1, adoption_s)
     builder.add_fault("crash", victims, 201)
+    assert list_violated_rules(builder) == rules
+
+
+@pytest.mark.parametrize(("loss_s", "rules"), [(395, []), (450, [2])])
+def test_loss_takes_its_half_window_when_it_happens(late, loss_s, rules):
+    """The cycle fits the contact that ends at 460 s, unless the recovery has used that contact."""
+    remove_late_contacts(late, [0, 1])
+    late.facts["training_duration_s"] = 30.0
+    late.add_fault("crash", [4], loss_s)
+    assert list_violated_rules(late) == rules
+
+
+@pytest.mark.parametrize(("crosslink_kbit_s", "rules"), [(10000, [4]), (1, [])])
+def test_slow_gateway_gets_the_version_over_its_slow_crosslinks(builder, crosslink_kbit_s, rules):
+    builder.contacts = [
+        (*row[:4], crosslink_kbit_s) if row[4] == 10000 else row for row in builder.contacts
+    ]
+    delay_adoptions(builder, 1, 340)
+    builder.add_fault("link_outage", [0], 199, 300, rate_factor=0.01)
     assert list_violated_rules(builder) == rules
 
 

@@ -100,16 +100,20 @@ class Deadlines:
 
     def find_delivery_deadline(self, commit_us: int, end_us: int) -> Deadline | None:
         """Rule 4, if half of the relays could have fetched the version before `end_us`."""
-        window_us, loss_count = self._window_us, 0
+        window_us, loss_count, byte_count = self._window_us, 0, self._costs.fetch_byte_count
         # The clock also stops for a fault that leaves fewer than half of the relays for over W.
         stopped = merge_intervals(
             self._stopped + [item for item in self._relay_outages if item[1] - item[0] > window_us]
         )
         while True:  # A later deadline can include more losses.
-            start_us = commit_us + loss_count * window_us // 2
+            start_us = commit_us + self._costs.quorum_write_us
             ends_us = sorted(
-                self._links.get_links(relay)[0].find_transfer_end_us(
-                    start_us, self._costs.fetch_byte_count
+                max(
+                    links.get_links(relay)[0].find_transfer_end_us(time_us, byte_count)
+                    for links, time_us in (
+                        (self._links, start_us + loss_count * window_us // 2),
+                        (self._recovering_links, start_us),
+                    )
                 )
                 for relay in range(self._records.names.relay_count)
             )
@@ -139,7 +143,7 @@ class Deadlines:
         if excess_us > 0:
             return time_us + max(min(excess_us, window_us), self._min_step_us)
         losses_us = self._list_losses(time_us, end_us)
-        allowance_us = self._costs.quorum_write_us + len(losses_us) * window_us // 2
+        write_us = self._costs.quorum_write_us
         continuous_us = find_time_inside(self._continuous_starts, time_us)
         bound_us = losses_us[0] + window_us // 2 if losses_us else NEVER_US
         for relay, diverged_periods in enumerate(self._diverged_periods):
@@ -147,8 +151,12 @@ class Deadlines:
             relay_bound_us = find_time_outside(diverged_periods, min(contact_us, continuous_us))
             if relay_bound_us == time_us:
                 cycle_end_us = self._add_time(
-                    self._find_upload_end_us(relay, time_us), allowance_us
+                    self._find_upload_end_us(self._links, relay, time_us),
+                    write_us + len(losses_us) * window_us // 2,
                 )
+                if losses_us and cycle_end_us <= end_us:
+                    upload_end_us = self._find_upload_end_us(self._recovering_links, relay, time_us)
+                    cycle_end_us = self._add_time(upload_end_us, write_us)
                 if cycle_end_us <= end_us:
                     return time_us
                 # The cycle's end never falls as its start rises, so earlier starts cannot fit.
@@ -157,10 +165,10 @@ class Deadlines:
             bound_us = min(bound_us, relay_bound_us)
         return bound_us
 
-    def _find_upload_end_us(self, relay: int, time_us: int) -> int:
+    def _find_upload_end_us(self, links: GroundLinks, relay: int, time_us: int) -> int:
         facts, faults = self._records.facts, self._records.faults
         training_us = to_microseconds(facts.training_duration_s)
-        downlink, uplink = self._links.get_links(relay)
+        downlink, uplink = links.get_links(relay)
         relay_faults = faults.list_node_faults(facts.satellite_count + relay)
         fetched_us = downlink.find_transfer_end_us(time_us, self._costs.fetch_byte_count)
         for fault in relay_faults:
@@ -201,8 +209,22 @@ class Deadlines:
 
     @cached_property
     def _links(self) -> GroundLinks:
+        return self._build_links(self._stopped)
+
+    @cached_property
+    def _recovering_links(self) -> GroundLinks:
+        """The links if each loss takes its W/2 when it happens, which can cost a relay its pass."""
+        periods: list[Interval] = []
+        for loss_us in self._loss_times_us:
+            start_us = max(loss_us, periods[-1][1]) if periods else loss_us
+            periods.append((start_us, start_us + self._window_us // 2))
+        return (
+            self._build_links(merge_intervals(self._stopped + periods)) if periods else self._links
+        )
+
+    def _build_links(self, closed_periods: list[Interval]) -> GroundLinks:
         satellites = range(self._records.names.satellite_count)
-        closures = [RateLimit(*period, satellites, 0.0) for period in self._stopped]
+        closures = [RateLimit(*period, satellites, 0.0) for period in closed_periods]
         return GroundLinks(self._records, self._contacts, self._costs, closures + self._partitions)
 
     @cached_property

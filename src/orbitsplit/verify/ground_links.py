@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from orbitsplit.records.events import FaultFired
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.cycle import CycleCosts
 from orbitsplit.verify.faults import is_disconnecting
@@ -27,6 +28,7 @@ class RateLimit(NamedTuple):
     end_us: int
     nodes: Sequence[int]
     rate_factor: float
+    crosslink_kbit_s: float = math.inf  # a bottleneck in series with those links
 
 
 class Link:
@@ -78,16 +80,7 @@ class GroundLinks:
         self._records = records
         self._costs = costs
         self._first_relay = records.names.satellite_count
-        limits = [
-            RateLimit(
-                fault.time_us,
-                fault.end_us,
-                fault.nodes,
-                0.0 if is_disconnecting(fault) else fault.rate_factor,
-            )
-            for fault in records.faults.faults
-            if fault.kind in ("crash", "pause", "link_outage")
-        ]
+        limits = [limit for fault in records.faults.faults for limit in self._list_limits(fault)]
         is_ground = np.maximum(contacts.source, contacts.destination) >= self._first_relay
         usable = _apply_limits(contacts.select_rows(is_ground), [*limits, *partitions])
         relays = np.maximum(usable.source, usable.destination) - self._first_relay
@@ -132,6 +125,16 @@ class GroundLinks:
             )
         return self._links[relay]
 
+    def _list_limits(self, fault: FaultFired) -> Iterator[RateLimit]:
+        if fault.kind not in ("crash", "pause", "link_outage"):
+            return
+        factor = 0.0 if is_disconnecting(fault) else fault.rate_factor
+        yield RateLimit(fault.time_us, fault.end_us, fault.nodes, factor)
+        satellites = self._records.faults.list_satellite_victims(fault)
+        if satellites and factor:  # What a slow gateway passes on crosses its slow crosslinks too.
+            kbit_s = factor * self._records.crosslink_kbit_s
+            yield RateLimit(fault.time_us, fault.end_us, satellites, 1.0, kbit_s)
+
     def _build_link(self, contacts: Contacts, budget_kbit_s: float) -> Link:
         kbit_s = np.minimum(contacts.kbit_s, budget_kbit_s)
         windows = zip(
@@ -165,26 +168,29 @@ def _apply_limits(contacts: Contacts, limits: Sequence[RateLimit]) -> Contacts:
         (row, *part)
         for row, row_limits in limits_by_row.items()
         for part in _split_contact(
-            int(contacts.start_us[row]), int(contacts.end_us[row]), row_limits
+            int(contacts.start_us[row]), int(contacts.end_us[row]), contacts.kbit_s[row], row_limits
         )
     ]
     if parts:
-        part_rows, starts_us, ends_us, factors = zip(*parts, strict=True)
+        part_rows, starts_us, ends_us, rates_kbit_s = zip(*parts, strict=True)
         whole_rows = np.delete(np.arange(len(contacts.source)), list(limits_by_row))
         contacts = contacts.select_rows(np.concatenate((part_rows, whole_rows)))
         contacts.start_us[: len(parts)] = starts_us
         contacts.end_us[: len(parts)] = ends_us
-        contacts.kbit_s[: len(parts)] *= factors
+        contacts.kbit_s[: len(parts)] = rates_kbit_s
     return contacts.select_rows(contacts.kbit_s > 0)
 
 
 def _split_contact(
-    start_us: int, end_us: int, limits: list[RateLimit]
+    start_us: int, end_us: int, kbit_s: float, limits: list[RateLimit]
 ) -> Iterator[tuple[int, int, float]]:
-    """Yield the start, end and rate factor of each part of a contact."""
+    """Yield the start, end and kbit/s of each part of a contact."""
     edges_us = {start_us, end_us}
     for limit in limits:
         edges_us.update((max(start_us, limit.start_us), min(end_us, limit.end_us)))
     for left_us, right_us in itertools.pairwise(sorted(edges_us)):
-        factors = [item.rate_factor for item in limits if item.start_us <= left_us < item.end_us]
-        yield left_us, right_us, min(factors, default=1.0)
+        active = [item for item in limits if item.start_us <= left_us < item.end_us]
+        factor = min((item.rate_factor for item in active), default=1.0)
+        crosslink_kbit_s = min((item.crosslink_kbit_s for item in active), default=math.inf)
+        # Store and forward: the times on the two links add up.
+        yield left_us, right_us, factor * kbit_s / (1 + factor * kbit_s / crosslink_kbit_s)

@@ -122,7 +122,8 @@ def _check_transmissions(records: RunRecords, check: Check) -> None:
     offers = defaultdict(list)
     for offer in records.get_rows(events.HandoffStarted):
         offers[offer.successor].append(offer)
-    for term in records.get_rows(events.TermStarted):
+    terms = records.get_rows(events.TermStarted)
+    for previous, term in zip([None, *terms], terms, strict=False):
         if term.cause != "handoff" or (not records.is_finished and term.time_us > records.end_us):
             continue
         subject = f"satellite-{term.satellite} took over by handoff at {format_time(term.time_us)}"
@@ -130,7 +131,9 @@ def _check_transmissions(records: RunRecords, check: Check) -> None:
         if not earlier:
             check.add_violation(f"{subject}, but no handoff to it had started")
             continue
-        last = earlier[-1]
+        # A deposed aggregator may make an offer too, which its successor ignores.
+        current = [offer for offer in earlier if previous and offer.satellite == previous.satellite]
+        last = (current or earlier)[-1]
         offer_us = min(
             offer.time_us
             for offer in earlier
