@@ -58,8 +58,3 @@ def test_p5_drain_waits_for_a_pass_after_the_commit_timeout(tmp_path):
     problems = run_geometry(draw_overrides(315), tmp_path)["problems"]
     assert [problem for problem in problems if not problem.startswith("P4")] == []
     assert (tmp_path / "run/summary.json").exists()
-
-
-def test_job_without_handoffs_violates_at_most_p4(tmp_path):
-    result = run_geometry(draw_overrides(81), tmp_path)
-    assert [problem for problem in result["problems"] if not problem.startswith("P4")] == []

@@ -11,8 +11,10 @@ from tests.protocol.harness import (
 )
 
 from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.access.budget import PART_HEADER_BYTE_COUNT
 from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.access.gateway import Gateway
+from orbitsplit.protocol.access.gateway_selection import GatewaySelector
 from orbitsplit.protocol.access.submitter import Submitter
 from orbitsplit.protocol.consensus.record import Term, VersionInfo, compute_digest
 from orbitsplit.protocol.invariants import InvariantError
@@ -36,9 +38,9 @@ class GatewayFixture:
         submitter.handle_announcement(m.Announcement(Term(0, 1, AGGREGATOR, 0), ()))
         self.gateway = Gateway(self.context, self.network, submitter)
 
-    def announce_version(self, number, file=b"weights", current_until_s=WINDOW_S):
+    def announce_version(self, number, file=b"weights", current_until_s=WINDOW_S, is_due=False):
         info = VersionInfo(number, compute_digest(file), b"", b"", 0)
-        self.gateway.handle_version(m.VersionReply(info, file, current_until_s * SECOND_US))
+        self.gateway.handle_version(m.VersionReply(info, file, current_until_s * SECOND_US, is_due))
 
     def request_upload(self, relay, byte_count, last_served_s=0, fresh_until_us=NEVER_US):
         header = create_header(relay, bytes(byte_count))
@@ -86,7 +88,35 @@ def test_the_last_seconds_of_a_pass_take_a_whole_upload_only_if_it_fits(
     advance_time(fixture.context, WINDOW_S - 5)
     fixture.request_upload(0, round(upload_s * BYTES_PER_S))
     ((_, grant),) = fixture.collect_replies()
-    assert grant.byte_count == round(granted_s * BYTES_PER_S)
+    header_byte_count = 0 if granted_s == upload_s else PART_HEADER_BYTE_COUNT
+    assert grant.byte_count == pytest.approx(granted_s * BYTES_PER_S - header_byte_count, abs=1)
+
+
+@pytest.mark.parametrize(
+    ("download_s", "is_due", "expected_version"), [(70, True, 2), (70, False, 1), (40, True, 1)]
+)
+def test_a_pass_with_time_for_one_download_waits_for_the_version_that_is_due(
+    fixture, download_s, is_due, expected_version
+):
+    file = bytes(download_s * BYTES_PER_S)
+    fixture.announce_version(1, file, current_until_s=20, is_due=is_due)
+    fixture.request_download(0)
+    replies = fixture.collect_replies(21)
+    fixture.announce_version(2, file)
+    replies += fixture.collect_replies(1)
+    assert [part.info.number for _, part in replies] == [expected_version]
+
+
+def test_a_relay_leaves_a_gateway_that_does_not_answer_if_another_is_in_view(tmp_path):
+    world = build_world(create_ring_scenario(tmp_path, overlap_s=60))
+    context = create_context(world, FIRST_RELAY)
+    selector = GatewaySelector(context, 0)
+    selector.record_timeout(0)
+    assert selector.choose_gateway()[0].destination == 0
+    advance_time(context, WINDOW_S + 1)
+    for unresponsive in (0, 1):
+        selector.record_timeout(unresponsive)
+        assert selector.choose_gateway()[0].destination == 1 - unresponsive
 
 
 def test_a_cancelled_request_is_not_granted(fixture):

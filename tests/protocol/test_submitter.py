@@ -109,3 +109,10 @@ def test_a_boot_query_is_answered_only_by_its_nonce(world):
     submitter.submit_request(1, m.BootQuery(1, 77))
     assert not submitter.complete_request(m.BootReply(1, 76, 3, 2))
     assert submitter.complete_request(m.BootReply(1, 77, 3, 2))
+
+
+@pytest.mark.parametrize(("source", "is_searching"), [(AGGREGATOR, True), (6, False)])
+def test_a_redirection_by_the_presumed_aggregator_starts_a_search(world, source, is_searching):
+    submitter, _, network = create_submitter(world)
+    submitter.handle_redirection(source, m.Announcement(Term(0, 1, AGGREGATOR, 0), ()))
+    assert bool(network.take_sent(m.AggregatorQuery)) == is_searching

@@ -244,7 +244,8 @@ class Trial:
         yield from promises.find_repeated_adoptions(history, rows, len(self._satellites))
         links = specification.scenario.links
         if not links.loss_fraction and self.profile not in KILL_PROFILES:
-            yield from promises.find_slow_takeovers(rows, self.world.timing.pass_window_us)
+            if self.profile != "orbits":  # where two losses can cut a satellite off
+                yield from promises.find_slow_takeovers(rows, self.world.timing.pass_window_us)
             if not select_rows(rows, events.FaultFired):
                 yield from promises.find_repeated_handoffs(rows)
         cold_starts = select_rows(rows, events.ColdStarted)

@@ -120,6 +120,11 @@ class Network:
         routes = context.environment.router.find_routes(context.node, others, context.now_us, 0)
         return sorted(routes, key=lambda satellite: (routes[satellite].arrival_us, satellite))
 
+    def has_slow_link(self) -> bool:
+        """Return whether the queue to some neighbor drains far more slowly than planned."""
+        backlog = self._context.device.get_link_backlog()
+        return any(self._is_slow(node) for node in backlog if node < self._plan.satellite_count)
+
     def _is_slow(self, neighbor: int) -> bool:
         context = self._context
         backlog_us = context.device.get_link_backlog().get(neighbor, 0) - context.now_us

@@ -65,6 +65,8 @@ class Satellite:
             case m.Announcement():
                 if self._submitter.handle_announcement(message):
                     self._gateway.restart_version_query()
+                else:
+                    self._submitter.handle_redirection(source, message)
                 if aggregator and message.term > aggregator.term:
                     self._step_down()
             case m.Submission() if aggregator:

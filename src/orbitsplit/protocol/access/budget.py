@@ -8,6 +8,8 @@ from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.timing import RATE_MARGIN
 from orbitsplit.units import compute_transmission_us
 
+PART_HEADER_BYTE_COUNT = 192  # at most; on the slowest links it outlasts the margin
+
 
 @dataclass(order=True, slots=True)
 class WaitingRelay:
@@ -48,6 +50,7 @@ class Budget:
         start_us = max(booked_us, link_free_us)
         available_us = relay.pass_end_us - start_us - 2 * timing.link_timeout_us
         kbit_s = min(relay.kbit_s, self.kbit_s) * RATE_MARGIN
+        available_us -= compute_transmission_us(PART_HEADER_BYTE_COUNT, kbit_s)
         if compute_transmission_us(byte_count, kbit_s) > available_us:
             whole_us = compute_transmission_us(byte_count, kbit_s / RATE_MARGIN)
             # A short transfer that `book_margin` can take whole is not worth splitting.

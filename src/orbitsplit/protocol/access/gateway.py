@@ -51,6 +51,7 @@ class Gateway:
         self._versions: dict[int, tuple[VersionInfo, bytes]] = {}
         self._latest_version = -1
         self._current_until_us = 0  # until then, the aggregator has no later version
+        self._due_version = -1  # its round held a contribution when the aggregator last replied
         self._next_query_us = 0
         self._is_query_unanswered = False
         self._downloads: dict[int, ActiveDownload] = {}  # by node
@@ -131,6 +132,8 @@ class Gateway:
             self._versions[number] = (reply.info, reply.file)
             for old_number in sorted(self._versions)[:-CACHED_VERSION_COUNT]:
                 del self._versions[old_number]
+        if reply.is_commit_due:
+            self._due_version = max(self._due_version, number + 1)
         if number == self._latest_version:
             self._current_until_us = max(self._current_until_us, reply.current_until_us)
         self._context.set_timer(self._serve_relays, self._context.now_us)
@@ -217,6 +220,8 @@ class Gateway:
                     needs_version = True
                 elif isinstance(request, m.UploadRequest):
                     self._grant_upload(relay, request)
+                elif self._is_next_version_better(relay, request):
+                    context.advance_timer(self._serve_relays, self._current_until_us)
                 elif self._is_uplink_oversubscribed():
                     context.advance_timer(
                         self._serve_relays, context.now_us + context.timing.tick_us // 2
@@ -254,7 +259,11 @@ class Gateway:
             if self._downlink.is_full():
                 context.advance_timer(self._serve_relays, self._downlink.get_refill_us())
                 break
-            if isinstance(request, m.DownloadRequest) and self._has_version_for(request):
+            if (
+                isinstance(request, m.DownloadRequest)
+                and self._has_version_for(request)
+                and not self._is_next_version_better(relay, request)
+            ):
                 context.count_branch("version_prefetched")
                 del self._prefetches[relay.node]
                 self._start_download(relay, request)
@@ -267,6 +276,17 @@ class Gateway:
         if isinstance(request, m.UploadRequest):
             return now_us < max(self._current_until_us, request.fresh_until_us)
         return now_us < self._current_until_us and self._latest_version >= request.minimum_version
+
+    def _is_next_version_better(self, relay: WaitingRelay, request: m.DownloadRequest) -> bool:
+        """Return whether the pass has time for the version that is due, but not for both."""
+        if self._due_version <= self._latest_version:
+            return False
+        timing, byte_count = self._context.timing, len(self._versions[self._latest_version][1])
+        kbit_s = min(relay.kbit_s, self._downlink.kbit_s)
+        latest_start_us = relay.pass_end_us - compute_transmission_us(byte_count, kbit_s)
+        rest_us = compute_transmission_us(byte_count - request.offset, kbit_s)
+        finish_us = self._context.now_us + rest_us + 2 * timing.link_timeout_us
+        return self._current_until_us < latest_start_us < finish_us
 
     def _query_version(self) -> None:
         context = self._context

@@ -53,6 +53,11 @@ class Submitter:
             self._send_request(request)
         return True
 
+    def handle_redirection(self, source: int, announcement: Announcement) -> None:
+        """Search at once if the presumed aggregator has stepped down and knows no later one."""
+        if source == announcement.term.satellite == self._announcement.term.satellite:
+            self.search_aggregator()
+
     def redirect_sender(self, source: int) -> None:
         if self._announcement.term != NO_TERM and source != self._context.node:
             self._network.send(source, self._announcement)

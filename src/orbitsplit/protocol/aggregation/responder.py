@@ -102,12 +102,14 @@ class Responder:
         context = self._context
         current_until_us = context.now_us + context.timing.round_trip_us + context.timing.tick_us
         close_us = self._schedule.get_earliest_close_us(info)
-        if context.environment.scenario.round.handoff and context.now_us < close_us:
+        is_scheduled = context.environment.scenario.round.handoff and context.now_us < close_us
+        if is_scheduled:
             current_until_us = close_us
         file = self.confirmed_blobs[info.digest] if includes_file else None
-        self._network.multicast(
-            gateways, VersionReply(info, file, current_until_us), "version" if file else "control"
+        reply = VersionReply(
+            info, file, current_until_us, is_scheduled and bool(self._ledger.manifest)
         )
+        self._network.multicast(gateways, reply, "version" if file else "control")
 
     def _answer_requests(self) -> RepliesByGateway:
         replies: RepliesByGateway = {}

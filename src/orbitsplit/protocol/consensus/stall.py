@@ -1,8 +1,9 @@
 """Detects an aggregator that answers, but whose links no longer carry its bulk traffic.
 
 Heartbeats cannot show this, so the aggregator judges itself: by its transfers to the replicas and,
-when it has none, by a link test. The timeout doubles with each resignation and halves
-with each quick transfer, so that a constellation whose links are all slow still finishes its writes.
+when it has none, by a link test, which it also runs after a round's time without a transfer.
+The timeout doubles with each resignation and halves with each quick transfer, so that a
+constellation whose links are all slow still finishes its writes.
 """
 
 from orbitsplit.protocol.consensus.peers import PeerMonitor
@@ -29,6 +30,7 @@ class StallDetector:
         self._replicator = replicator
         self.stall_count = stall_count
         self._next_test_us = 0
+        self._transfer_us = context.now_us
         self._test_deadline_us = NEVER_US
         self._test_receivers: set[Member] = set()
 
@@ -54,7 +56,7 @@ class StallDetector:
 
     def record_transfer(self, duration_us: int) -> None:
         """Note that a quorum stored new blobs within `duration_us`."""
-        timing = self._context.timing
+        timing, self._transfer_us = self._context.timing, self._context.now_us
         if self.stall_count and duration_us < timing.write_us + self._get_timeout_us() // 8:
             self.stall_count -= 1
 
@@ -77,6 +79,9 @@ class StallDetector:
                 self._context.count_branch("slow_replica")
                 self._monitor.suspect_slow(member.satellite)
                 self.start_link_test()
+        idle_us = self._context.now_us - self._transfer_us
+        if idle_us > self._context.timing.round_us or self._network.has_slow_link():
+            self.start_link_test()
         return False
 
     def _get_timeout_us(self) -> int:
