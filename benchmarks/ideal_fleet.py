@@ -1,16 +1,26 @@
 """Training on `Learner` alone, without protocol, links or processes, for the learning benchmarks."""
 
-from collections.abc import Sequence
+import itertools
+from collections.abc import Iterator, Sequence
 
 import numpy as np
+from threadpoolctl import threadpool_limits
 
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.data.partition import build_partition
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
-from orbitsplit.learning.learner import build_learner
+from orbitsplit.learning.learner import Evaluation, build_learner
 from orbitsplit.protocol.consensus.record import ManifestEntry
 from orbitsplit.scenario import Scenario
+
+# The fraction of relays that contribute to a version, and the probability of each staleness.
+ARRIVALS = {
+    "fresh": (1.0, [0.9, 0.1]),
+    "stale": (1.0, [0.4, 0.6]),
+    "burst": (0.25, [0.3, 0.4, 0.2, 0.1]),
+    "outage": (1.0, [0.9, 0.1]),  # and every fourth version has 1 to 10 old contributions
+}
 
 
 class IdealFleet:
@@ -67,3 +77,30 @@ class IdealFleet:
         )
         self.versions.append(file)
         return file
+
+
+def draw_arrivals(
+    pattern: str, version: int, relays: np.ndarray, generator: np.random.Generator
+) -> list[tuple[int, int]]:
+    """Return the (relay, base version) of each contribution to `version`. Relays take turns."""
+    fraction, probabilities = ARRIVALS[pattern]
+    count = max(round(fraction * len(relays)), 1)
+    selected = np.roll(relays, -count * version)[:count]
+    if pattern == "outage" and version % 4 == 0:
+        selected = generator.permutation(relays)[: generator.integers(1, 11)]
+        probabilities = [0, 0.25, 0.25, 0.25, 0.25]
+    staleness = generator.choice(len(probabilities), len(selected), p=probabilities)
+    return list(
+        zip(selected.tolist(), np.maximum(version - 1 - staleness, 0).tolist(), strict=True)
+    )
+
+
+def iterate_evaluations(scenario: Scenario, pattern: str) -> Iterator[Evaluation]:
+    """Yield the metrics of versions 1, 2, ..., whose contributions follow `ARRIVALS[pattern]`."""
+    fleet, generator = IdealFleet(scenario), np.random.default_rng(scenario.seed)
+    relays = generator.permutation(fleet.relays.count)
+    threadpool_limits(1)
+    for version in itertools.count(1):
+        arrivals = draw_arrivals(pattern, version, relays, generator)
+        file = fleet.commit_version([(fleet.train_relay(*pair), pair[1]) for pair in arrivals])
+        yield fleet.learner.evaluate(file)

@@ -12,44 +12,17 @@ import statistics
 from pathlib import Path
 
 import numpy as np
-from ideal_fleet import IdealFleet
+from ideal_fleet import ARRIVALS, iterate_evaluations
 
 from orbitsplit.scenario import Scenario, apply_overrides, load_scenario, load_sweep
-
-# The fraction of relays that contribute to a version, and the probability of each staleness.
-ARRIVALS = {
-    "fresh": (1.0, [0.9, 0.1]),
-    "stale": (1.0, [0.4, 0.6]),
-    "burst": (0.25, [0.3, 0.4, 0.2, 0.1]),
-    "outage": (1.0, [0.9, 0.1]),  # and every fourth version has 1 to 10 old contributions
-}
-
-
-def draw_arrivals(
-    pattern: str, version: int, relays: np.ndarray, generator: np.random.Generator
-) -> list[tuple[int, int]]:
-    """Return the (relay, base version) of each contribution to `version`. Relays take turns."""
-    fraction, probabilities = ARRIVALS[pattern]
-    count = max(round(fraction * len(relays)), 1)
-    selected = np.roll(relays, -count * version)[:count]
-    if pattern == "outage" and version % 4 == 0:
-        selected = generator.permutation(relays)[: generator.integers(1, 11)]
-        probabilities = [0, 0.25, 0.25, 0.25, 0.25]
-    staleness = generator.choice(len(probabilities), len(selected), p=probabilities)
-    return list(
-        zip(selected.tolist(), np.maximum(version - 1 - staleness, 0).tolist(), strict=True)
-    )
 
 
 def run_job(arguments: argparse.Namespace, scenario: Scenario) -> tuple[float, list[float], float]:
     """Return the versions to target, the macro recalls, and the worst class's late mean recall."""
-    fleet, generator = IdealFleet(scenario), np.random.default_rng(scenario.seed)
-    relays = generator.permutation(fleet.relays.count)
+    curve = iterate_evaluations(scenario, arguments.arrivals)
     target_version, evaluations = float("inf"), []
     for version in range(1, arguments.versions + 1):
-        arrivals = draw_arrivals(arguments.arrivals, version, relays, generator)
-        file = fleet.commit_version([(fleet.train_relay(*pair), pair[1]) for pair in arrivals])
-        evaluations.append(fleet.learner.evaluate(file))
+        evaluations.append(next(curve))
         if version > 1 and min(item.macro_recall for item in evaluations[-2:]) >= arguments.target:
             target_version = min(target_version, version)
             if not arguments.full:

@@ -8,6 +8,7 @@ from itertools import islice, pairwise
 import numpy as np
 from durability import check_copies_through_time
 from safetensors.numpy import load_file
+from server_steps import ServerOptimizer
 from timeliness import check_commit_gaps, check_delivery, check_open_rounds
 
 MIN_LEARNING_VERSION_COUNT = 6
@@ -67,31 +68,11 @@ def check_exactly_once(run):
             yield f"{row['id']}: acknowledged for {row['version']}, merged in {versions[row['id']]}"
 
 
-def round_to_grid(matrix):
-    return np.rint(matrix * 2**24) / 2**24
-
-
-def compute_muon_direction(tensor):
-    gain, matrix = 1, tensor
-    if tensor.ndim >= 2:
-        matrix = tensor.reshape(len(tensor), -1)
-        gain, is_tall = min(1, np.sqrt(512 / matrix.shape[1])), matrix.shape[0] > matrix.shape[1]
-        matrix = matrix.T if is_tall else matrix
-        matrix = round_to_grid(matrix / np.sqrt(np.sum(matrix * matrix)))
-        for _ in range(5):
-            gram = round_to_grid(matrix @ matrix.T)
-            polynomial = round_to_grid(-4.775 * gram + 2.0315 * (gram @ gram))
-            matrix = round_to_grid(3.4445 * matrix + polynomial @ matrix)
-        matrix = matrix.T if is_tall else matrix
-    return (gain / np.sqrt(np.mean(matrix * matrix)) * matrix).reshape(tensor.shape)
-
-
 def check_merge_arithmetic(run):
     """P2, P4, docs: every version equals, bit for bit, the server step on its complete payloads."""
-    strategy = run.scenario["strategy"]
-    learning_rate, momentum = strategy.get("learning_rate", 0.015), strategy.get("momentum", 0.5)
+    optimizer = ServerOptimizer(run.scenario, len(run.relays))
     parent = load_file(run.directory / "versions/000000.safetensors")
-    names, moments, progress, peak_count = sorted(parent), dict.fromkeys(parent, 0.0), 0.0, 0.0
+    names = sorted(parent)
     training = run.scenario["training"]
     change_bound = training["learning_rate"] * training["steps_per_round"]
     scale = 2 ** training.get(
@@ -106,22 +87,15 @@ def check_merge_arithmetic(run):
             if hashlib.sha256(encoded).hexdigest() != entry["payload_digest"]:
                 yield f"{entry['id']}: the saved payload does not match payload_digest"
             sums = {name: sums[name] + entry["weight"] * values[name] for name in names}
-        peak_count = max(len(entries), 0.9 * peak_count)
-        if strategy["optimizer"] == "adaptive" and manifest["version"] == 1:
-            peak_count = max(peak_count, len(run.relays))
-        fraction = min(1, 2 * len(entries) / peak_count)
-        step = fraction * learning_rate / (1 + progress / strategy.get("decay_versions", 2))
-        progress += fraction
+        total_weight = sum(entry["weight"] for entry in entries)
+        staleness = sum(
+            entry["weight"] * (manifest["version"] - 1 - entry["base_version"]) for entry in entries
+        )
+        changes = {name: sums[name].astype(np.float64) / total_weight / scale for name in names}
+        steps = optimizer.compute_steps(parent, changes, len(entries), staleness / total_weight)
         actual = load_file(run.directory / f"versions/{manifest['version']:06d}.safetensors")
         for name in names:
-            change = (
-                sums[name].astype(np.float64) / sum(entry["weight"] for entry in entries) / scale
-            )
-            moment = moments[name] + fraction * (1 - momentum) * (change - moments[name])
-            lookahead = moment + fraction * (1 - momentum) * (change - moment)
-            moments[name] = moment.astype(np.float32).astype(np.float64)
-            update = step * compute_muon_direction(lookahead) if lookahead.any() else 0
-            expected = (parent[name].astype(np.float64) + update).astype(np.float32)
+            expected = (parent[name].astype(np.float64) + steps.get(name, 0)).astype(np.float32)
             if not np.array_equal(expected, actual[name]):
                 error = np.abs(expected - actual[name]).max()
                 yield f"version {manifest['version']}: {name} differs by up to {error:.3g}"

@@ -6,11 +6,13 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from orbitsplit.learning.layout import format_tensors, parse_tensors
-from orbitsplit.learning.strategies import RoundSummary, build_strategy, orthogonalize_matrix
+from orbitsplit.learning.matrices import ROOT_DAMPING, compute_inverse_root, orthogonalize_matrix
+from orbitsplit.learning.preconditioners import infer_channel_shapes
+from orbitsplit.learning.strategies import RoundSummary, build_strategy
 from orbitsplit.scenario.sections.learning import Strategy
 
 
-def compute_steps(settings, changes, contribution_counts=None):
+def compute_steps(settings, changes, contribution_counts=None, staleness=0):
     """Return each version's step of one tensor. The state passes through its file format."""
     shape = np.shape(changes[0])
     state, steps = build_strategy(settings).create_state({"weight": np.zeros(shape)}), []
@@ -19,7 +21,7 @@ def compute_steps(settings, changes, contribution_counts=None):
             {"weight": np.zeros(shape)},
             {"weight": np.array(change, float)},
             parse_tensors(format_tensors(state)),
-            RoundSummary(len(steps) + 1, count, count, 100),
+            RoundSummary(len(steps) + 1, count, count, 100, staleness),
         )
         steps.append(parameters["weight"])
     return np.array(steps)
@@ -53,15 +55,18 @@ def test_fedmuon_step_equals_the_polynomial_of_the_singular_values(shape):
     direction = ((left * values) @ right).reshape(shape)
     step_size = 0.015 * min(1, (512 / matrix.shape[1]) ** 0.5)
     expected = step_size * direction / np.sqrt(np.mean(direction**2))
-    np.testing.assert_allclose(compute_steps(Strategy(), [change])[0], expected, atol=2e-6)
+    np.testing.assert_allclose(
+        compute_steps(Strategy(optimizer="fedmuon"), [change])[0], expected, atol=2e-6
+    )
 
 
-def test_fedmuon_leaves_an_unchanged_tensor_alone():
-    assert not compute_steps(Strategy(), [np.zeros((3, 4))] * 2).any()
+@pytest.mark.parametrize("optimizer", ["adaptive", "fedmuon"])
+def test_unchanged_tensor_is_left_alone(optimizer):
+    assert not compute_steps(Strategy(optimizer=optimizer), [np.zeros((3, 4))] * 2).any()
 
 
 def test_fedmuon_scales_a_small_round_and_adapts_to_a_lasting_one():
-    settings = Strategy(learning_rate=1, decay_versions=1e12)
+    settings = Strategy(optimizer="fedmuon", learning_rate=1, decay_versions=1e12)
     steps = compute_steps(settings, [1] * 24, [200, 100, 9] + [20] * 21)
     np.testing.assert_allclose(steps[:3], [1, 1, 2 * 9 / 162])
     assert steps[-1] == pytest.approx(1)
@@ -73,3 +78,66 @@ def test_orthogonalization_does_not_depend_on_summation_order(row_count, column_
     matrix = generator.integers(1, 1000, (row_count, column_count)).astype(float)
     order = np.ix_(generator.permutation(row_count), generator.permutation(column_count))
     assert np.array_equal(orthogonalize_matrix(matrix[order]), orthogonalize_matrix(matrix)[order])
+
+
+def create_gram(size, rank, seed=0):
+    """Return a Gram matrix of integers, so that its sums are exact in any order."""
+    rows = np.random.default_rng(seed).integers(-3, 9, (size, rank)).astype(float)
+    return rows @ rows.T
+
+
+@pytest.mark.parametrize(("size", "rank"), [(2, 1), (16, 100), (64, 3), (256, 1), (256, 40)])
+@pytest.mark.parametrize("squaring_count", [2, 3])
+def test_inverse_root_equals_that_of_the_eigenvalues(size, rank, squaring_count):
+    gram = create_gram(size, rank)
+    values, vectors = np.linalg.eigh(gram)
+    expected = (values + ROOT_DAMPING * values.mean()) ** -(0.5**squaring_count)
+    root = compute_inverse_root(gram, squaring_count)
+    assert np.linalg.norm(root, 2) < 18  # the bound that keeps its products exact
+    ratios = np.diag(vectors.T @ root @ vectors) / expected
+    assert ratios.max() < 1.03 * ratios.min()
+
+
+@given(st.integers(2, 48), st.integers(1, 60), st.integers(0, 2**32))
+def test_inverse_root_does_not_depend_on_summation_order(size, rank, seed):
+    gram = create_gram(size, rank, seed) + np.eye(size)
+    order = np.ix_(*[np.random.default_rng(seed).permutation(size)] * 2)
+    assert np.array_equal(
+        compute_inverse_root(gram[order], 2), compute_inverse_root(gram, 2)[order]
+    )
+
+
+def test_flattened_channels_are_inferred_in_layer_order():
+    shapes = {"2.weight": (8, 1, 3, 3), "10.weight": (16, 8, 3, 3), "12.weight": (32, 64)}
+    shapes |= {"12.bias": (32,), "14.weight": (5, 32)}
+    assert infer_channel_shapes({name: np.zeros(shape) for name, shape in shapes.items()}) == {
+        "2.weight": (8, 1, 9),
+        "10.weight": (16, 8, 9),
+        "12.weight": (32, 16, 4),
+        "14.weight": (5, 32, 1),
+    }
+
+
+def measure_step_sizes(settings, signs, **options):
+    change = np.random.default_rng(0).normal(size=(6, 4, 3, 3))
+    steps = compute_steps(settings, [sign * change for sign in signs], **options)
+    return np.sqrt(np.mean(steps**2, axis=(1, 2, 3, 4)))
+
+
+def test_adaptive_step_decays_only_while_the_changes_disagree():
+    sizes = measure_step_sizes(Strategy(learning_rate=1), [1] * 10 + [-1, 1] * 5 + [1] * 30)
+    np.testing.assert_allclose(sizes[:10], 1)
+    assert sizes[19] < 0.2
+    assert (np.diff(sizes[21:]) > 0).all()
+
+
+def test_decay_versions_fixes_the_adaptive_schedule():
+    sizes = measure_step_sizes(Strategy(learning_rate=1, decay_versions=4), [1, 1, -1, 1, 1])
+    np.testing.assert_allclose(sizes, 4 / np.arange(4, 9))
+
+
+def test_adaptive_step_stays_small_for_single_or_stale_contributions():
+    settings = Strategy(learning_rate=1)
+    sizes = measure_step_sizes(settings, [1] * 60, contribution_counts=[1] * 60)
+    np.testing.assert_allclose(sizes, 1 / 12)
+    np.testing.assert_allclose(measure_step_sizes(settings, [1], staleness=3), 0.5)

@@ -42,7 +42,7 @@ INACTIVE_SETTINGS = [
     ({"sensors.awake_fraction": 1}, "sensors.duty_period_s", 60),
     ({"round.max_staleness_versions": 0}, "strategy.staleness_exponent", 1),
     ({"training.steps_per_round": 1}, "training.proximal_coefficient", 0.1),
-    ({"strategy.optimizer": "fedavg"}, "strategy.logit_smoothing", 0.5),
+    ({"strategy.optimizer": "fedavg"}, "strategy.logit_smoothing", 2),
     (TLE, "constellation.plane_count", 4),
     (CENTRAL, "links.loss_fraction", 0.1),
 ]

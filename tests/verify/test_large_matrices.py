@@ -1,4 +1,4 @@
-"""The linear-time audit of FedMuon, on a constructed run whose model is one large matrix."""
+"""The linear-time audit of an orthogonalised step, on a constructed run whose model is one large matrix."""
 
 import numpy as np
 import pytest
@@ -8,12 +8,12 @@ from orbitsplit.learning import strategies
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.verify import large_matrices, verify_run
 
-SHAPE = (130, 150)
+SHAPE = (260, 270)
 
 
-@pytest.fixture
-def builder(create_builder):
-    return create_builder(shape=SHAPE, settings={"strategy": {"optimizer": "fedmuon"}})
+@pytest.fixture(params=["adaptive", "fedmuon"])
+def builder(create_builder, request):
+    return create_builder(shape=SHAPE, settings={"strategy": {"optimizer": request.param}})
 
 
 def replace_last_step(builder, change_step):

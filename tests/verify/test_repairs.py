@@ -89,6 +89,7 @@ def test_rolled_back_disk_counts_as_lost_although_it_held_the_version_again(buil
     builder.assert_violation("P3", "the copy lost at 250 s was due by 550 s")
 
 
-def test_run_without_the_disks_log_is_only_partly_checked(builder):
+def test_run_without_the_disks_log_is_only_partly_checked(create_builder):
+    builder = create_builder(settings={"strategy": {"optimizer": "fedmuon"}})
     builder.facts["format_version"], builder.disk_rows = 1, []
     assert builder.assert_clean().get_check("P3").result == "partial"

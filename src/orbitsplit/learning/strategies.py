@@ -1,5 +1,7 @@
 """Merge strategies: how the mean of a round's contributions becomes the next version."""
 
+import functools
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol
@@ -7,17 +9,25 @@ from typing import Protocol
 import numpy as np
 
 from orbitsplit.learning.layout import Array, Tensors
+from orbitsplit.learning.matrices import orthogonalize_matrix
+from orbitsplit.learning.preconditioners import (
+    create_grams,
+    infer_channel_shapes,
+    update_preconditioner,
+)
 from orbitsplit.scenario.sections.learning import Strategy
 
 __all__ = ["MergeStrategy", "RoundSummary", "Tensors", "build_strategy"]
 
 ADAM_SECOND_DECAY = 0.99
 ADAM_EPSILON = 1e-5
-NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.775, 2.0315)
-NEWTON_SCHULZ_ITERATION_COUNT = 5
-MATRIX_GRID_SCALE = 2.0**24
 PEAK_COUNT_DECAY = 0.9
 FULL_STEP_FAN_IN = 512
+FULL_STEP_CONTRIBUTION_COUNT = 12
+TARGET_COSINE = 0.4
+PROGRESS_GAIN = 1.6
+MIN_PROGRESS_RATE = -0.5
+WEIGHT_DECAY = 1.0
 
 
 @dataclass(frozen=True)
@@ -123,7 +133,6 @@ class FedMuon:
     learning_rate: float
     momentum: float
     decay_versions: float
-    expects_all_relays: bool = False  # in version 1, which has no earlier peak
     orthogonalize: Callable[[Array], Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
@@ -136,8 +145,6 @@ class FedMuon:
         self, parameters: Tensors, mean_change: Tensors, state: Tensors, summary: RoundSummary
     ) -> tuple[Tensors, Tensors]:
         peak_count = max(summary.contribution_count, PEAK_COUNT_DECAY * float(state["peak_count"]))
-        if self.expects_all_relays and summary.version == 1:
-            peak_count = max(peak_count, summary.relay_count)
         participation = min(1.0, 2 * summary.contribution_count / peak_count)
         progress = float(state["progress"])
         step_size = participation * self.learning_rate / (1 + progress / self.decay_versions)
@@ -154,17 +161,86 @@ class FedMuon:
         return parameters, state
 
 
+@dataclass(frozen=True)
+class AdaptiveMuon:
+    """`FedMuon` on whitened channels, whose step size decays only as fast as the changes require.
+
+    A mean change that still points along the momentum shows that the steps are too short, so
+    `progress`, which divides the step size, falls; otherwise it rises (Kesten's rule). With
+    `decay_versions`, it counts versions instead. journal/adaptive-strategy.md has the measurements.
+    """
+
+    learning_rate: float
+    momentum: float
+    decay_versions: float | None
+    orthogonalize: Callable[[Array], Array] | None = None  # None: `orthogonalize_matrix`
+
+    def create_state(self, parameters: Tensors) -> Tensors:
+        return (
+            _create_zeros(parameters, "first")
+            | create_grams(infer_channel_shapes(parameters))
+            | {name: np.zeros(()) for name in ("progress", "peak_count", "step_size")}
+        )
+
+    def update_parameters(
+        self, parameters: Tensors, mean_change: Tensors, state: Tensors, summary: RoundSummary
+    ) -> tuple[Tensors, Tensors]:
+        count = summary.contribution_count
+        peak_count = max(count, PEAK_COUNT_DECAY * float(state["peak_count"]))
+        full_count = max(peak_count / 2, min(summary.relay_count, FULL_STEP_CONTRIBUTION_COUNT))
+        participation = min(1.0, count / full_count)
+        blend = participation * (1 - self.momentum)
+        shapes, directions, cosines = infer_channel_shapes(parameters), {}, []
+        for name, change in mean_change.items():
+            if _is_zero(change):
+                continue
+            first = state[f"first.{name}"].astype(np.float64)
+            orthogonalize = self.orthogonalize or orthogonalize_matrix
+            if name in shapes:
+                preconditioner = update_preconditioner(
+                    state, name, shapes[name], change, participation
+                )
+                orthogonalize = functools.partial(preconditioner.apply_whitened, orthogonalize)
+                if not _is_zero(first):
+                    whitened = map(preconditioner.whiten_tensor, (change, first))
+                    cosines.append(_compute_cosine(*whitened))
+            first = first + blend * (change - first)
+            directions[name] = _compute_direction(first + blend * (change - first), orthogonalize)
+            state[f"first.{name}"] = first.astype(np.float32)
+
+        progress = float(state["progress"])
+        if self.decay_versions is not None:
+            divisor, progress = 1 + progress / self.decay_versions, progress + participation
+        else:
+            if cosines:
+                rate = _compute_progress_rate(sum(cosines) / len(cosines), summary.mean_staleness)
+                progress = max(0.0, progress + participation * rate / math.sqrt(1 + progress))
+            divisor = 1 + progress
+        step_size = participation * self.learning_rate / divisor
+        step_size /= math.sqrt(1 + summary.mean_staleness)
+        for name, direction in directions.items():
+            decay = WEIGHT_DECAY * parameters[name] if name in shapes else 0
+            parameters[name] += step_size * (direction - decay)
+        state["step_size"] = np.array(step_size)
+        state["progress"] = np.array(progress)
+        state["peak_count"] = np.array(float(peak_count))
+        return parameters, state
+
+
+def _compute_progress_rate(cosine: float, staleness: float) -> float:
+    # A stale change has not seen the latest steps, so it agrees with them more than it should.
+    target_cosine = TARGET_COSINE * (1 + staleness / (1 + staleness))
+    return max(PROGRESS_GAIN * (target_cosine - cosine), MIN_PROGRESS_RATE)
+
+
 def build_strategy(settings: Strategy) -> MergeStrategy:
     """Return the built-in strategy that `settings.optimizer` names."""
-    default_momentum = 0.5 if settings.is_step_normalized() else 0.9
+    default_momentum = {"adaptive": 0.6, "fedmuon": 0.5}.get(settings.optimizer, 0.9)
     momentum = default_momentum if settings.momentum is None else settings.momentum
-    if settings.is_step_normalized():
-        return FedMuon(
-            settings.learning_rate or 0.015,
-            momentum,
-            settings.decay_versions or 2.0,
-            settings.optimizer == "adaptive",
-        )
+    if settings.optimizer == "adaptive":
+        return AdaptiveMuon(settings.learning_rate or 0.028, momentum, settings.decay_versions)
+    if settings.optimizer == "fedmuon":
+        return FedMuon(settings.learning_rate or 0.015, momentum, settings.decay_versions or 2.0)
     if settings.optimizer == "fedadam":
         return FedAdam(settings.learning_rate or 0.005, momentum)
     if settings.optimizer == "fedavgm":
@@ -172,26 +248,9 @@ def build_strategy(settings: Strategy) -> MergeStrategy:
     return FedAvg(settings.learning_rate or 1.0)
 
 
-def orthogonalize_matrix(matrix: Array) -> Array:
-    """Return a nonzero `matrix` with its singular values moved near 1 by Newton-Schulz iteration.
-
-    Factors are multiples of 2^-24 with spectral norms below 4, so every product and partial sum is
-    exact in float64, and the result does not depend on the BLAS library or its thread count.
-    """
-    if matrix.shape[0] > matrix.shape[1]:
-        return orthogonalize_matrix(matrix.T).T
-    linear, cubic, quintic = NEWTON_SCHULZ_COEFFICIENTS
-    result = _round_to_grid(matrix / np.sqrt(np.sum(matrix * matrix)))
-    for _ in range(NEWTON_SCHULZ_ITERATION_COUNT):
-        gram = _round_to_grid(result @ result.T)
-        polynomial = _round_to_grid(cubic * gram + quintic * (gram @ gram))
-        result = _round_to_grid(linear * result + polynomial @ result)
-    return result
-
-
 def _compute_direction(momentum: Array, orthogonalize: Callable[[Array], Array]) -> Array:
     """Return a step of root mean square 1, or less for a fan-in above `FULL_STEP_FAN_IN`."""
-    if not np.any(momentum * momentum):
+    if _is_zero(momentum):
         return np.zeros_like(momentum)
     gain = 1.0
     if momentum.ndim >= 2:
@@ -202,9 +261,12 @@ def _compute_direction(momentum: Array, orthogonalize: Callable[[Array], Array])
     return direction
 
 
-def _round_to_grid(matrix: Array) -> Array:
-    rounded: Array = np.rint(matrix * MATRIX_GRID_SCALE) / MATRIX_GRID_SCALE
-    return rounded
+def _is_zero(tensor: Array) -> bool:
+    return not np.any(tensor * tensor)
+
+
+def _compute_cosine(first: Array, second: Array) -> float:
+    return float(np.sum(first * second) / np.sqrt(np.sum(first * first) * np.sum(second * second)))
 
 
 def _create_zeros(parameters: Tensors, prefix: str) -> Tensors:

@@ -1,4 +1,4 @@
-"""Audits FedMuon's step on a large matrix in time linear in its size.
+"""Audits an orthogonalised step on a large matrix in time linear in its size.
 
 Orthogonalising an m x n matrix costs m^2 n. So for a large one the checker recomputes the step
 without it, which gives a multiple of the momentum M with the norm of the true step S. S has the
@@ -11,15 +11,17 @@ import math
 import numpy as np
 
 from orbitsplit.learning.layout import Array, parse_tensors
+from orbitsplit.learning.matrices import MAX_ROOT_SIZE, orthogonalize_matrix
 from orbitsplit.learning.strategies import (
+    WEIGHT_DECAY,
+    AdaptiveMuon,
     FedMuon,
     MergeStrategy,
     build_strategy,
-    orthogonalize_matrix,
 )
 from orbitsplit.scenario.sections.learning import Strategy
 
-MAX_RECOMPUTED_RANK = 128
+MAX_RECOMPUTED_RANK = MAX_ROOT_SIZE  # No larger matrix is whitened.
 _RELATIVE_TOLERANCE = 0.01  # the iteration rounds its factors
 
 
@@ -30,19 +32,25 @@ def is_large_matrix(tensor: Array) -> bool:
 def build_audit_strategy(settings: Strategy) -> MergeStrategy | None:
     """Return the job's strategy without the orthogonalisation of large matrices, if it has one."""
     strategy = None if settings.factory else build_strategy(settings)
-    if not isinstance(strategy, FedMuon):
+    if not isinstance(strategy, FedMuon | AdaptiveMuon):
         return None
     return dataclasses.replace(strategy, orthogonalize=_orthogonalize_small_matrix)
 
 
-def has_matching_step(parent_file: bytes, audit_file: bytes, version_file: bytes) -> bool:
+def has_matching_step(
+    parent_file: bytes, audit_file: bytes, audit_state: bytes, version_file: bytes
+) -> bool:
     """Compare a version with `audit_file`, which the audit strategy made from the same parent."""
     parents, expected, actual = map(parse_tensors, (parent_file, audit_file, version_file))
+    shrinkage = 1 - WEIGHT_DECAY * float(parse_tensors(audit_state).get("step_size", 0))
     return expected.keys() == actual.keys() and all(
         (tensor.shape, tensor.dtype) == (actual[name].shape, actual[name].dtype)
         and (
             tensor.tobytes() == actual[name].tobytes()
-            or (is_large_matrix(tensor) and _is_orthogonalized(parents[name], tensor, actual[name]))
+            or (
+                is_large_matrix(tensor)
+                and _is_orthogonalized(shrinkage * parents[name], tensor, actual[name])
+            )
         )
         for name, tensor in expected.items()
     )

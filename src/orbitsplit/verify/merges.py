@@ -288,7 +288,7 @@ def _recompute_version(
     if is_approximate:
         stored_file = records.read_intact_version(version)  # Otherwise P1 reports it.
         is_correct = stored_file is None or has_matching_step(
-            parent_file, version_file, stored_file
+            parent_file, version_file, next_state, stored_file
         )
     else:
         is_correct = compute_digest(version_file) == manifest.digest

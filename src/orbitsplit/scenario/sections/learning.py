@@ -152,19 +152,19 @@ class Strategy(Section):
     learning_rate: Annotated[
         Annotated[float, Meta(gt=0, le=1e6)] | None,
         Meta(
-            description="Server learning rate. Absent: 0.015 for `adaptive` and `fedmuon`, 0.005 for `fedadam`, otherwise 1."
+            description="Server learning rate. Absent: 0.028 for `adaptive`, 0.015 for `fedmuon`, 0.005 for `fedadam`, otherwise 1."
         ),
     ] = None
     momentum: Annotated[
         DecayRate | None,
         Meta(
-            description="Decay rate of the first moment. Absent: 0.5 for `adaptive` and `fedmuon`, otherwise 0.9. `fedavg` has none."
+            description="Decay rate of the first moment. Absent: 0.6 for `adaptive`, 0.5 for `fedmuon`, otherwise 0.9. `fedavg` has none."
         ),
     ] = None
     decay_versions: Annotated[
         Annotated[float, Meta(gt=0)] | None,
         Meta(
-            description="After v versions, `adaptive` and `fedmuon` divide their learning rate by 1 + v / `decay_versions`. Absent: 2.",
+            description="After v versions, `adaptive` and `fedmuon` divide their learning rate by 1 + v / `decay_versions`. Absent: 2 for `fedmuon`, while `adaptive` decays as fast as successive changes disagree.",
         ),
     ] = None
     weighting: Annotated[
@@ -198,7 +198,7 @@ class Strategy(Section):
             le=100,
             description="This over the class count is added to each of those frequencies. With 0, a batch of one class has no gradient.",
         ),
-    ] = 0.1
+    ] = 0.4
     factory: Annotated[
         str | None,
         Meta(

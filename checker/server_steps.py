@@ -1,0 +1,121 @@
+"""The normalising server optimisers, from the formulas of docs/learning.md, for the built-in model."""
+
+import math
+
+import numpy as np
+
+
+def round_to_grid(matrix):
+    return np.rint(matrix * 2**24) / 2**24
+
+
+def normalize_tensor(tensor):
+    return round_to_grid(tensor / np.sqrt(np.sum(tensor * tensor)))
+
+
+def unfold_tensor(tensor, axis):
+    return tensor.swapaxes(0, axis).reshape(tensor.shape[axis], -1)
+
+
+def compute_root(gram, order):
+    root = identity = np.eye(len(gram))
+    residual = normalize_tensor(gram + 0.003 * np.trace(gram) / len(gram) * identity)
+    for _ in range(30):
+        if np.sum((identity - residual) ** 2) < 0.05**2:
+            break
+        factor = round_to_grid(identity + (identity - residual) / order)
+        root = round_to_grid(root @ factor)
+        for _ in range(order.bit_length() - 1):
+            factor = round_to_grid(factor @ factor)
+        residual = round_to_grid(factor @ residual)
+    return root
+
+
+def whiten_tensor(tensor, shape, roots):
+    result = tensor.reshape(shape)
+    for axis, root in roots.items():
+        product = root @ normalize_tensor(unfold_tensor(result, axis))
+        result = product.reshape(result.swapaxes(0, axis).shape).swapaxes(0, axis)
+    return result.reshape(tensor.shape)
+
+
+def compute_direction(tensor, shape, roots):
+    gain, matrix = 1, tensor
+    if tensor.ndim >= 2:
+        matrix = whiten_tensor(tensor.reshape(len(tensor), -1), shape, roots)
+        gain, is_tall = min(1, np.sqrt(512 / matrix.shape[1])), matrix.shape[0] > matrix.shape[1]
+        matrix = normalize_tensor(matrix.T if is_tall else matrix)
+        for _ in range(5):
+            gram = round_to_grid(matrix @ matrix.T)
+            polynomial = round_to_grid(-4.775 * gram + 2.0315 * (gram @ gram))
+            matrix = round_to_grid(3.4445 * matrix + polynomial @ matrix)
+        matrix = whiten_tensor(matrix.T if is_tall else matrix, shape, roots).reshape(tensor.shape)
+    return gain / np.sqrt(np.mean(matrix * matrix)) * matrix
+
+
+class ServerOptimizer:
+    """`adaptive` or `fedmuon`, with its state."""
+
+    def __init__(self, scenario, relay_count):
+        settings = scenario["strategy"]
+        self.is_adaptive = settings["optimizer"] == "adaptive"
+        self.learning_rate = settings.get("learning_rate", 0.028 if self.is_adaptive else 0.015)
+        self.momentum = settings.get("momentum", 0.6 if self.is_adaptive else 0.5)
+        self.decay_versions = settings.get("decay_versions", None if self.is_adaptive else 2)
+        self.conv_channels = scenario["model"]["conv_channels"]
+        self.relay_count = relay_count
+        self.moments, self.grams, self.progress, self.peak_count = {}, {}, 0.0, 0.0
+
+    def compute_steps(self, parent, changes, count, staleness):
+        """Return what each tensor of `parent` gains from `count` contributions' mean `changes`."""
+        self.peak_count = max(count, 0.9 * self.peak_count)
+        fraction = min(1, 2 * count / self.peak_count)
+        if self.is_adaptive:
+            fraction = min(1, count / max(self.peak_count / 2, min(self.relay_count, 12)))
+        blend, directions, cosines = fraction * (1 - self.momentum), {}, []
+        for name, change in changes.items():
+            moment, shape, roots = self.moments.get(name, 0 * change), change.shape, {}
+            if self.is_adaptive and not change.any():
+                continue
+            if self.is_adaptive and change.ndim >= 2:
+                shape, roots = self.update_roots(name, change, fraction)
+                if moment.any():
+                    left, right = (whiten_tensor(item, shape, roots) for item in (change, moment))
+                    squared_norms = np.sum(left * left) * np.sum(right * right)
+                    cosines.append(float(np.sum(left * right) / np.sqrt(squared_norms)))
+            moment = moment + blend * (change - moment)
+            self.moments[name] = moment.astype(np.float32).astype(np.float64)
+            if (lookahead := moment + blend * (change - moment)).any():
+                directions[name] = compute_direction(lookahead, shape, roots)
+                if self.is_adaptive and change.ndim >= 2:
+                    directions[name] -= parent[name]
+        step_size = self.update_step_size(fraction, cosines, staleness)
+        return {name: step_size * direction for name, direction in directions.items()}
+
+    def update_roots(self, name, change, fraction):
+        input_count = change.shape[1]
+        if self.conv_channels and name == f"{len(self.conv_channels) + 1}.weight":
+            input_count = self.conv_channels[-1]
+        normalized, roots = normalize_tensor(change.reshape(len(change), input_count, -1)), {}
+        for axis, order in enumerate((8, 4)):
+            if 1 < normalized.shape[axis] <= 256 and min(len(change), change[0].size) <= 256:
+                rows, gram = unfold_tensor(normalized, axis), self.grams.get((name, axis), 0)
+                gram = gram + fraction * (1 - 0.9) * (rows @ rows.T - gram)
+                self.grams[name, axis] = gram.astype(np.float32).astype(np.float64)
+                roots[axis] = compute_root(gram, order)
+        return normalized.shape, roots
+
+    def update_step_size(self, fraction, cosines, staleness):
+        if self.decay_versions:
+            divisor = 1 + self.progress / self.decay_versions
+            self.progress += fraction
+        else:
+            if cosines:
+                target = 0.4 * (1 + staleness / (1 + staleness))
+                rate = max(1.6 * (target - sum(cosines) / len(cosines)), -0.5)
+                self.progress = max(
+                    0, self.progress + fraction * rate / math.sqrt(1 + self.progress)
+                )
+            divisor = 1 + self.progress
+        step_size = fraction * self.learning_rate / divisor
+        return step_size / math.sqrt(1 + staleness) if self.is_adaptive else step_size
