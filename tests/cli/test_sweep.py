@@ -62,8 +62,8 @@ def test_rerun_skips_finished_jobs_and_refuses_changed_settings(
     assert status["state"] == status["jobs"][second.name]["state"] == "interrupted"
     first_summary = (first / "summary.json").read_bytes()
 
-    refused = start_command(*arguments, "--set", "stop.max_versions=5").expect_exit(2)
-    assert "stop.max_versions was 4 and is now 5" in refused.stderr
+    refused = start_command(*arguments, "--set", "stop.max_versions=3").expect_exit(2)
+    assert "stop.max_versions was 4 and is now 3" in refused.stderr
     start_command(*arguments, "--processes", 2).expect_exit(0)
     assert (first / "summary.json").read_bytes() == first_summary
     assert read_digests(second) == read_digests(reference_run[0])

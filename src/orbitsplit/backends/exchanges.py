@@ -1,10 +1,9 @@
 """Advances a host's cells: it runs their compute effects, and carries their exchanges."""
 
-import functools
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,6 +11,7 @@ from msgspec.structs import replace
 from orbitsplit.backends.frames import INLINE, PeerFrame, SensorBatch, SensorReplies
 from orbitsplit.backends.shared_buffers import Region
 from orbitsplit.backends.transport import Buffer, align_length
+from orbitsplit.learning.learner import Learner
 from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout, Slots
 from orbitsplit.protocol.training import effects
 from orbitsplit.protocol.training.sensor import derive_seed
@@ -30,6 +30,14 @@ class PeerSender(Protocol):
     def send_frame(self, host: int, frame: PeerFrame, buffers: Sequence[Buffer]) -> None: ...
 
     def shares_memory(self, host: int) -> bool: ...
+
+
+class Training(NamedTuple):
+    """What the rounds with the same settings share."""
+
+    learner: Learner
+    layout: SlotLayout
+    sensor_rounds: SensorRounds
 
 
 @dataclass(slots=True)
@@ -72,15 +80,8 @@ class Exchanges:
         self._runnable: dict[int, RelayDriver] = {}
         self._open: dict[int, OpenExchange] = {}
         self._workspaces: dict[int, Workspace] = {}
+        self._trainings: dict[Learner, Training] = {}  # several only in a fork
         self._batches: deque[tuple[SensorBatch, memoryview]] = deque()
-
-    @functools.cached_property
-    def _layout(self) -> SlotLayout:
-        return SlotLayout(self._world.learner)
-
-    @functools.cached_property
-    def _sensor_rounds(self) -> SensorRounds:
-        return SensorRounds(self._world.learner)
 
     def has_work(self) -> bool:
         return bool(
@@ -151,12 +152,13 @@ class Exchanges:
         A checkpoint cannot hold a session, since that may hold PyTorch's autograd graph.
         """
         workspace, seed = self._create_workspace(log.start), self._world.scenario.seed
-        other_rounds = SensorRounds(self._world.learner)
+        learner, _, own_rounds = self._get_training(log.start.base_version)
+        other_rounds = SensorRounds(learner)
         for step in log.steps:
             if isinstance(step, effects.StepBack):
                 workspace.relay_round.step_back(step.sensors)
                 continue
-            for rounds, is_own in ((self._sensor_rounds, True), (other_rounds, False)):
+            for rounds, is_own in ((own_rounds, True), (other_rounds, False)):
                 sensors = [index for index in step.attachments if (index in own_sensors) == is_own]
                 if sensors and step.tag.step:
                     rounds.step_fronts(sensors, workspace.slots, isinstance(step, FrontWeights))
@@ -180,8 +182,19 @@ class Exchanges:
             self._release_workspace(relay)
             driver.accept_update(update)
 
+    def _get_training(self, base_version: int) -> Training:
+        learner = self._world.get_phase(base_version).learner
+        if learner not in self._trainings:
+            self._trainings[learner] = Training(learner, SlotLayout(learner), SensorRounds(learner))
+        return self._trainings[learner]
+
+    def _find_training(self, deliveries: Deliveries) -> Training:
+        """Return that of a relay's latest round, which is the only one that can have slots."""
+        return self._get_training(max([message.tag.base_version for _, message in deliveries]))
+
     def _create_workspace(self, compute: effects.StartBack) -> Workspace:
-        stride, region = self._layout.byte_count, self._region
+        learner, layout, _ = self._get_training(compute.base_version)
+        stride, region = layout.byte_count, self._region
         byte_count = stride * len(compute.sensors)
         start = region.allocate_bytes(byte_count) if region else None
         memory = region.memory if region and start is not None else _allocate_private(byte_count)
@@ -189,7 +202,7 @@ class Exchanges:
             sensor: (start or 0) + index * stride for index, sensor in enumerate(compute.sensors)
         }
         slots = {sensor: memory[offset : offset + stride] for sensor, offset in offsets.items()}
-        relay_round = RelayRound(self._world.learner, compute.file, compute.seed, slots)
+        relay_round = RelayRound(learner, compute.file, compute.seed, slots)
         return Workspace(compute.invited_us, start, slots, offsets, relay_round)
 
     def _release_workspace(self, relay: int) -> None:
@@ -258,7 +271,8 @@ class Exchanges:
         return lengths
 
     def _measure_slot(self, message: StepMessage) -> int:
-        return self._layout.header_byte_count + count_tensor_bytes(message, self._world.learner)
+        learner, layout, _ = self._get_training(message.tag.base_version)
+        return layout.header_byte_count + count_tensor_bytes(message, learner)
 
     def _settle_exchange(self, exchange: OpenExchange, host: int) -> None:
         exchange.awaited_hosts.discard(host)
@@ -272,7 +286,7 @@ class Exchanges:
         node = self._world.names.satellite_count + batch.relay
         if self._host.conditions.boot_times_us.get(node) != batch.exchange[0]:
             return  # The relay has crashed since, and its workspace may have a new owner.
-        stride, region = self._layout.byte_count, self._region
+        stride, region = self._find_training(batch.deliveries).layout.byte_count, self._region
         slots = {
             sensor: region.memory[offset : offset + stride]
             if region and offset != INLINE
@@ -295,10 +309,10 @@ class Exchanges:
 
     def _run_sensors(self, deliveries: Deliveries, global_us: int, slots: Slots) -> Replies:
         replies, computes = self._host.deliver_to_sensors(deliveries, global_us)
-        rounds = self._sensor_rounds
+        rounds = self._find_training(deliveries).sensor_rounds
         for compute in computes:
             if isinstance(compute, effects.DropFront):
-                rounds.drop_front(compute.sensor)
+                self._drop_fronts([compute.sensor])
             elif isinstance(compute, effects.StartFronts):
                 if compute.seeds.keys() <= slots.keys():
                     rounds.start_fronts(compute.seeds, slots)
@@ -306,9 +320,13 @@ class Exchanges:
                 if compute.sensors[0] in slots:
                     rounds.step_fronts(compute.sensors, slots, compute.is_last)
                 else:
-                    for sensor in compute.sensors:
-                        rounds.drop_front(sensor)
+                    self._drop_fronts(compute.sensors)
         return replies
+
+    def _drop_fronts(self, sensors: list[int]) -> None:
+        for training in self._trainings.values():
+            for sensor in sensors:
+                training.sensor_rounds.drop_front(sensor)
 
 
 def measure_region(world: World, placement: Placement) -> int:

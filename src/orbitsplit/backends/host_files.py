@@ -64,12 +64,14 @@ class RunFiles:
         self._databases: dict[int, Database] = {}
         self._connected: dict[int, Database] = {}  # least recently used first
         self._logs = LogFiles(run_directory, 2 * self._database_limit)
-        self._keeps_snapshots = any(fault.disk == "old" for fault in world.scenario.faults)
+        self._keeps_snapshots = any(
+            fault.disk == "old" for fault in world.scenario.list_all_faults()
+        )
         self._snapshot_periods: dict[int, int] = {}
         self._has_old_relay_disks = any(
             fault.disk == "old"
             and any(target.startswith(("relay", "region:")) for target in fault.targets)
-            for fault in world.scenario.faults
+            for fault in world.scenario.list_all_faults()
         )
 
     def read(self, node: int, key: str) -> bytes | None:

@@ -126,6 +126,14 @@ def launch_job(
             help="Continue an interrupted run, or extend one whose stop limit was raised.",
         ),
     ] = False,
+    fork: Annotated[
+        Path | None,
+        typer.Option("--fork", metavar="RUN", help="Continue a copy of this run under SCENARIO."),
+    ] = None,
+    at_version: Annotated[
+        int | None,
+        typer.Option("--at-version", metavar="K", help="The last version that --fork copies."),
+    ] = None,
     cluster: Cluster = None,
     verify: VerifyFlag = True,
     report: ReportFlag = True,
@@ -141,6 +149,8 @@ def launch_job(
             overrides=overrides or (),
             process_limit=process_limit,
             resume=resume,
+            fork=fork,
+            at_version=at_version,
             verify=verify,
             report=report,
             cluster=cluster,
@@ -151,7 +161,7 @@ def launch_job(
     for key, consequence in (
         (
             "unplanned_faults",
-            "after an interruption or a killed process, the results can differ from an uninterrupted run with this seed",
+            "after a killed process or a cold start, the results can differ from an uninterrupted run with this seed",
         ),
         ("unfired_faults", "these [[faults]] never fired, so the results do not show their effect"),
     ):

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.executor import Executor, Task
+from orbitsplit.experiment.fork import create_fork_scenario, inherit_forks, initialize_fork
 from orbitsplit.experiment.inputs import (
     is_format_1_run,
     read_recorded_inputs,
@@ -61,12 +62,17 @@ def run_job(
     overrides: Overrides = (),
     process_limit: int | None = None,
     resume: bool = False,
+    fork: PathLike | None = None,
+    at_version: int | None = None,
     verify: bool = True,
     report: bool = True,
     cluster: str | None = None,
     progress_callback: ProgressCallback | None = None,
 ) -> RunResult:
     """Run one job to its end. A job that fails is returned too: see `summary["status"]`.
+
+    With `resume`, it continues the run in `output_directory`, or extends it to a raised stop limit.
+    With `fork`, it continues a copy of that run from its version `at_version`.
 
     Raises InputError, leaving no new directory behind, if the scenario is invalid, if
     `output_directory` has content and `resume` is false, or if the resumed run's inputs differ.
@@ -76,6 +82,13 @@ def run_job(
     directory = Path(output_directory).absolute()
     if is_format_1_run(directory):
         scenario = apply_format_1_defaults(scenario)
+    if (fork is None) != (at_version is None):
+        raise InputError("--fork RUN and --at-version K must be given together")
+    source = None if fork is None or at_version is None else (Path(fork).absolute(), at_version)
+    if source:
+        scenario = create_fork_scenario(scenario, *source)
+    elif resume:
+        scenario = inherit_forks(scenario, directory)
     marker_name = INPUTS_FILE if resume else None
     is_run = (directory / INPUTS_FILE).exists()
     hint = "; use --resume to continue its run" if is_run else "; it is not a run directory"
@@ -86,6 +99,8 @@ def run_job(
         job = ScheduledJob(directory.name, scenario, directory)
         if (directory / INPUTS_FILE).exists():
             require_same_inputs(read_recorded_inputs(directory), job.inputs, str(directory))
+        elif source:
+            initialize_fork(directory, scenario, *source)
         if cluster is None and (directory / CLUSTER_AGENTS_FILE).exists():
             raise InputError(
                 f"the disks of {directory} are on a cluster's machines: give --cluster"

@@ -264,12 +264,21 @@ def _summarize_regions(relays: list[dict[str, Any]], names: list[str]) -> list[d
     ]
 
 
+def _get_batch_size(run: Run, base_version: int) -> int:
+    forks = run.settings.get("before_fork", [])
+    settings = next((fork for fork in forks if base_version < fork["version"]), run.settings)
+    return int(settings["training"]["batch_size"])
+
+
 def _estimate_energy(
     run: Run, steps: list[events.StepSent], byte_counts: Mapping[str, int], end_s: float
 ) -> dict[str, Any]:
     """Apply `[energy]`. Each sensor is charged the total in proportion to its steps."""
     model = run.settings["energy"]
-    clip_count = len(steps) * run.settings["training"]["batch_size"]
+    clip_count = sum(
+        count * _get_batch_size(run, base_version)
+        for base_version, count in Counter(map(attrgetter("base_version"), steps)).items()
+    )
     flop_count = clip_count * run.info["model"]["front_flops_per_clip"]
     parts_j = {
         "transmit_j": byte_counts["sensor_uplink"] * 8e-9 * model["transmit_nj_per_bit"],

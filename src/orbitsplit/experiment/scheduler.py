@@ -37,6 +37,7 @@ from orbitsplit.experiment.output_directory import (
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records.layout import (
     CHECKPOINT_DIRECTORY,
+    REWIND_FILE,
     RUN_FILE,
     SUMMARY_FILE,
     VERDICT_FILE,
@@ -194,7 +195,7 @@ class Scheduler:
 
     def _can_resume_job(self, job: ScheduledJob) -> bool:
         if not self.is_sweep:
-            return (job.directory / RUN_FILE).exists()
+            return any((job.directory / name).exists() for name in (RUN_FILE, REWIND_FILE))
         return (
             self.has_local_jobs
             and bool(find_last_checkpoint(job.directory))
@@ -216,6 +217,7 @@ class Scheduler:
         if (
             size is None
             or size.is_central
+            or scenario.before_fork
             or len(self.jobs) == 1
             or job.attempt_count >= MAX_SHARED_ATTEMPT_COUNT
             or any(fault.kind == "crash" for fault in scenario.faults)

@@ -116,6 +116,17 @@ class Merger:
                 f"{self._describe_strategy()} has a method get_weight, which replaces them"
             )
         self.initial_state = self._create_initial_state(tensors)
+        self._scenario = scenario
+        self._earlier_mergers = [
+            Merger(phase, initial_version_file, buffer_names, relay_count)
+            for phase in scenario.list_phases()[:-1]
+        ]
+
+    def get_phase(self, base_version: int) -> "Merger":
+        """Return the merger of the round after `base_version`: another only before a fork."""
+        if not self._earlier_mergers:
+            return self
+        return [*self._earlier_mergers, self][self._scenario.find_phase_index(base_version)]
 
     def encode_change(self, change: FloatArray) -> Update:
         """Quantise `change`, a vector in the order of `layout`."""
@@ -195,7 +206,7 @@ class Merger:
                 result = self._create_strategy().update_parameters(
                     parameters,
                     {name: change[name] for name in self._parameter_names},
-                    parse_tensors(state),
+                    self._load_state(state, version),
                     summary,
                 )
                 new_parameters, new_state = _unpack_update(result)
@@ -209,6 +220,20 @@ class Merger:
                 f"{format_user_error(error)}"
             ) from error
         return format_tensors(tensors), state_file
+
+    def _load_state(self, state: Buffer, version: int) -> Tensors:
+        """After a fork, another strategy starts afresh, unless its state has the same tensors."""
+        tensors, forks = parse_tensors(state), self._scenario.before_fork
+        if not forks or version != forks[-1].version + 1:
+            return tensors
+        earlier, settings = forks[-1].strategy, self._settings
+        initial = parse_tensors(self.initial_state)
+        if (earlier.optimizer, earlier.factory) == (settings.optimizer, settings.factory) or (
+            {name: value.shape for name, value in tensors.items()}
+            == {name: value.shape for name, value in initial.items()}
+        ):
+            return tensors
+        return initial
 
     def _compute_staleness_discount(self, entries: Sequence[MergedEntry], version: int) -> float:
         """Return the factor of the step: the weighted mean alone cancels a common discount."""

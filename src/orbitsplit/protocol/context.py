@@ -43,6 +43,11 @@ class Environment:
     policies: Policies
     # How often each rare branch ran in this process. Fault campaigns require every one.
     branch_counts: Counter[str] = field(default_factory=Counter)
+    phases: tuple["Environment", ...] = ()  # of a fork: one for each of `scenario.list_phases`
+
+    def get_phase(self, base_version: int) -> "Environment":
+        """Return the settings, learner and durations of the training on `base_version`."""
+        return self.phases[self.scenario.find_phase_index(base_version)] if self.phases else self
 
 
 class Device(Protocol):

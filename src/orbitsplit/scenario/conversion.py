@@ -124,7 +124,9 @@ def _check_key(key: Key, value: object) -> None:
     depth = next(depth for depth in range(len(names)) if names[: depth + 1] not in fields)
     parent, name = names[:depth], names[depth]
     siblings = [".".join(other) for other in fields if other[:-1] == parent]
-    homonyms = [".".join(other) for other in fields if other[-1] == name]
+    homonyms = [
+        ".".join(other) for other in fields if other[-1] == name and "before_fork" not in other
+    ]
     if not siblings:
         return  # A table where a scalar belongs, which the conversion reports.
     if not parent and name in _SWEEP_KEYS:

@@ -168,7 +168,7 @@ def _list_fleet_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion("sensors", "duty_period_s", "awake_fraction", True)
     if scenario.training.sensor_step_s == 0:
         yield Exclusion("sensors", "step_time_sigma", "training.sensor_step_s", True)
-    has_move_fault = any(fault.kind == "move" for fault in scenario.faults)
+    has_move_fault = any(fault.kind == "move" for fault in scenario.list_all_faults())
     neighbor_key = "" if has_move_fault else "neighbor_count"
     if mobility.trace_path is not None:
         yield Exclusion("mobility", f"mean_dwell_s {neighbor_key}", "trace_path")
@@ -187,7 +187,9 @@ def _list_link_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion("constellation", "format relay_nodes", "kind")
     if constellation.kind != "tle":
         yield Exclusion("constellation", "max_element_age_days", "kind")
-    has_plane_target = any("plane:" in name for fault in scenario.faults for name in fault.targets)
+    has_plane_target = any(
+        "plane:" in name for fault in scenario.list_all_faults() for name in fault.targets
+    )
     if constellation.path is not None and not has_plane_target:
         yield Exclusion("constellation", "plane_count", "kind", True)
     if constellation.kind == "tle":

@@ -18,6 +18,17 @@ from orbitsplit.scenario.sections.world import Constellation, Fleet
 Seed = Annotated[int, Meta(ge=0)]
 
 
+class BeforeFork(Section):
+    """The settings that a fork had up to a version. `run --fork` writes one table for each fork."""
+
+    version: Annotated[
+        int, Meta(ge=0, description="The last version that these settings produce.")
+    ] = 0
+    training: Training = Training()
+    strategy: Strategy = Strategy()
+    faults: tuple[Fault, ...] = ()
+
+
 class Scenario(Section):
     """All settings of one job."""
 
@@ -42,6 +53,27 @@ class Scenario(Section):
     runtime: Runtime = Runtime()
     energy: Energy = Energy()
     faults: tuple[Fault, ...] = ()
+    before_fork: tuple[BeforeFork, ...] = ()
+
+    def list_phases(self) -> list["Scenario"]:
+        """Return the scenario before each fork, and then this one."""
+        return [
+            msgspec.structs.replace(
+                self,
+                training=entry.training,
+                strategy=entry.strategy,
+                faults=entry.faults,
+                before_fork=self.before_fork[:index],
+            )
+            for index, entry in enumerate(self.before_fork)
+        ] + [self]
+
+    def find_phase_index(self, base_version: int) -> int:
+        """Return the phase that trains on `base_version`, and commits the version after it."""
+        return sum(entry.version <= base_version for entry in self.before_fork)
+
+    def list_all_faults(self) -> list[Fault]:
+        return [fault for phase in self.list_phases() for fault in phase.faults]
 
     def get_world_seed(self) -> int:
         return self.seed if self.world_seed is None else self.world_seed

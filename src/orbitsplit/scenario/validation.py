@@ -33,6 +33,35 @@ def validate_scenario(scenario: Scenario) -> None:
         _check_region(scenario, key, impairment.region, impairment.region)
     for index, fault in enumerate(scenario.faults):
         _check_fault(scenario, ("faults", index), fault)
+    for index in range(len(scenario.before_fork)):
+        _check_fork(scenario, index)
+
+
+def _check_fork(scenario: Scenario, index: int) -> None:
+    entry, key = scenario.before_fork[index], ("before_fork", index)
+    if index and entry.version <= scenario.before_fork[index - 1].version:
+        raise create_value_error((*key, "version"), entry.version, "the versions must ascend")
+    if "central" in (entry.training.scheme, scenario.training.scheme):
+        raise create_value_error(
+            ("training", "scheme"), scenario.training.scheme, "central training cannot be forked"
+        )
+    for name, earlier, value in (
+        ("update_bits", entry.training.update_bits, scenario.training.update_bits),
+        (
+            "fixed_point_bits",
+            entry.training.get_fixed_point_bits(),
+            scenario.training.get_fixed_point_bits(),
+        ),
+    ):
+        if value != earlier:
+            raise create_value_error(
+                ("training", name),
+                value,
+                f"must stay {earlier}, since a round can merge contributions from both sides of "
+                f"the fork at version {entry.version}",
+            )
+    for fault_index, fault in enumerate(entry.faults):
+        _check_fault(scenario, (*key, "faults", fault_index), fault)
 
 
 def _check_fault(scenario: Scenario, key: Key, fault: Fault) -> None:

@@ -70,7 +70,7 @@ class Cell:
         self.round_log: RoundLog | None = None
 
     def start_round(self, now_us: int, horizon_us: int, job: TrainingJob) -> None:
-        world, trainer = self._world, self.trainer
+        world, trainer = self._world.get_phase(job.info.number), self.trainer
         self._time_us = now_us
         self._links = {
             sensor: self._links[sensor]
@@ -264,10 +264,8 @@ class Cell:
         self, time_us: int, compute_us: int | None, message: ToSensor | FromSensor
     ) -> None:
         """Without `compute_us`, each sensor first computes for its own step time."""
-        world, slot_us, quality = self._world, self._slot_us, self._quality
-        byte_count = measure_step_message(
-            message, world.learner, world.scenario.training.batch_size
-        )
+        slot_us, quality = self._slot_us, self._quality
+        byte_count = measure_step_message(message, self._world)
         end_us, kbit_s, step_us = self._common_link
         if time_us < end_us:
             start_us = time_us + (step_us if compute_us is None else compute_us)

@@ -37,7 +37,7 @@ UNRECORDED_MESSAGE = "a client saw {}, which no surviving satellite's disk recor
 
 def create_first_write(world: World) -> Write:
     state, blobs = create_first_round(
-        world.learner.initial_version, world.learner.merger.initial_state
+        world.learner.initial_version, world.learner.merger.get_phase(-1).initial_state
     )
     return Write(Record(NO_TERM, 0, (), (), NO_REGION, state, NO_ARCHIVE), blobs)
 

@@ -22,8 +22,14 @@ class FaultState:
     fixed_nodes: list[int]  # of the targets that are not roles
     is_on_ground: bool
     armed_us: int
+    row_index: int  # in the scenario's `faults`, or above those for a fault that a fork removed
+    first_version: int | None  # of a fork's new fault, until that version is published
+    end_version: int | None = None  # of a fault that a fork removed
     event_count: int = 0  # of the trigger, since it was armed
-    fired_count: int = 0
+
+    def awaits_trigger(self, trigger: str | None) -> bool:
+        """A fork's new fault limits the cells' horizon before it can fire."""
+        return self.first_version is None and self.fault.trigger == trigger
 
 
 def get_trigger(observation: o.Observation, is_new_version: bool) -> str | None:
@@ -48,26 +54,38 @@ class FaultSchedule:
         self._world = world
         self._progress = progress
         self._slot_us = world.timing.slot_us
-        self._states = []
-        for index, fault in enumerate(world.scenario.faults):
-            targets = [target for target in fault.targets if target not in ROLE_TARGETS]
-            nodes = [
-                node for target in targets for node in list_target_nodes(world, world.names, target)
-            ]
-            is_on_ground = max(nodes, default=0) >= world.names.satellite_count
-            self._states.append(
-                FaultState(index, fault, nodes, is_on_ground, self._to_slot(fault.at_s))
-            )
+        self._states: list[FaultState] = []
+        current: list[FaultState] = []
+        for phase in world.scenario.list_phases():
+            version = phase.before_fork[-1].version if phase.before_fork else None
+            removed, current = current, []
+            for fault in phase.faults:
+                kept = next((state for state in removed if state.fault == fault), None)
+                removed = [state for state in removed if state is not kept]
+                current.append(kept or self._add_state(fault, version))
+            for state in removed:
+                state.end_version = version
+        ended = [state for state in self._states if state.end_version is not None]
+        for row_index, state in enumerate(current + ended):
+            state.row_index = row_index
         self._pending: list[tuple[int, int, list[int]]] = []  # time, fault index and victims
 
     def skip_fired(self, rows: list[FaultFired], now_us: int) -> None:
         """Continue a resumed job, in which the faults of `rows` have fired."""
-        for row in rows:
-            if row.fault_index >= 0:
-                self._states[row.fault_index].fired_count += 1
         for state in self._states:
-            if state.fired_count:
+            if any(row.fault_index == state.row_index for row in rows):
                 self._rearm_fault(state, now_us)
+
+    def enter_version(self, version: int, now_us: int) -> None:
+        """Switch to a fork's faults once `version` is its own. A time that has passed is skipped."""
+        for state in self._states:
+            if state.end_version is not None and state.end_version <= version:
+                state.armed_us = NEVER_US
+                self._pending = sorted(entry for entry in self._pending if entry[1] != state.index)
+            elif state.first_version is not None and state.first_version <= version:
+                state.first_version = None
+                if state.fault.trigger is None and state.armed_us <= now_us:
+                    self._rearm_fault(state, now_us)
 
     def cancel_faults(self) -> None:
         self._pending.clear()
@@ -75,7 +93,7 @@ class FaultSchedule:
             state.armed_us = NEVER_US
 
     def get_next_us(self) -> int:
-        times_us = [state.armed_us for state in self._states if state.fault.trigger is None]
+        times_us = [state.armed_us for state in self._states if state.awaits_trigger(None)]
         return min([self._pending[0][0] if self._pending else NEVER_US, *times_us])
 
     def get_next_ground_us(self) -> int:
@@ -95,26 +113,25 @@ class FaultSchedule:
 
     def handle_trigger(self, now_us: int, trigger: str) -> None:
         for state in self._states:
-            if state.fault.trigger == trigger and state.armed_us <= now_us:
+            if state.awaits_trigger(trigger) and state.armed_us <= now_us:
                 state.event_count += 1
                 if state.event_count >= state.fault.occurrence:
                     self._schedule_fault(state, now_us + self._slot_us)
 
     def pop_due(self, now_us: int) -> list[FaultFired]:
         for state in self._states:
-            if state.fault.trigger is None and state.armed_us <= now_us:
+            if state.awaits_trigger(None) and state.armed_us <= now_us:
                 self._schedule_fault(state, now_us)
         fired = []
         while self._pending and self._pending[0][0] <= now_us:
             _, index, nodes = heapq.heappop(self._pending)
             state = self._states[index]
             fault = state.fault
-            state.fired_count += 1
             end_us = now_us + self._to_slot(fault.duration_s) if fault.duration_s else NEVER_US
             fired.append(
                 FaultFired(
                     now_us,
-                    index,
+                    state.row_index,
                     fault.kind,
                     nodes,
                     fault.disk,
@@ -123,6 +140,19 @@ class FaultSchedule:
                 )
             )
         return fired
+
+    def _add_state(self, fault: Fault, first_version: int | None) -> FaultState:
+        world, index = self._world, len(self._states)
+        targets = [target for target in fault.targets if target not in ROLE_TARGETS]
+        nodes = [
+            node for target in targets for node in list_target_nodes(world, world.names, target)
+        ]
+        is_on_ground = max(nodes, default=0) >= world.names.satellite_count
+        armed_us = self._to_slot(fault.at_s)
+        self._states.append(
+            FaultState(index, fault, nodes, is_on_ground, armed_us, index, first_version)
+        )
+        return self._states[-1]
 
     def _schedule_fault(self, state: FaultState, time_us: int) -> None:
         fault = state.fault

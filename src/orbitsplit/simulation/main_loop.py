@@ -150,9 +150,9 @@ class Simulation:
 
     def reserve_time(self) -> None:
         """Reserve and prepare the time up to the next periodic check."""
-        self.observer.reserve_time(
-            self._get_ground_boot_us(self._check_us) + 2 * self._timing.slot_us
-        )
+        timing = self._timing
+        ahead_us = round_up(self._check_us + timing.max_training_us, timing.slot_us)
+        self.observer.reserve_time(ahead_us + 2 * timing.slot_us)
         self.world.prepare_until(self.now_us)
 
     def _get_pending_stop_us(self) -> int:
@@ -241,6 +241,7 @@ class Simulation:
             self._schedule_cold_start_if_quorum_lost()
         elif isinstance(observation, o.VersionPublished):
             self._death_counts.clear()
+            self.faults.enter_version(self.progress.version, self.now_us)
             if reason := self.observer.publish_version(observation):
                 self.request_stop(reason)
         if trigger := get_trigger(observation, self.progress.version > max(previous_version, 0)):
@@ -276,7 +277,8 @@ class Simulation:
 
     def _get_ground_boot_us(self, time_us: int) -> int:
         """Return a time after `time_us` that no cell has run ahead to."""
-        return round_up(time_us + self._timing.max_training_us, self._timing.slot_us)
+        timing = self.world.get_phase(self.progress.version).timing
+        return round_up(time_us + timing.max_training_us, self._timing.slot_us)
 
     def _schedule_cold_start_if_quorum_lost(self) -> None:
         if self._cold_start_us == NEVER_US and self._is_quorum_lost():
@@ -303,6 +305,8 @@ class Simulation:
         ) or create_first_write(world)
         if reason:
             self.observer.record_event(events.ColdStarted(now_us, reason))
+            if reason == "resume":
+                self.faults.enter_version(write.record.round.versions[-1].number, now_us)
             check_against_history(write.record, self.observer.read_history())
             check_latest_version(write, self.observer.has_conflicting_version)
         supervisor = self.supervisor

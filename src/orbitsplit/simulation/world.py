@@ -1,6 +1,6 @@
 """Everything that a job derives from its scenario before any process starts."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from orbitsplit.contacts.plan import build_contact_plan
@@ -56,4 +56,34 @@ def build_world(scenario: Scenario, cache_directory: Path | None = None) -> Worl
         names=NodeNames(plan.satellite_count, relays.count, sensors.count),
     )
     check_fault_targets(world, world.names)
-    return world
+    return _add_phases(world) if scenario.before_fork else world
+
+
+def _add_phases(world: World) -> World:
+    """Give a fork its earlier settings. The protocol keeps the timeouts with which it began."""
+    phases: list[World] = []
+    for scenario in world.scenario.list_phases():
+        learner = build_learner(scenario, world.dataset, world.partition)
+        sensors = build_sensors(scenario, world.relays, learner.sensor_step_s)
+        timing = derive_timing(scenario, world.plan, sensors, world.relays.count, learner)
+        if phases:
+            timing = replace(
+                phases[-1].timing,
+                training_us=timing.training_us,
+                expected_training_us=timing.expected_training_us,
+                max_training_us=max(timing.max_training_us, phases[-1].timing.max_training_us),
+            )
+        policies = load_policies(scenario)
+        phases.append(
+            replace(
+                world,
+                scenario=scenario,
+                learner=learner,
+                sensors=sensors,
+                timing=timing,
+                policies=policies,
+            )
+        )
+        check_fault_targets(phases[-1], world.names)
+    timing = replace(phases[0].timing, max_training_us=phases[-1].timing.max_training_us)
+    return replace(world, timing=timing, phases=tuple(phases))

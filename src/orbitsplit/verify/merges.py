@@ -43,6 +43,7 @@ def check_merges(records: RunRecords, check: Check, is_exact: bool) -> None:
     acknowledged_count, open_count = _check_acknowledgements(records, check, versions_by_id)
 
     _check_duplicate_work(records, check)
+    is_exact |= bool(records.scenario.before_fork)  # An audit strategy replaces only the last.
     strategy = None if is_exact else build_audit_strategy(records.scenario.strategy)
     merger = _load_merger(records, check, strategy) if manifests else None
     is_approximate = bool(strategy and merger) and _has_large_matrix(records)
@@ -80,7 +81,7 @@ def _audit_versions(
 ) -> tuple[int, int]:
     """Return the numbers of versions whose checksums and whose bytes could be compared."""
     # The strategy's state is not stored, so recomputation must start at version 1.
-    state = merger.initial_state if merger else None
+    state = merger.get_phase(-1).initial_state if merger else None
     audited_count = recomputed_count = 0
     for expected_version, manifest in enumerate(manifests, start=1):
         merged_sum = _load_sum(records, check, manifest.version)
@@ -88,12 +89,13 @@ def _audit_versions(
             audited_count += _check_checksums(records, check, manifest, merged_sum)
         if merger is None:
             continue
-        _check_weights(check, merger, manifest)
+        phase = merger.get_phase(manifest.version - 1)
+        _check_weights(check, phase, manifest)
         if state is None or merged_sum is None or manifest.version != expected_version:
             state = None
             continue
         state = _recompute_version(
-            records, check, merger, manifest, merged_sum, state, is_approximate
+            records, check, phase, manifest, merged_sum, state, is_approximate
         )
         recomputed_count += state is not None
     if merger and recomputed_count < len(manifests):

@@ -43,6 +43,15 @@ class Checkpoint(msgspec.Struct, kw_only=True):
     file_names: list[str] = []
     source_digest: str = ""
 
+    def list_paths(self) -> list[str]:
+        """Return its files, its blobs and the logs that it covers, relative to the run."""
+        directory = format_checkpoint_name(self.time_us)
+        return [
+            *(f"{directory}/{name}" for name in (*self.file_names, CHECKPOINT_MANIFEST_FILE)),
+            *map(format_blob_name, self.blob_digests),
+            *self.log_byte_counts,
+        ]
+
 
 def format_checkpoint_name(time_us: int) -> str:
     """Return the checkpoint's directory, relative to the run's."""

@@ -26,7 +26,7 @@ from orbitsplit.experiment.job.central import train_centrally
 from orbitsplit.experiment.job.checkpointer import Checkpointer
 from orbitsplit.experiment.job.checkpoints import CheckpointStore, format_checkpoint_name
 from orbitsplit.experiment.job.durability import LogSyncer
-from orbitsplit.experiment.job.replay import StartPoint, prepare_resume
+from orbitsplit.experiment.job.replay import ForkError, StartPoint, prepare_resume
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.experiment.job.status import describe_status
 from orbitsplit.experiment.job.summary import (
@@ -149,6 +149,9 @@ class JobCoordinator:
             else:
                 self._run_simulation(process_limit, hosts_directory)
             self._finish_replay()
+        except ForkError:
+            (self._directory / STATUS_FILE).unlink(missing_ok=True)  # it has not begun
+            raise
         except (JobError, InputError, OSError) as error:
             failure = str(error)
         finally:

@@ -34,6 +34,10 @@ from orbitsplit.units import NEVER_US, to_microseconds
 Outcome = events.ContributionAcknowledged | events.ContributionRefused
 
 
+class ForkError(InputError):
+    """The source of a fork cannot be replayed up to its version."""
+
+
 class Replay:
     """A job on its way back to the last thing that a client saw."""
 
@@ -49,11 +53,16 @@ class Replay:
         times_us = [time_us for time_us in times_us if time_us < end_us]
         times_us = times_us[: rewind.version_count if rewind else None]
         self.version_count = len(times_us)
-        self._outcomes = [
-            row
-            for row in _select_outcomes(run.read_relay_history())
-            if start_us < row.time_us < end_us
-        ]
+        is_fork = bool(rewind and rewind.fork_source)  # its source's clients are not its own
+        self._outcomes = (
+            []
+            if is_fork
+            else [
+                row
+                for row in _select_outcomes(run.read_relay_history())
+                if start_us < row.time_us < end_us
+            ]
+        )
         self._end_us = max([*times_us, *(row.time_us for row in self._outcomes)], default=0)
 
     def has_caught_up(self, now_us: int, version_count: int) -> bool:
@@ -72,7 +81,7 @@ class Replay:
     def report_divergence(self, subject: str) -> NoReturn:
         reason = f"the replay did not reproduce {subject}"
         if self._rewind and self._rewind.fork_source:
-            raise InputError(
+            raise ForkError(
                 f"--fork {self._rewind.fork_source}: {reason}. That run had an unplanned fault, or "
                 "another CPU type or release, or [stop] now ends the job before --at-version"
             )

@@ -57,7 +57,9 @@ def describe_run(world: World) -> dict[str, Any]:
         "round_duration_s": to_seconds(world.timing.round_us),
         "buffer_names": list(learner.buffer_names),
         "model": learner.describe_model(),
-        "training_duration_s": to_seconds(world.timing.training_us),
+        "training_duration_s": to_seconds(
+            max(phase.timing.training_us for phase in (world, *world.phases))
+        ),
         "update_byte_count": learner.update_byte_count,
         "version_byte_count": len(learner.initial_version),
         "provenance": describe_provenance(world),

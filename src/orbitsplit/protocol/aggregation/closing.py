@@ -61,7 +61,7 @@ class RoundSchedule:
         """Return the time before which no aggregator closes the round, if `round.handoff`."""
         closes_us = self._earliest_closes_us
         if parent.number not in closes_us:
-            closes_us[parent.number] = schedule_close(self._environment, parent.closed_us)
+            closes_us[parent.number] = schedule_close(self._get_phase(parent), parent.closed_us)
         return closes_us[parent.number]
 
     def get_close_us(self, parent: VersionInfo) -> int:
@@ -69,7 +69,7 @@ class RoundSchedule:
 
     def is_close_imminent(self, parent: VersionInfo, now_us: int) -> bool:
         """Return whether a close that the contacts determined precedes a training begun now."""
-        timing, close_us = self._environment.timing, self.get_close_us(parent)
+        timing, close_us = self._get_phase(parent).timing, self.get_close_us(parent)
         return (
             close_us != parent.closed_us + timing.round_us
             and close_us < now_us + timing.expected_training_us + BURST_TICK_COUNT * timing.tick_us
@@ -77,7 +77,7 @@ class RoundSchedule:
 
     def record_first_merge(self, parent: VersionInfo, merge_us: int) -> None:
         if merge_us > self.get_earliest_close_us(parent):
-            close_us = schedule_late_close(self._environment, parent.closed_us, merge_us)
+            close_us = schedule_late_close(self._get_phase(parent), parent.closed_us, merge_us)
             self._late_closes_us = {parent.number: close_us}
 
     def extend_round(
@@ -94,8 +94,11 @@ class RoundSchedule:
             and merged_count < training_count
             and not self._late_closes_us.get(parent.number)
         ):
-            close_us = schedule_extended_close(self._environment, parent.closed_us, now_us)
+            close_us = schedule_extended_close(self._get_phase(parent), parent.closed_us, now_us)
             self._late_closes_us = {parent.number: close_us}
+
+    def _get_phase(self, parent: VersionInfo) -> Environment:
+        return self._environment.get_phase(parent.number)
 
 
 def schedule_close(environment: Environment, closed_us: int) -> int:

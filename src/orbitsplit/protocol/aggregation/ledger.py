@@ -80,7 +80,7 @@ class Ledger:
         if reason is None:
             if payload is None or compute_digest(payload) != header.payload_digest:
                 return False
-            weight = self._merger.get_weight(header.clip_count, staleness)
+            weight = self._merger.get_phase(latest).get_weight(header.clip_count, staleness)
             reason = "zero_weight" if weight <= 0 else self._merger.check_payload(payload)
             if reason is None:
                 self._merger.add_payload(self._sum, payload, weight)
@@ -161,7 +161,7 @@ class Ledger:
             "a round closes without a contribution, or with two under one id",
         )
         self._merged_sum_digest = self._save_sum()
-        file, state = self._merger.commit(
+        file, state = self._merger.get_phase(parent.number).commit(
             self._blobs[parent.digest],
             self._blobs[self._state_digest],
             self._sum,

@@ -18,6 +18,7 @@ class StartBack(NamedTuple):
     seed: int
     sensors: list[int]
     invited_us: int
+    base_version: int
 
 
 class StepBack(NamedTuple):

@@ -170,7 +170,7 @@ def deliver_message(
         effects.computes.append(StartFronts(seeds))
         return Activations(attachments, tag) if attachments else None
     tag = StepTag(tag.relay, tag.base_version, tag.invited_us, tag.step + 1)
-    is_last = tag.step == environment.scenario.training.steps_per_round
+    is_last = tag.step == environment.get_phase(tag.base_version).scenario.training.steps_per_round
     attachments = {
         sensor.index: sensor.attachment
         for sensor in sensors

@@ -6,6 +6,7 @@ tensor is the result of a compute effect (`effects.py`), and no state machine re
 
 from orbitsplit.learning.learner import Learner
 from orbitsplit.protocol.consensus.record import Value
+from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.messages import Message
 from orbitsplit.protocol.timing import LABEL_BYTES, STEP_HEADER_BYTES
 
@@ -62,7 +63,9 @@ def count_tensor_bytes(message: StepMessage, learner: Learner) -> int:
     return 0 if isinstance(message, StepRefusal) else learner.front_byte_count
 
 
-def measure_step_message(message: StepMessage, learner: Learner, batch_size: int) -> int:
+def measure_step_message(message: StepMessage, environment: Environment) -> int:
     """Return the bytes that `message` occupies on each sensor's link."""
+    phase = environment.get_phase(message.tag.base_version)
+    learner, batch_size = phase.learner, phase.scenario.training.batch_size
     label_bytes = batch_size * LABEL_BYTES if isinstance(message, Activations) else 0
     return STEP_HEADER_BYTES + label_bytes + count_tensor_bytes(message, learner)

@@ -50,7 +50,7 @@ class TrainingRound:
 class Trainer:
     def __init__(self, environment: Environment, relay: int) -> None:
         self._environment = environment
-        self._training = environment.scenario.training
+        self._base_version = 0  # of the last round that began
         self._relay = relay
         self._round: TrainingRound | None = None
         self._previous: tuple[int, dict[int, int]] = (-1, {})  # invited_us and step_counts
@@ -64,7 +64,8 @@ class Trainer:
 
     def start_round(self, now_us: int, job: TrainingJob) -> list[int]:
         """Return the sensors that are invited. Without one, the round has already ended."""
-        environment, info = self._environment, job.info
+        self._base_version = job.info.number
+        environment, info = self._get_phase(), job.info
         generator = create_generator(environment.scenario.seed, "training", self._relay, now_us)
         sensors = select_sensors(environment, self._relay, now_us, generator)
         self.effects.history.append(TrainingStarted(now_us, self._relay, info.number, len(sensors)))
@@ -81,7 +82,7 @@ class Trainer:
             sum(fastest_us), compute_step_timeout_us(environment.scenario, fastest_us[0])
         )
         self.effects.computes.append(
-            StartBack(job.file, generator.getrandbits(63), sensors, now_us)
+            StartBack(job.file, generator.getrandbits(63), sensors, now_us, info.number)
         )
         expires_us = now_us + sum(timeouts_us)
         invitation = Invitation(attachments, tag, info.digest, job.confirmed_us, expires_us)
@@ -134,11 +135,12 @@ class Trainer:
             return
         tag, received = current.tag, dict(sorted(current.received.items()))
         sensors = list(received)
-        if not sensors or tag.step == self._training.steps_per_round:
+        phase = self._get_phase()
+        if not sensors or tag.step == phase.scenario.training.steps_per_round:
             self._finish_round(now_us, current, sensors)
             return
         self.effects.computes.append(StepBack(sensors))
-        compute_us = to_microseconds(self._environment.learner.relay_step_s)
+        compute_us = to_microseconds(phase.learner.relay_step_s)
         self._send_message(current, compute_us, Gradient(received, tag))
         self.effects.history.append(
             GradientsSent(
@@ -160,7 +162,10 @@ class Trainer:
 
     def _finish_round(self, now_us: int, current: TrainingRound, fronts: list[int]) -> None:
         """Every completed step counts, because it changed the back layers."""
-        batch_size, step_counts = self._training.batch_size, current.step_counts
+        batch_size, step_counts = (
+            self._get_phase().scenario.training.batch_size,
+            current.step_counts,
+        )
         clip_counts = {sensor: step_counts[sensor] * batch_size for sensor in fronts or step_counts}
         self.effects.computes.append(FinishBack(clip_counts, bool(fronts)))
         self.clip_count = sum(step_counts.values()) * batch_size
@@ -198,9 +203,10 @@ class Trainer:
         self.effects.sends.append((compute_us, message))
 
     def _measure_message(self, message: ToSensor | FromSensor) -> int:
-        return len(message.attachments) * measure_step_message(
-            message, self._environment.learner, self._training.batch_size
-        )
+        return len(message.attachments) * measure_step_message(message, self._get_phase())
+
+    def _get_phase(self) -> Environment:
+        return self._environment.get_phase(self._base_version)
 
     def _list_timeouts(self, sensors: list[int]) -> list[int]:
         scenario = self._environment.scenario
@@ -208,7 +214,7 @@ class Trainer:
         return [compute_step_timeout_us(scenario, phase_us) for phase_us in phases_us]
 
     def _list_phases(self, sensors: list[int], is_slowest: bool) -> list[int]:
-        environment = self._environment
+        environment = self._get_phase()
         rates_kbit_s = environment.sensors.kbit_s[sensors].tolist()
         steps_us = environment.sensors.step_us[sensors].tolist()
         return compute_step_durations(
@@ -216,4 +222,4 @@ class Trainer:
             environment.learner,
             min(rates_kbit_s) if is_slowest else max(rates_kbit_s),
             max(steps_us) if is_slowest else min(steps_us),
-        ).list_phases(self._training.steps_per_round)
+        ).list_phases(environment.scenario.training.steps_per_round)

@@ -1,0 +1,158 @@
+"""Starts a job as a copy of another up to a version, with other settings from there on.
+
+A fork is an ordinary job whose scenario lists the earlier settings under `[[before_fork]]`. It
+replays the source's history, from one of its checkpoints if it can, and must reproduce its versions.
+"""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.inputs import describe_inputs, read_recorded_inputs, require_same_inputs
+from orbitsplit.experiment.output_directory import initialize_run_directory
+from orbitsplit.experiment.rewind import Rewind, write_rewind
+from orbitsplit.records import layout
+from orbitsplit.records.files import FORMAT_VERSION, format_version_stem, sync_tree
+from orbitsplit.records.run import Run, load_run
+from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.conversion import convert_scenario
+from orbitsplit.scenario.keys import SettingError
+from orbitsplit.scenario.schema import BeforeFork
+from orbitsplit.scenario.validation import validate_scenario
+from orbitsplit.units import to_microseconds
+
+FORKED_TABLES = ("training", "strategy", "faults")
+FREE_TABLES = ("stop", "record", "energy")  # no version depends on them
+
+
+def create_fork_scenario(scenario: Scenario, source_path: Path, version: int) -> Scenario:
+    """Return `scenario` with the source's settings up to `version`, or raise InputError."""
+    source = load_run(source_path)
+    _check_version(source, version, scenario)
+    original = _read_scenario(source)
+    tables = {name: getattr(original, name) for name in (*FORKED_TABLES, *FREE_TABLES)}
+    require_same_inputs(
+        read_recorded_inputs(source.path),
+        describe_inputs(replace(scenario, **tables, before_fork=original.before_fork)),
+        f"--fork {source.path}",
+        "A fork can change [training], [strategy], [[faults]], [stop], [record], [runtime] and "
+        "[energy], but no file that the run has read.",
+    )
+    scenario = _keep_fixed_point_bits(scenario, original)
+    forks = original.before_fork
+    if not _has_same_settings(scenario, original):
+        earlier = original.list_phases()[original.find_phase_index(version - 1)]
+        fork = BeforeFork(
+            version=version,
+            training=earlier.training,
+            strategy=earlier.strategy,
+            faults=earlier.faults,
+        )
+        forks = (*earlier.before_fork, fork)
+    scenario = replace(scenario, before_fork=forks)
+    try:
+        validate_scenario(scenario)
+    except SettingError as error:
+        raise InputError(f"--fork {source.path}: {error}") from None
+    return scenario
+
+
+def inherit_forks(scenario: Scenario, run_directory: Path) -> Scenario:
+    """Return the scenario with which a fork is resumed, if the command does not repeat `--fork`."""
+    with contextlib.suppress(InputError):
+        recorded = _read_scenario(Run(run_directory))
+        if recorded.before_fork and not scenario.before_fork:
+            scenario = replace(scenario, before_fork=recorded.before_fork)
+            return _keep_fixed_point_bits(scenario, recorded)
+    return scenario
+
+
+def initialize_fork(directory: Path, scenario: Scenario, source_path: Path, version: int) -> None:
+    """Make `directory` look like the source, had it been interrupted at `version`."""
+    source = Run(source_path)
+    initialize_run_directory(directory, scenario, describe_inputs(scenario))
+    names = []
+    for number in range(version + 1):
+        stem = format_version_stem(number)
+        names += [f"{layout.VERSION_DIRECTORY}/{stem}{end}" for end in (".safetensors", ".json")]
+        if number and scenario.training.scheme != "central":
+            names.append(f"{layout.AUDIT_DIRECTORY}/{stem}.safetensors")
+    try:
+        _copy_files(source, directory, [*names, layout.READER_LOG])
+        _copy_checkpoint(source, directory, scenario, version)
+    except OSError as error:
+        raise InputError(f"--fork {source.path}: {error}") from error
+    sync_tree(directory)
+    time_us = to_microseconds(source.read_commit_times_s()[version])
+    write_rewind(directory, Rewind(time_us + 1, version + 1, str(source.path)))
+
+
+def _check_version(source: Run, version: int, scenario: Scenario) -> None:
+    if source.info["format_version"] != FORMAT_VERSION:
+        raise InputError(
+            f"--fork {source.path}: this release cannot replay a run of format "
+            f"{source.info['format_version']}; run its scenario.toml again, and fork that"
+        )
+    final_version = source.final_version or 0
+    if type(version) is not int or not 0 <= version <= final_version or not source.manifests:
+        raise InputError(
+            f"--at-version {version!r}: expected a version of {source.path}, from 0 to {final_version}"
+        )
+    if version > scenario.stop.max_versions:
+        raise InputError(
+            f"--at-version {version} exceeds stop.max_versions = {scenario.stop.max_versions}"
+        )
+
+
+def _read_scenario(run: Run) -> Scenario:
+    try:
+        return convert_scenario(run.settings)
+    except SettingError as error:
+        raise InputError(f"{run.path / layout.SCENARIO_FILE}: {error}") from None
+
+
+def _has_same_settings(scenario: Scenario, other: Scenario) -> bool:
+    return all(getattr(scenario, name) == getattr(other, name) for name in FORKED_TABLES)
+
+
+def _keep_fixed_point_bits(scenario: Scenario, original: Scenario) -> Scenario:
+    """Their default follows the learning rate, but one sum needs one scale."""
+    training, bit_count = scenario.training, original.training.get_fixed_point_bits()
+    is_pinned = original.training.fixed_point_bits is not None
+    if training.fixed_point_bits is None and (
+        is_pinned or training.get_fixed_point_bits() != bit_count
+    ):
+        return replace(scenario, training=replace(training, fixed_point_bits=bit_count))
+    return scenario
+
+
+def _copy_files(source: Run, directory: Path, names: list[str]) -> None:
+    for name in names:
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copyfile(source.find_record_path(name), directory / name)
+
+
+def _copy_checkpoint(source: Run, directory: Path, scenario: Scenario, version: int) -> None:
+    """Copy the last checkpoint on which the new settings can have had no effect, if any."""
+    from orbitsplit.experiment.job.checkpoints import CheckpointStore
+
+    original = _read_scenario(source)
+    # Cells run ahead until the next fault, and payloads are saved from the start.
+    has_same_faults = all(
+        phase.faults == original.faults for phase in (*original.list_phases(), scenario)
+    )
+    if not has_same_faults or scenario.record.payloads or original.record.payloads:
+        return
+    store = CheckpointStore(source.path)
+    store.load_checkpoints()
+    # Once the version before `version` is published, the round after `version` may have opened.
+    usable = [
+        entry
+        for entry in store.checkpoints
+        if entry.version_count < version and not entry.is_stopped
+    ]
+    for checkpoint in usable[-1:]:
+        _copy_files(source, directory, checkpoint.list_paths())

@@ -1,0 +1,149 @@
+import json
+
+import numpy as np
+import pytest
+import safetensors.numpy
+from tests.experiment.interruptions import (
+    SCENARIO_PATH,
+    assert_same_record,
+    read_versions,
+    run_until_killed,
+)
+
+from orbitsplit import InputError, load_run, run_job
+from orbitsplit.records.events import StepSent
+
+FORK_VERSION = 3
+
+
+def run_scenario(directory, overrides=(), scenario=SCENARIO_PATH, process_limit=1, **options):
+    run = run_job(
+        scenario,
+        directory,
+        overrides=overrides,
+        process_limit=process_limit,
+        report=False,
+        **options,
+    )
+    assert run.verdict.passed, run.verdict.format_text()
+    assert run.summary["status"] == "finished", run.summary["reason"]
+    return run
+
+
+@pytest.fixture(scope="module")
+def source(tmp_path_factory):
+    """Return a finished run whose checkpoint precedes version 2."""
+    directory = tmp_path_factory.mktemp("source") / "run"
+    run_until_killed(directory, 700, [600])
+    return run_scenario(directory, {"runtime.checkpoint_interval_s": 1e9}, resume=True)
+
+
+def fork_run(source, directory, overrides=(), version=FORK_VERSION, **options):
+    return run_scenario(directory, overrides, fork=source, at_version=version, **options)
+
+
+def count_equal_versions(run, other):
+    pairs = zip(run.manifests, other.manifests, strict=False)
+    return [first == second for first, second in pairs].index(False)
+
+
+@pytest.mark.parametrize("version", [0, FORK_VERSION, 6])
+def test_fork_without_a_change_equals_its_source(source, tmp_path, version):
+    run = fork_run(source, tmp_path / "fork", version=version)
+    assert (run.path / "checkpoints").exists() == (version > 0)
+    assert_same_record(run.path, source.path)
+
+
+@pytest.mark.parametrize(
+    "overrides",
+    [
+        {"training.learning_rate": 0.001},
+        {"training.batch_size": 6, "training.steps_per_round": 5, "training.sensors_per_round": 4},
+        {"training.scheme": "splitfed_v1", "training.activation_bits": 8},
+        {"strategy.optimizer": "fedadam", "strategy.weighting": "equal"},
+    ],
+)
+def test_fork_differs_after_its_version_and_its_scenario_repeats_it(source, tmp_path, overrides):
+    run = fork_run(source, tmp_path / "fork", overrides, process_limit=9)
+    assert count_equal_versions(run, source) == FORK_VERSION + 1
+    run_scenario(tmp_path / "repeat", scenario=run.path / "scenario.toml")
+    assert_same_record(tmp_path / "repeat", run.path)
+
+
+def test_training_settings_follow_the_base_version(source, tmp_path):
+    run = fork_run(source, tmp_path / "fork", {"training.steps_per_round": 5})
+    last_steps = {}
+    for row in run.read_history():
+        if isinstance(row, StepSent):
+            last_steps[row.base_version] = max(row.step, last_steps.get(row.base_version, 0))
+    assert [last_steps[version] for version in range(5)] == [1, 1, 1, 4, 4]
+
+
+def test_fork_keeps_the_optimizers_state(tmp_path):
+    overrides = {"strategy.optimizer": "fedavgm", "record.payloads": True}
+    source = run_scenario(tmp_path / "source", overrides)
+    run = fork_run(source, tmp_path / "fork", overrides | {"strategy.learning_rate": 0.25})
+    name, parent = f"payloads/state-{FORK_VERSION + 1:06d}.safetensors", FORK_VERSION
+    assert (run.path / name).read_bytes() == (source.path / name).read_bytes()
+    state = safetensors.numpy.load_file(run.path / name)
+    for key, value in run.load_version(parent + 1).items():
+        step = value - run.load_version(parent)[key]
+        np.testing.assert_allclose(step, 0.25 * state[f"velocity.{key}"], atol=1e-6)
+
+
+def test_fork_replaces_the_faults_from_its_version_on(source, tmp_path):
+    fork_s = source.metrics[FORK_VERSION]["time_s"]
+    faults = [
+        {"kind": "pause", "at_s": 100, "targets": ["relay-0"], "duration_s": 10},
+        {"kind": "crash", "at_s": fork_s + 1, "targets": ["region:north"], "duration_s": 10},
+    ]
+    run = fork_run(source, tmp_path / "fork", {"faults": faults})
+    *earlier, added = run.summary["faults"]
+    expected_times_s = [fault["time_s"] for fault in source.summary["faults"]]
+    assert [fault["time_s"] for fault in earlier] == expected_times_s[: len(earlier)]
+    assert earlier[-1]["time_s"] <= fork_s < expected_times_s[len(earlier)]
+    assert (added["index"], added["time_s"]) == (1, pytest.approx(fork_s + 1, abs=1))
+    assert run.summary["unfired_faults"] == [0]
+    run_scenario(tmp_path / "repeat", scenario=run.path / "scenario.toml", process_limit=9)
+    assert_same_record(tmp_path / "repeat", run.path)
+
+
+def test_fork_is_extended_and_forked_again(source, tmp_path):
+    overrides = {"training.learning_rate": 0.001}
+    expected = fork_run(source, tmp_path / "expected", overrides)
+    fork_run(source, tmp_path / "fork", overrides | {"stop.max_versions": 4})
+    run = run_scenario(tmp_path / "fork", overrides, resume=True)
+    assert_same_record(run.path, expected.path)
+    second = fork_run(run, tmp_path / "second", {"training.learning_rate": 0.02}, version=5)
+    assert [fork["version"] for fork in second.settings["before_fork"]] == [FORK_VERSION, 5]
+    assert count_equal_versions(second, run) == 6
+
+
+@pytest.mark.parametrize(
+    ("overrides", "version", "message"),
+    [
+        ({"seed": 2}, 1, "seed was 1 and is now 2. A fork can change"),
+        ({"training.update_bits": 8}, 1, "training.update_bits = 8: must stay 32"),
+        ({}, 7, "--at-version 7: expected a version of .* from 0 to 6"),
+        ({}, None, "must be given together"),
+        ({"stop.max_versions": 2}, 3, "exceeds stop.max_versions = 2"),
+        ({"stop.max_time_s": 700}, 5, "the replay did not reproduce version"),
+    ],
+)
+def test_impossible_fork_is_refused_and_leaves_nothing(
+    source, tmp_path, overrides, version, message
+):
+    versions = read_versions(source.path)
+    with pytest.raises(InputError, match=message):
+        fork_run(source, tmp_path / "fork", overrides, version)
+    assert not (tmp_path / "fork").exists()
+    assert read_versions(source.path) == versions
+
+
+def test_run_with_an_unplanned_fault_is_forked_only_before_it(tmp_path):
+    run_until_killed(tmp_path / "source", 2000, crash_s=600)
+    source = load_run(tmp_path / "source")
+    with pytest.raises(InputError, match="had an unplanned fault"):
+        fork_run(source, tmp_path / "fork")
+    run = fork_run(source, tmp_path / "fork", version=1)
+    assert json.loads((run.path / "summary.json").read_text())["unplanned_faults"] == []
