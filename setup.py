@@ -15,6 +15,7 @@ setup(
             # No -march flag: the extension selects its instruction set at run time.
             extra_compile_args=["-O3"],
             define_macros=[("Py_LIMITED_API", "0x030B0000")],
+            libraries=["m"],
             py_limited_api=True,
             # Without a compiler the installation succeeds, and training uses PyTorch's operators.
             optional=True,

@@ -1,6 +1,7 @@
 """Training on `Learner` alone, without protocol, links or processes, for the learning benchmarks."""
 
 import itertools
+import mmap
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -11,6 +12,7 @@ from orbitsplit.data.partition import build_partition
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.learner import Evaluation, build_learner
+from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout
 from orbitsplit.protocol.consensus.record import ManifestEntry
 from orbitsplit.scenario import Scenario
 
@@ -36,6 +38,12 @@ class IdealFleet:
         self.versions = [self.learner.initial_version]
         self._home_relays = sensors.home_relay
         self._state = self.learner.merger.initial_state
+        self._fronts = SensorRounds(self.learner)
+        byte_count = SlotLayout(self.learner).byte_count
+        self._slots = [
+            memoryview(mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE))
+            for _ in range(scenario.training.sensors_per_round)
+        ]
 
     def train_relay(self, relay: int, base_version: int) -> bytes:
         """Return the payload of one round of split training."""
@@ -44,18 +52,13 @@ class IdealFleet:
         attached = np.flatnonzero(self._home_relays == relay)
         sensors = generator.permutation(attached)[: training.sensors_per_round].tolist()
         back_seed, *seeds = generator.integers(2**63, size=1 + len(sensors)).tolist()
-        back = learner.start_back(self.versions[base_version], back_seed)
-        fronts = {
-            sensor: learner.start_front(back.front, sensor, seed)
-            for sensor, seed in zip(sensors, seeds, strict=True)
-        }
-        for _ in range(training.steps_per_round):
-            gradients = back.step([(sensor, *front.forward()) for sensor, front in fronts.items()])
-            for front, gradient in zip(fronts.values(), gradients, strict=True):
-                front.backward(gradient)
-        update = back.finish_round(
-            [(sensor, front.get_weights(), 1) for sensor, front in fronts.items()]
-        )
+        slots = {sensor: self._slots[index] for index, sensor in enumerate(sensors)}
+        back = RelayRound(learner, self.versions[base_version], back_seed, slots)
+        self._fronts.start_fronts(dict(zip(sensors, seeds, strict=True)), slots)
+        for step in range(training.steps_per_round):
+            back.step_back(sensors)
+            self._fronts.step_fronts(sensors, slots, step == training.steps_per_round - 1)
+        update = back.finish_round(dict.fromkeys(sensors, 1), has_fronts=True)
         return b"" if update.defect else update.payload
 
     def commit_version(self, contributions: Sequence[tuple[bytes, int]]) -> bytes:

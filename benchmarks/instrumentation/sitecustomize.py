@@ -26,13 +26,14 @@ def add_timer(owner: type, name: str, counters: "memoryview[float]") -> None:
 
 
 def install_timers() -> None:
-    from orbitsplit.learning.learner import BackSession, FrontSession, Learner
+    from orbitsplit.learning.learner import Learner
+    from orbitsplit.learning.rounds import RelayRound, SensorRounds
 
     with open(os.environ["TRAINING_COUNTERS_PATH"], "r+b") as stream:
         counters = memoryview(mmap.mmap(stream.fileno(), 0)).cast("d")
-    add_timer(FrontSession, "forward", counters)
-    add_timer(FrontSession, "backward", counters)
-    add_timer(BackSession, "step", counters)
+    add_timer(SensorRounds, "start_fronts", counters)
+    add_timer(SensorRounds, "step_fronts", counters)
+    add_timer(RelayRound, "step_back", counters)
     add_timer(Learner, "evaluate", counters)
 
 

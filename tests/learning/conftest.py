@@ -11,6 +11,7 @@ from orbitsplit.data.partition import build_partition
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.learner import build_learner
+from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout
 from orbitsplit.scenario import apply_overrides, load_scenario
 
 
@@ -83,16 +84,15 @@ def train_version():
 
     def train_version(learner, sensors=(0, 1, 2), parent=None, clip_counts=None):
         parent, merger = parent or learner.initial_version, learner.merger
-        back = learner.start_back(parent, 0)
-        fronts = {sensor: learner.start_front(back.front, sensor, sensor) for sensor in sensors}
-        for _ in range(learner.scenario.training.steps_per_round):
-            batches = [(sensor, *front.forward()) for sensor, front in fronts.items()]
-            for batch, gradient in zip(batches, back.step(batches), strict=True):
-                assert len(batch[1]) == len(gradient) == learner.activation_byte_count
-                fronts[batch[0]].backward(gradient)
+        byte_count, sensors = SlotLayout(learner).byte_count, list(sensors)
+        slots = {sensor: memoryview(bytearray(byte_count)) for sensor in sensors}
+        back, fronts = RelayRound(learner, parent, 0, slots), SensorRounds(learner)
+        fronts.start_fronts({sensor: sensor for sensor in sensors}, slots)
+        for remaining_count in reversed(range(learner.scenario.training.steps_per_round)):
+            back.step_back(sensors)
+            fronts.step_fronts(sensors, slots, is_last=remaining_count == 0)
         counts = clip_counts or [1] * len(sensors)
-        weights = [front.get_weights() for front in fronts.values()]
-        update = back.finish_round(list(zip(sensors, weights, counts, strict=True)))
+        update = back.finish_round(dict(zip(sensors, counts, strict=True)), has_fronts=True)
         assert len(update.payload) == learner.update_byte_count
         merged_sum = merger.create_sum()
         merger.add_payload(merged_sum, update.payload, 1)

@@ -1,13 +1,14 @@
 """Split training against unsplit training with `torch.optim`."""
 
 import copy
+import functools
 
 import numpy as np
 import pytest
 import torch
 from torch.nn import functional
 
-from orbitsplit.learning import kernels
+from orbitsplit.learning import fused, kernels
 from orbitsplit.learning.architecture import list_children
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.sessions import BatchSampler
@@ -271,6 +272,34 @@ def test_reused_buffers_give_the_results_of_copies(create_learner, cut, activati
         return back.finish_round([(0, front.get_weights(), 1) for front in fronts]).payload
 
     assert train_round(lambda buffer: buffer) == train_round(bytes) == train_round(bytearray)
+
+
+@pytest.mark.skipif(not kernels.is_available(), reason="the native kernels were not compiled")
+@pytest.mark.parametrize("instruction_set", kernels.list_instruction_sets())
+@pytest.mark.parametrize("scheme", ["merged", "splitfed_v1", "splitfed_v2"])
+@pytest.mark.parametrize("cut", range(1, 6))
+def test_fused_steps_equal_staged_steps(
+    create_learner, train_version, monkeypatch, request, cut, scheme, instruction_set
+):
+    request.addfinalizer(
+        functools.partial(kernels.set_instruction_set, kernels.get_instruction_set())
+    )
+    kernels.set_instruction_set(instruction_set)
+    overrides = {
+        "model.cut": cut,
+        "training.scheme": scheme,
+        "training.steps_per_round": 5,  # more than one epoch
+        "training.batch_size": 5,
+        "strategy.logit_adjustment": 0.7,
+    }
+    learner = create_learner(overrides)
+    assert (learner.setup.fused_back is None) == (cut == 4)  # whose back starts with a ReLU
+    assert fused.fuse_chain(learner.setup.model.front, learner.scenario.training)
+    version, _ = train_version(learner)
+    monkeypatch.setattr(fused, "is_plain_sgd", lambda settings: False)
+    expected = parse_tensors(train_version(create_learner(overrides))[0])
+    expected = {name: torch.tensor(value) for name, value in expected.items()}
+    assert_same_weights(version, expected, 1e-6)
 
 
 def test_8_bit_links_are_a_quarter_of_the_size_and_close(create_learner, train_version):

@@ -45,7 +45,7 @@ def iterate_central_versions(learner: Learner, relay_count: int, seed: int) -> I
                 )
                 front.backward(back.backward(gradient, True), False)
         for chain, half in zip(chains, (front, back), strict=True):
-            if not np.isfinite(half.weights[: len(chain.gradient)]).all():
+            if not np.isfinite(half.weights[: chain.parameter_count]).all():
                 raise JobError(
                     "training diverged: the weights are non-finite with "
                     f"training.learning_rate = {settings.learning_rate}"

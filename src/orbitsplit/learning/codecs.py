@@ -4,6 +4,7 @@ from typing import Protocol
 
 import numpy as np
 
+from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, Layout, view_bytes
 
 MAX_FIXED_POINT_VALUE = 2**31 - 1
@@ -59,6 +60,24 @@ class Uint8ActivationCodec:
             values *= step
             values += minimum
         return values
+
+
+def quantize_values(values: FloatArray, scales: FloatArray) -> Array | None:
+    """Return `rint(values * scales)` as int32, or None if one is NaN or outside the range."""
+    if kernels.is_available():
+        data = kernels.quantize_values(values, scales)
+        return None if data is None else np.frombuffer(data, np.int32)
+    with np.errstate(all="ignore"):
+        scaled: Array = np.rint(values * scales)
+    return scaled.astype(np.int32) if float(np.abs(scaled).max()) <= MAX_FIXED_POINT_VALUE else None
+
+
+def add_weighted_values(sums: Array, values: Array, weight: int) -> None:
+    """Add `weight` times the integer `values` to the int64 `sums`."""
+    if values.dtype == np.int32 and kernels.is_available():
+        kernels.add_weighted_values(view_bytes(sums), view_bytes(values), weight)
+    else:
+        sums += np.multiply(values, weight, dtype=np.int64)
 
 
 class PayloadCodec(Protocol):

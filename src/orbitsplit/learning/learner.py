@@ -90,6 +90,7 @@ class Learner:
             Uint8ActivationCodec() if training.activation_bits == 8 else Float32ActivationCodec(),
             dataset.channels_last_train_images if is_channels_last else dataset.train_images,
             dataset.train_labels.astype(np.min_scalar_type(dataset.class_count)),
+            self.initial_version,
         )
 
     def describe_model(self) -> dict[str, Any]:
@@ -110,7 +111,7 @@ class Learner:
             "child_count": model.child_count,
             "cut": self._scenario.model.cut,
             "value_count": self.value_count,
-            "parameter_count": len(model.front.gradient) + len(model.back.gradient),
+            "parameter_count": model.front.parameter_count + model.back.parameter_count,
             "front_value_count": model.front.layout.value_count,
             "front_byte_count": self.front_byte_count,
             "activation_byte_count": self.activation_byte_count,

@@ -22,6 +22,8 @@ from orbitsplit.learning.codecs import (
     Int8PayloadCodec,
     Int32PayloadCodec,
     PayloadCodec,
+    add_weighted_values,
+    quantize_values,
 )
 from orbitsplit.learning.layout import (
     Array,
@@ -130,13 +132,11 @@ class Merger:
 
     def encode_change(self, change: FloatArray) -> Update:
         """Quantise `change`, a vector in the order of `layout`."""
-        with np.errstate(all="ignore"):
-            scaled = np.rint(change * self._scales)
-        defect = None
-        if not float(np.abs(scaled).max()) <= MAX_FIXED_POINT_VALUE:
+        values, defect = quantize_values(change, self._scales), None
+        if values is None:
             defect = "out_of_range" if np.isfinite(change).all() else "non_finite"
-            scaled[:] = 0
-        payload = self._codec.encode_values(scaled.astype(np.int32))
+            values = np.zeros(len(change), np.int32)
+        payload = self._codec.encode_values(values)
         return Update(payload, defect, compute_checksums(self._codec.decode_values(payload)))
 
     def get_weight(self, clip_count: int, staleness: int) -> int:
@@ -172,7 +172,7 @@ class Merger:
         """Add `weight` times a payload that `check_payload` accepted to `merged_sum`."""
         if not 1 <= weight <= self.max_weight:
             raise ValueError(f"weight = {weight} is outside [1, {self.max_weight}]")
-        merged_sum += np.multiply(self._codec.decode_values(payload), weight, dtype=np.int64)
+        add_weighted_values(merged_sum, self._codec.decode_values(payload), weight)
 
     def format_payload(self, payload: Buffer) -> bytes:
         """Return a safetensors file of each tensor's change. Float64 holds it exactly."""

@@ -13,18 +13,20 @@ ADAM_SECOND_DECAY = 0.999
 ADAM_EPSILON = 1e-8
 
 
+def is_plain_sgd(settings: Training) -> bool:
+    """Return whether a step only subtracts the gradient times the learning rate."""
+    return settings.optimizer == "sgd" and not (
+        settings.momentum or settings.weight_decay or settings.proximal_coefficient
+    )
+
+
 class Optimizer:
-    """Updates `parameters` in place. The proximal term refers to their values at construction."""
+    """The proximal term refers to the values of `parameters` at construction."""
 
     def __init__(self, settings: Training, parameters: FloatArray) -> None:
         self._settings = settings
-        self._parameters = parameters
         self._step_count = 0
-        self._uses_kernel = (
-            settings.optimizer == "sgd"
-            and not (settings.momentum or settings.weight_decay or settings.proximal_coefficient)
-            and kernels.is_available()
-        )
+        self._uses_kernel = is_plain_sgd(settings) and kernels.is_available()
         if settings.proximal_coefficient:
             self._base_parameters = parameters.copy()
         if settings.momentum or settings.optimizer == "adam":
@@ -32,21 +34,25 @@ class Optimizer:
         if settings.optimizer == "adam":
             self._second_moment = np.zeros_like(parameters)
 
-    def apply_gradient(self, gradient: FloatArray, divisor: int = 1) -> None:
-        """Take one step on `gradient` over `divisor`. `gradient` may be overwritten."""
+    def apply_gradient(
+        self, parameters: FloatArray, gradient: FloatArray, divisor: int = 1
+    ) -> None:
+        """Update `parameters` by `gradient` over `divisor`. `gradient` may be overwritten."""
         if self._uses_kernel:
-            kernels.apply_sgd(self._parameters, gradient, 1 / divisor, self._settings.learning_rate)
+            kernels.apply_sgd(parameters, gradient, 1 / divisor, self._settings.learning_rate)
         else:
-            self._apply_general_step(gradient, divisor)
+            self._apply_general_step(parameters, gradient, divisor)
 
     @np.errstate(all="ignore")
-    def _apply_general_step(self, gradient: FloatArray, divisor: int) -> None:
+    def _apply_general_step(
+        self, parameters: FloatArray, gradient: FloatArray, divisor: int
+    ) -> None:
         settings = self._settings
         gradient *= 1 / divisor
         if settings.weight_decay:
-            gradient += settings.weight_decay * self._parameters
+            gradient += settings.weight_decay * parameters
         if settings.proximal_coefficient:
-            gradient += settings.proximal_coefficient * (self._parameters - self._base_parameters)
+            gradient += settings.proximal_coefficient * (parameters - self._base_parameters)
         if settings.optimizer == "adam":
             gradient = self._compute_adam_direction(gradient)
         elif settings.momentum:
@@ -54,7 +60,7 @@ class Optimizer:
             self._first_moment += gradient
             gradient[:] = self._first_moment
         gradient *= settings.learning_rate
-        self._parameters -= gradient
+        parameters -= gradient
 
     def _compute_adam_direction(self, gradient: FloatArray) -> FloatArray:
         self._step_count += 1

@@ -4,11 +4,15 @@ Each sensor of a round has one slot: a header for its labels, then its tensor. T
 of that sensor's messages in turn, and each side overwrites it with its reply.
 """
 
+import functools
 from collections.abc import Iterable, Mapping
+from typing import Any
 
-from orbitsplit.learning.layout import Buffer
+from orbitsplit.learning.codecs import Float32ActivationCodec
+from orbitsplit.learning.fused import FusedFronts, fuse_chain
+from orbitsplit.learning.layout import Array, Buffer
 from orbitsplit.learning.learner import Learner, Update
-from orbitsplit.learning.sessions import FrontSession
+from orbitsplit.learning.sessions import FrontSession, TrainingSetup
 from orbitsplit.units import round_up
 
 SLOT_ALIGNMENT = 64
@@ -26,37 +30,63 @@ class SlotLayout:
         self.byte_count = round_up(max(self.activations.stop, self.front.stop), SLOT_ALIGNMENT)
 
 
+class StagedFronts:
+    """The operations of `FusedFronts`, for any model, optimiser and codec."""
+
+    def __init__(self, setup: TrainingSetup, layout: SlotLayout) -> None:
+        self._setup, self._layout = setup, layout
+
+    def start_fronts(self, starts: list[tuple[Array, int, memoryview]]) -> list[Any]:
+        sessions = []
+        for clip_indices, seed, slot in starts:
+            sessions.append(FrontSession(self._setup, slot[self._layout.front], clip_indices, seed))
+            self._write_activations(sessions[-1], slot)
+        return sessions
+
+    def step_fronts(self, pairs: list[tuple[Any, memoryview]], is_last: bool) -> None:
+        for session, slot in pairs:
+            session.backward(slot[self._layout.activations])
+            if is_last:
+                slot[self._layout.front] = session.get_weights()
+            else:
+                self._write_activations(session, slot)
+
+    def _write_activations(self, session: FrontSession, slot: memoryview) -> None:
+        slot[self._layout.activations], slot[self._layout.labels] = session.forward()
+
+
 class SensorRounds:
     """The front layers of every sensor of one process that is in a round."""
 
     def __init__(self, learner: Learner) -> None:
         self._learner = learner
-        self._layout = SlotLayout(learner)
-        self._sessions: dict[int, FrontSession] = {}
+        self._fronts: dict[int, Any] = {}
+
+    @functools.cached_property
+    def _trainer(self) -> FusedFronts | StagedFronts:
+        setup, layout = self._learner.setup, SlotLayout(self._learner)
+        chain = fuse_chain(setup.model.front, setup.settings)
+        if chain is None or not isinstance(setup.codec, Float32ActivationCodec):
+            return StagedFronts(setup, layout)
+        return FusedFronts(
+            chain, setup.images, setup.labels, setup.settings.batch_size, layout.header_byte_count
+        )
 
     def start_fronts(self, seeds: Mapping[int, int], slots: Slots) -> None:
         """Replace the front layers in the slot of each sensor of `seeds` by its first activations."""
-        for sensor, seed in seeds.items():
-            slot = slots[sensor]
-            session = self._learner.start_front(slot[self._layout.front], sensor, seed)
-            self._sessions[sensor] = session
-            self._write_activations(session, slot)
+        get_clip_indices = self._learner.partition.get_clip_indices
+        starts = [(get_clip_indices(sensor), seed, slots[sensor]) for sensor, seed in seeds.items()]
+        self._fronts.update(zip(seeds, self._trainer.start_fronts(starts), strict=True))
 
     def step_fronts(self, sensors: Iterable[int], slots: Slots, is_last: bool) -> None:
         """Replace each gradient by the next activations or, if `is_last`, by the front layers."""
-        for sensor in sensors:
-            session, slot = self._sessions[sensor], slots[sensor]
-            session.backward(slot[self._layout.activations])
-            if is_last:
-                slot[self._layout.front] = self._sessions.pop(sensor).get_weights()
-            else:
-                self._write_activations(session, slot)
+        get_front = self._fronts.pop if is_last else self._fronts.__getitem__
+        self._trainer.step_fronts(
+            [(get_front(sensor), slots[sensor]) for sensor in sensors], is_last
+        )
 
     def drop_front(self, sensor: int) -> None:
-        self._sessions.pop(sensor, None)
-
-    def _write_activations(self, session: FrontSession, slot: memoryview) -> None:
-        slot[self._layout.activations], slot[self._layout.labels] = session.forward()
+        self._fronts.pop(sensor, None)
 
 
 class RelayRound:

@@ -6,23 +6,37 @@ A session may overwrite a writable buffer of activations or gradients that it is
 its reply in it. One buffer then carries all steps of a sensor, and nothing is copied at the cut.
 """
 
+import array
+import functools
 import random
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
+from orbitsplit.learning import fused
 from orbitsplit.learning.codecs import ActivationCodec, Float32ActivationCodec
-from orbitsplit.learning.layout import Array, Buffer, FloatArray, parse_tensors, view_bytes
-from orbitsplit.learning.losses import compute_logit_gradient, compute_logit_offsets
-from orbitsplit.learning.memory import limit_memory_growth, read_anonymous_memory
+from orbitsplit.learning.layout import Array, Buffer, FileViewer, FloatArray, view_bytes
+from orbitsplit.learning.losses import (
+    compute_added_count,
+    compute_logit_gradient,
+    compute_logit_offsets,
+)
+from orbitsplit.learning.memory import (
+    MAX_RETAINED_BYTE_COUNT,
+    limit_memory_growth,
+    read_anonymous_memory,
+)
 from orbitsplit.learning.merge import Merger, Update
 from orbitsplit.learning.optimizers import Optimizer
 from orbitsplit.learning.stages import Batch, Chain, SplitModel
 from orbitsplit.scenario.sections.learning import Training
 
 _SEED_INCREMENT = 0x9E3779B97F4A7C15
+_WORD_MASK = 2**64 - 1
+_VECTOR_COUNT = 8  # an upper bound on the copies of the model that a relay's round holds at once
+Terms = Sequence[tuple[FloatArray, int]]  # weights, and their clip count
 
 
 @dataclass(frozen=True)
@@ -38,6 +52,28 @@ class TrainingSetup:
     codec: ActivationCodec
     images: FloatArray
     labels: Array
+    initial_version: bytes
+
+    @functools.cached_property
+    def version_viewer(self) -> FileViewer:
+        return FileViewer(self.initial_version)
+
+    @functools.cached_property
+    def fused_back(self) -> fused.FusedChain | None:
+        return fused.fuse_chain(self.model.back, self.settings)
+
+    @functools.cached_property
+    def has_small_rounds(self) -> bool:
+        """Whether a relay's round is known to allocate less than `MAX_RETAINED_BYTE_COUNT`."""
+        settings = self.settings
+        if not self.fused_back or settings.scheme == "splitfed_v1":
+            return False
+        clip_count = settings.sensors_per_round * settings.batch_size
+        byte_count = fused.estimate_step_bytes(self.model.back, clip_count)
+        return (
+            byte_count + _VECTOR_COUNT * 4 * self.merger.layout.value_count
+            < MAX_RETAINED_BYTE_COUNT
+        )
 
 
 class ModelHalf:
@@ -46,43 +82,53 @@ class ModelHalf:
     def __init__(self, chain: Chain, weights: FloatArray, settings: Training, seed: int) -> None:
         self.weights = weights
         self._chain = chain
-        self._tensors = chain.layout.view_tensors(weights)
-        self._optimizer = Optimizer(settings, weights[: len(chain.gradient)])
+        self._optimizer = Optimizer(settings, weights[: chain.parameter_count])
         self._seed = seed
         self._contexts: list[Any] = []
 
     def forward(self, inputs: Batch, spare: FloatArray | None = None) -> FloatArray:
         """Return the output, possibly in `spare`. `inputs` must stay unchanged until `backward`."""
         self._seed = (self._seed + _SEED_INCREMENT) % 2**63
-        output, self._contexts = self._chain.forward(inputs, self._tensors, self._seed, spare)
+        tensors = self._chain.layout.view_tensors(self.weights)
+        output, self._contexts = self._chain.forward(inputs, tensors, self._seed, spare)
         return output
 
     def backward(self, gradient: Batch, needs_input_gradient: bool, divisor: int = 1) -> Any:
         """Step on the parameters' gradient over `divisor`, and return the input's gradient."""
-        input_gradient = self._chain.backward(
+        parameter_gradient, input_gradient = self._chain.backward(
             self._contexts, gradient, needs_input_gradient, divisor
         )
-        self._optimizer.apply_gradient(self._chain.gradient, divisor)
+        parameters = self.weights[: self._chain.parameter_count]
+        self._optimizer.apply_gradient(parameters, parameter_gradient, divisor)
         return input_gradient
 
 
 class BatchSampler:
-    """Draws batches without replacement, and reshuffles when all clips have been drawn."""
+    """Draws batches without replacement, and reshuffles when all clips have been drawn.
+
+    Each draw is one step of a Fisher-Yates shuffle with SplitMix64, as in kernels/native/front.h.
+    """
 
     def __init__(self, clip_indices: Array, seed: int) -> None:
         if len(clip_indices) == 0:
             raise ValueError("clip_indices is empty")
-        self._clip_indices = clip_indices
-        self._generator = np.random.default_rng(seed)
-        self._remaining = clip_indices[:0]
+        self._clip_indices = array.array("q", clip_indices.astype(np.int64).tobytes())
+        self._random_state = seed
+        self._position = 0
 
     def draw_batch(self, batch_size: int) -> Array:
         """Return the next `batch_size` clip indices."""
-        while len(self._remaining) < batch_size:
-            epoch = self._generator.permutation(self._clip_indices)
-            self._remaining = np.concatenate((self._remaining, epoch))
-        batch, self._remaining = self._remaining[:batch_size], self._remaining[batch_size:]
-        return batch
+        return np.array([self._draw_clip() for _ in range(batch_size)], np.int64)
+
+    def _draw_clip(self) -> int:
+        clips, position = self._clip_indices, self._position
+        value = self._random_state = (self._random_state + _SEED_INCREMENT) & _WORD_MASK
+        value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9 & _WORD_MASK
+        value = (value ^ value >> 27) * 0x94D049BB133111EB & _WORD_MASK
+        other = position + (value ^ value >> 31) % (len(clips) - position)
+        clips[position], clips[other] = clips[other], clips[position]
+        self._position = (position + 1) % len(clips)
+        return clips[position]
 
 
 class FrontSession:
@@ -101,7 +147,10 @@ class FrontSession:
         indices = self._sampler.draw_batch(setup.settings.batch_size)
         activations = self._half.forward(setup.images.take(indices, axis=0), self._spare)
         self._spare = None
-        return setup.codec.encode_values(activations), setup.labels.take(indices).tobytes()
+        encoded = setup.codec.encode_values(activations)
+        if setup.model.front.is_output_read_by_backward:
+            encoded = memoryview(encoded).toreadonly()
+        return encoded, setup.labels.take(indices).tobytes()
 
     def backward(self, gradient: Buffer) -> None:
         """Take one optimiser step, given the gradient of the last activations."""
@@ -119,15 +168,14 @@ class BackSession:
 
     def __init__(self, setup: TrainingSetup, version_file: Buffer, seed: int) -> None:
         self._setup = setup
-        self._initial_byte_count = read_anonymous_memory()
-        tensors = parse_tensors(version_file)
+        self._initial_byte_count = None if setup.has_small_rounds else read_anonymous_memory()
+        tensors = setup.version_viewer.view_tensors(version_file)
         self._base_front = setup.model.front.layout.flatten_tensors(tensors)
         self._base_back = setup.model.back.layout.flatten_tensors(tensors)
         self._generator = random.Random(seed)
         self._halves: dict[int | None, ModelHalf] = {}  # by sensor in SplitFed V1
         self.front: Buffer = view_bytes(self._base_front)
 
-    @np.errstate(all="ignore")
     def step(self, batches: Sequence[tuple[int, Buffer, bytes]]) -> list[Buffer]:
         """Train on (sensor, activations, labels), and return each sensor's gradient."""
         scheme = self._setup.settings.scheme
@@ -145,17 +193,28 @@ class BackSession:
     @np.errstate(all="ignore")
     def finish_round(self, fronts: Sequence[tuple[int, Buffer, int]]) -> Update:
         """Average the (sensor, weights, clip count) `fronts`, and encode the model's change."""
-        model, merger = self._setup.model, self._setup.merger
         front_terms = [(np.frombuffer(front, np.float32), count) for _, front, count in fronts]
         if self._setup.settings.scheme == "splitfed_v1":
             back_terms = [(self._get_half(sensor).weights, count) for sensor, _, count in fronts]
         else:
             back_terms = [(self._get_half(None).weights, 1)]
-        changes = model.front.layout.view_tensors(_average_change(self._base_front, front_terms))
-        changes |= model.back.layout.view_tensors(_average_change(self._base_back, back_terms))
-        update = merger.encode_change(merger.layout.flatten_tensors(changes))
-        limit_memory_growth(self._initial_byte_count)
+        update = self._encode_change(front_terms, back_terms, _average_change)
+        if update.defect == "non_finite":
+            update = self._encode_change(front_terms, back_terms, _average_changed_values)
+        if self._initial_byte_count is not None:
+            limit_memory_growth(self._initial_byte_count)
         return update
+
+    def _encode_change(
+        self,
+        front_terms: Terms,
+        back_terms: Terms,
+        average: Callable[[FloatArray, Terms], FloatArray],
+    ) -> Update:
+        model, merger = self._setup.model, self._setup.merger
+        changes = model.front.layout.view_tensors(average(self._base_front, front_terms))
+        changes |= model.back.layout.view_tensors(average(self._base_back, back_terms))
+        return merger.encode_change(merger.layout.flatten_tensors(changes))
 
     def _get_half(self, sensor: int | None) -> ModelHalf:
         if sensor not in self._halves:
@@ -169,28 +228,62 @@ class BackSession:
         self, sensor: int | None, batches: Sequence[tuple[int, Buffer, bytes]]
     ) -> list[Buffer]:
         setup, half = self._setup, self._get_half(sensor)
-        inputs = [setup.codec.decode_values(batch[1]) for batch in batches]
+        is_float32 = isinstance(setup.codec, Float32ActivationCodec)
+        buffers = [batch[1] for batch in batches]
+        labels = b"".join([batch[2] for batch in batches])
+        is_writable = is_float32 and not any(memoryview(buffer).readonly for buffer in buffers)
+        if setup.fused_back and is_writable:
+            self._step_fused(setup.fused_back, half, buffers, labels)
+            return buffers
+        inputs = [setup.codec.decode_values(buffer) for buffer in buffers]
+        if setup.fused_back:
+            inputs = [np.require(values, requirements="W") for values in inputs]
+            self._step_fused(setup.fused_back, half, inputs, labels)
+            gradient = inputs
+        else:
+            gradient = self._step_stages(half, inputs, np.frombuffer(labels, setup.labels.dtype))
+        if gradient is inputs and is_writable:
+            return buffers
+        parts = inputs if gradient is inputs else np.reshape(gradient, (len(batches), -1))
+        return [setup.codec.encode_values(part) for part in parts]
+
+    def _step_fused(
+        self, chain: fused.FusedChain, half: ModelHalf, inputs: list[Any], labels: bytes
+    ) -> None:
+        setup, batch_size = self._setup, self._setup.settings.batch_size
+        added_count = compute_added_count(
+            len(inputs) * batch_size, setup.class_count, setup.logit_smoothing
+        )
+        loss = setup.labels.itemsize, batch_size, setup.logit_adjustment, added_count
+        fused.step_back(chain, half.weights, inputs, labels, *loss)
+
+    @np.errstate(all="ignore")
+    def _step_stages(self, half: ModelHalf, inputs: list[FloatArray], labels: Array) -> Any:
+        setup = self._setup
         logits = half.forward(inputs)
-        labels = np.frombuffer(b"".join([batch[2] for batch in batches]), setup.labels.dtype)
         offsets = compute_logit_offsets(
             labels, setup.class_count, setup.logit_adjustment, setup.logit_smoothing
         )
         # Backpropagating the sum of the sensors' mean losses gives each sensor its own gradient
         # without rescaling the activations' gradient; the back then divides by the sensor count.
         logit_gradient = compute_logit_gradient(logits, labels, offsets, setup.settings.batch_size)
-        gradient = half.backward(logit_gradient, needs_input_gradient=True, divisor=len(batches))
-        if gradient is inputs and isinstance(setup.codec, Float32ActivationCodec):
-            return [batch[1] for batch in batches]
-        parts = inputs if gradient is inputs else gradient.reshape(len(batches), -1)
-        return [setup.codec.encode_values(part) for part in parts]
+        return half.backward(logit_gradient, needs_input_gradient=True, divisor=len(inputs))
 
 
-def _average_change(base: FloatArray, terms: Sequence[tuple[FloatArray, int]]) -> FloatArray:
-    """Return the mean of `weights - base` over the (weights, clip count) `terms`."""
+def _average_change(base: FloatArray, terms: Terms) -> FloatArray:
+    """Return the mean of `weights - base` over `terms`."""
     total_count = max(sum(count for _, count in terms), 1)
-    change = np.zeros_like(base)
+    change = None
     for weights, count in terms:
-        change += (weights - base) * (count / total_count)
-    if np.isnan(change).any():  # An unchanged infinite buffer, such as a mask, is no defect.
-        change[np.all([weights == base for weights, _ in terms], axis=0)] = 0
+        term = weights - base
+        if count != total_count:
+            term *= count / total_count
+        change = term if change is None else np.add(change, term, out=change)
+    return np.zeros_like(base) if change is None else change
+
+
+def _average_changed_values(base: FloatArray, terms: Terms) -> FloatArray:
+    """Like `_average_change`, but an unchanged infinite buffer, such as a mask, is no defect."""
+    change = _average_change(base, terms)
+    change[np.all([weights == base for weights, _ in terms], axis=0)] = 0
     return change

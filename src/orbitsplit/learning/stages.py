@@ -52,61 +52,63 @@ class ConvStage:
     """
 
     def __init__(self, prefix: str, kernel: kernels.ConvBlock) -> None:
-        self._weight, self._bias, self._kernel = f"{prefix}.weight", f"{prefix}.bias", kernel
+        self.weight_name, self.bias_name = f"{prefix}.weight", f"{prefix}.bias"
+        self.kernel = kernel
         self.overwrites_inputs = False  # with their gradient, if they are writable
 
     def forward(
         self, inputs: Batch, tensors: Tensors, seed: int, output: FloatArray | None = None
     ) -> tuple[FloatArray, Any]:
-        weight = tensors[self._weight]
-        output, mask = self._kernel.forward(inputs, weight, tensors[self._bias], output)
+        weight = tensors[self.weight_name]
+        output, mask = self.kernel.forward(inputs, weight, tensors[self.bias_name], output)
         return output, (inputs, weight, mask)
 
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> Any:
         inputs, weight, mask = context
-        return self._kernel.backward(
+        return self.kernel.backward(
             inputs,
             weight,
             mask,
             gradient,
-            gradients[self._weight],
-            gradients[self._bias],
+            gradients[self.weight_name],
+            gradients[self.bias_name],
             needs_input_gradient,
             self.overwrites_inputs and _is_writable(inputs),
         )
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
-        return self._kernel.evaluate(inputs, tensors[self._weight], tensors[self._bias])
+        return self.kernel.evaluate(inputs, tensors[self.weight_name], tensors[self.bias_name])
 
 
 class LinearStage:
     """The linear kernel."""
 
     def __init__(self, prefix: str, kernel: kernels.Linear) -> None:
-        self._weight, self._bias, self._kernel = f"{prefix}.weight", f"{prefix}.bias", kernel
+        self.weight_name, self.bias_name = f"{prefix}.weight", f"{prefix}.bias"
+        self.kernel = kernel
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
         output = self.evaluate(inputs, tensors)
-        return output, (inputs, tensors[self._weight], output)
+        return output, (inputs, tensors[self.weight_name], output)
 
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> FloatArray | None:
         inputs, weight, output = context
-        return self._kernel.backward(
+        return self.kernel.backward(
             inputs,
             weight,
             output,
             gradient,
-            gradients[self._weight],
-            gradients[self._bias],
+            gradients[self.weight_name],
+            gradients[self.bias_name],
             needs_input_gradient,
         )
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
-        return self._kernel.forward(inputs, tensors[self._weight], tensors[self._bias])
+        return self.kernel.forward(inputs, tensors[self.weight_name], tensors[self.bias_name])
 
 
 class PoolingStage:
@@ -181,12 +183,11 @@ class Chain:
         self._is_backward_linear = all(
             getattr(stage, "is_backward_linear", True) for stage in stages
         )
+        self.is_output_read_by_backward = not (stages and isinstance(stages[-1], ConvStage))
         parameter_names = [name for name in tensors if name not in buffer_names]
         self.layout = Layout(tensors, sorted(tensors, key=lambda name: name in buffer_names))
-        parameter_layout = Layout(tensors, parameter_names)
-        # A gradient is consumed before the next one is computed, so sessions share this vector.
-        self.gradient = np.zeros(parameter_layout.value_count, np.float32)
-        self.gradients = parameter_layout.view_tensors(self.gradient)
+        self.parameter_layout = Layout(tensors, parameter_names)
+        self.parameter_count = self.parameter_layout.value_count
 
     def forward(
         self, inputs: Batch, tensors: Tensors, seed: int, spare: FloatArray | None = None
@@ -203,22 +204,23 @@ class Chain:
 
     def backward(
         self, contexts: list[Any], gradient: Batch, needs_input_gradient: bool, divisor: int = 1
-    ) -> Any:
-        """Overwrite `self.gradient`, consume `contexts`, and return the input's gradient.
+    ) -> tuple[FloatArray, Any]:
+        """Consume `contexts`, and return the gradients of the parameters and of the input.
 
         `gradient` and the results are `divisor` times those of the loss that is being minimised.
         """
         if divisor != 1 and not self._is_backward_linear:
-            input_gradient = self.backward(contexts, np.divide(gradient, divisor), True)
-            self.gradient *= divisor
-            return np.multiply(input_gradient, divisor)
-        result: Any = gradient
+            parameter_gradient, result = self.backward(contexts, np.divide(gradient, divisor), True)
+            parameter_gradient *= divisor
+            return parameter_gradient, np.multiply(result, divisor)
+        parameter_gradient, result = np.zeros(self.parameter_count, np.float32), gradient
+        gradients = self.parameter_layout.view_tensors(parameter_gradient)
         for stage in reversed(self.stages):
             context = contexts.pop()
             result = stage.backward(
-                context, result, self.gradients, needs_input_gradient or bool(contexts)
+                context, result, gradients, needs_input_gradient or bool(contexts)
             )
-        return result
+        return parameter_gradient, result
 
     def evaluate(self, inputs: FloatArray, tensors: Tensors) -> FloatArray:
         """Return the output in evaluation mode."""

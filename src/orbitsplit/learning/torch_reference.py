@@ -177,13 +177,13 @@ def _train_interleaved(model: SplitModel, steps: list[_Step]) -> list[_Outputs]:
         step = steps[sensor]
         logits, contexts = back.forward(passes[sensor][0].copy(), states[sensor], step.back_seed)
         results[sensor]["the output"] = logits.copy()
-        gradients[sensor] = back.backward(contexts, step.logit_gradient.copy(), True)
-        results[sensor] |= _name_arrays("gradient", back.gradients)
+        vector, gradients[sensor] = back.backward(contexts, step.logit_gradient.copy(), True)
+        results[sensor] |= _name_arrays("gradient", back.parameter_layout.view_tensors(vector))
     tensors = copy_tensors(steps[0])
     logits = back.evaluate(front.evaluate(order_images(steps[0]), tensors), tensors)
     for sensor in sensors:
-        front.backward(passes[sensor][1], gradients[sensor], False)
-        results[sensor] |= _name_arrays("gradient", front.gradients)
+        vector, _ = front.backward(passes[sensor][1], gradients[sensor], False)
+        results[sensor] |= _name_arrays("gradient", front.parameter_layout.view_tensors(vector))
         results[sensor] |= _name_arrays("value", states[sensor])
         results[sensor]["the output in evaluation mode"] = logits
     return results

@@ -29,36 +29,52 @@ Batch = Buffer | list[Any]
 MASK_INACTIVE = 4
 
 try:
-    _native: Any = importlib.import_module(f"{__name__}._native")
+    native: Any = importlib.import_module(f"{__name__}._native")
 except ImportError:
-    _native = None
+    native = None
 
 
 def is_available() -> bool:
     """Return whether the native module was compiled when the package was installed."""
-    return _native is not None
+    return native is not None
 
 
 def list_instruction_sets() -> list[str]:
     """Return those of `avx512`, `avx2` and `portable` that this CPU supports, fastest first."""
-    return [] if _native is None else list(_native.list_instruction_sets())
+    return [] if native is None else list(native.list_instruction_sets())
 
 
 def get_instruction_set() -> str | None:
     """Return the instruction set in use, or None without the native module."""
-    return None if _native is None else str(_native.get_instruction_set())
+    return None if native is None else str(native.get_instruction_set())
 
 
 def set_instruction_set(name: str) -> None:
     """Select one of `list_instruction_sets()` for the process. The default is the fastest."""
-    _native.set_instruction_set(name)
+    native.set_instruction_set(name)
 
 
 def apply_sgd(
     parameters: FloatArray, gradient: FloatArray, scale: float, learning_rate: float
 ) -> None:
     """Subtract `gradient * scale * learning_rate` from `parameters`, in one pass."""
-    _native.apply_sgd(parameters, gradient, scale, learning_rate)
+    native.apply_sgd(parameters, gradient, scale, learning_rate)
+
+
+def quantize_values(values: FloatArray, scales: FloatArray) -> bytes | None:
+    """Return `rint(values * scales)` as int32, or None unless all are below 2**31 in magnitude."""
+    result: bytes | None = native.quantize_values(values, scales)
+    return result
+
+
+def compute_checksum(values: Buffer, coefficients: Buffer) -> int:
+    """Return the dot product of int32 `values` and uint64 `coefficients`, modulo 2**64."""
+    return int(native.compute_checksum(values, coefficients))
+
+
+def add_weighted_values(sums: Buffer, values: Buffer, weight: int) -> None:
+    """Add `weight` times int32 `values` to int64 `sums`."""
+    native.add_weighted_values(sums, values, weight)
 
 
 class ConvBlock:
@@ -95,7 +111,7 @@ class ConvBlock:
         self, inputs: Batch, output: FloatArray | None = None
     ) -> tuple[FloatArray, MaskArray]:
         """Return an uninitialised output, unless `output` is given, and a mask for `inputs`."""
-        sample_count = _native.count_samples(inputs, self._input_byte_count)
+        sample_count = native.count_samples(inputs, self._input_byte_count)
         if output is None:
             output = np.empty((sample_count, *self.output_shape), np.float32)
         return output, np.empty((sample_count, *self._mask_shape), np.uint8)
@@ -105,14 +121,14 @@ class ConvBlock:
     ) -> tuple[FloatArray, MaskArray]:
         """Return the output, in `output` if given, and the argmax mask that `backward` requires."""
         output, mask = self.allocate_outputs(inputs, output)
-        _native.forward_conv(self.shape, inputs, weight, bias, output, mask)
+        native.forward_conv(self.shape, inputs, weight, bias, output, mask)
         return output, mask
 
     def evaluate(self, inputs: Batch, weight: FloatArray, bias: FloatArray) -> FloatArray:
         """Return the output of `forward` without computing a mask."""
-        sample_count = _native.count_samples(inputs, self._input_byte_count)
+        sample_count = native.count_samples(inputs, self._input_byte_count)
         output = np.empty((sample_count, *self.output_shape), np.float32)
-        _native.forward_conv(self.shape, inputs, weight, bias, output, None)
+        native.forward_conv(self.shape, inputs, weight, bias, output, None)
         return output
 
     def backward(
@@ -136,7 +152,7 @@ class ConvBlock:
             input_gradient = inputs
         elif needs_input_gradient:
             input_gradient = np.empty((len(mask), *self.input_shape), np.float32)
-        _native.backward_conv(
+        native.backward_conv(
             self.shape,
             inputs,
             weight,
@@ -156,14 +172,14 @@ class Linear:
     """
 
     def __init__(self, input_features: int, output_features: int, has_relu: bool = False) -> None:
-        self._shape = (input_features, output_features, has_relu)
+        self.shape = (input_features, output_features, has_relu)
 
     def forward(self, inputs: Batch, weight: FloatArray, bias: FloatArray) -> FloatArray:
         """Return the output, `sample_count x output_features`."""
-        input_features, output_features, _ = self._shape
-        sample_count = _native.count_samples(inputs, 4 * input_features)
+        input_features, output_features, _ = self.shape
+        sample_count = native.count_samples(inputs, 4 * input_features)
         output = np.empty((sample_count, output_features), np.float32)
-        _native.forward_linear(self._shape, inputs, weight, bias, output)
+        native.forward_linear(self.shape, inputs, weight, bias, output)
         return output
 
     def backward(
@@ -182,10 +198,10 @@ class Linear:
         None unless `needs_input_gradient`.
         """
         input_gradient = (
-            np.empty((len(output), self._shape[0]), np.float32) if needs_input_gradient else None
+            np.empty((len(output), self.shape[0]), np.float32) if needs_input_gradient else None
         )
-        _native.backward_linear(
-            self._shape,
+        native.backward_linear(
+            self.shape,
             inputs,
             weight,
             output,
@@ -208,13 +224,13 @@ class Pooling:
     def forward(self, inputs: Batch) -> tuple[FloatArray, MaskArray]:
         """Return the output, and the argmax mask that `backward` requires."""
         output, mask = self._block.allocate_outputs(inputs)
-        _native.forward_pooling(self._block.shape, inputs, output, mask)
+        native.forward_pooling(self._block.shape, inputs, output, mask)
         return output, mask
 
     def backward(self, mask: MaskArray, output_gradient: Batch) -> FloatArray:
         """Return the input's gradient."""
         input_gradient = np.empty((len(mask), *self._block.input_shape), np.float32)
-        _native.backward_pooling(self._block.shape, mask, output_gradient, input_gradient)
+        native.backward_pooling(self._block.shape, mask, output_gradient, input_gradient)
         return input_gradient
 
 
@@ -240,9 +256,9 @@ class InputConv:
 
     def forward(self, inputs: Batch, weight: FloatArray, bias: FloatArray | None) -> FloatArray:
         """Return the output."""
-        sample_count = _native.count_samples(inputs, self._input_byte_count)
+        sample_count = native.count_samples(inputs, self._input_byte_count)
         output = np.empty((sample_count, *self._output_shape), np.float32)
-        _native.forward_input_conv(self._shape, inputs, weight, bias, output)
+        native.forward_input_conv(self._shape, inputs, weight, bias, output)
         return output
 
     def backward(
@@ -254,6 +270,6 @@ class InputConv:
         bias_gradient: FloatArray | None,
     ) -> None:
         """Overwrite the gradients. The values of `output` are read only if `has_relu`."""
-        _native.backward_input_conv(
+        native.backward_input_conv(
             self._shape, inputs, output, output_gradient, weight_gradient, bias_gradient
         )

@@ -21,6 +21,7 @@ INLINE __m256i get_first_lanes(Index count) {
 INLINE Vector broadcast(float value) { return _mm256_set1_ps(value); }
 INLINE Vector multiply_add(Vector a, Vector b, Vector c) { return _mm256_fmadd_ps(a, b, c); }
 INLINE Vector get_maximum(Vector a, Vector b) { return _mm256_max_ps(a, b); }
+INLINE IntVector round_to_integers(Vector a) { return (IntVector)_mm256_cvtps_epi32(a); }
 INLINE float sum_lanes(Vector a) {
     __m128 half = _mm256_castps256_ps128(a) + _mm256_extractf128_ps(a, 1);
     half += _mm_movehl_ps(half, half);

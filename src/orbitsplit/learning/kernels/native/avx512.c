@@ -18,6 +18,7 @@ INLINE Predicate get_first_lanes(Index count) { return _bzhi_u32(0xFFFF, count);
 INLINE Vector broadcast(float value) { return _mm512_set1_ps(value); }
 INLINE Vector multiply_add(Vector a, Vector b, Vector c) { return _mm512_fmadd_ps(a, b, c); }
 INLINE Vector get_maximum(Vector a, Vector b) { return _mm512_max_ps(a, b); }
+INLINE IntVector round_to_integers(Vector a) { return (IntVector)_mm512_cvtps_epi32(a); }
 INLINE float sum_lanes(Vector a) { return _mm512_reduce_add_ps(a); }
 
 INLINE Predicate is_greater(Vector a, Vector b) { return _mm512_cmp_ps_mask(a, b, _CMP_GT_OQ); }

@@ -14,12 +14,18 @@ typedef ptrdiff_t Index;
 
 /* A float at any address: callers pass slices of receive buffers. */
 typedef float Value __attribute__((aligned(1), may_alias));
+typedef int32_t Integer __attribute__((aligned(1), may_alias));
+typedef uint64_t Word __attribute__((aligned(1), may_alias));
 
 /* A mask byte is the argmax within the window (2 * row + column), or this value where ReLU
  * blocks the gradient. */
 enum { MASK_INACTIVE = 4 };
 
 enum { CACHE_LINE_BYTES = 64 };
+
+static inline uintptr_t align_to_cache_line(uintptr_t value) {
+    return (value + CACHE_LINE_BYTES - 1) / CACHE_LINE_BYTES * CACHE_LINE_BYTES;
+}
 
 typedef struct {
     Index height, width, input_channels, output_channels;
@@ -50,7 +56,8 @@ typedef struct {
     /* Backward pass only. */
     const Value *const *output_gradients; /* One pointer per sample. */
     Value *weight_gradient, *bias_gradient;
-    Value *input_gradient; /* NULL if not required. */
+    /* One pointer per sample, or NULL if not required. They may equal the inputs' pointers. */
+    Value *const *input_gradients;
 } LinearCall;
 
 typedef struct {
@@ -66,7 +73,7 @@ typedef struct {
     Value *weight_gradient, *bias_gradient; /* The bias gradient may be NULL. */
 } InputConvCall;
 
-/* Each kernel returns false if it cannot allocate its scratch memory. */
+/* Each layer's kernel returns false if it cannot allocate its scratch memory. */
 typedef struct {
     const char *name;
     bool (*forward_conv)(const ConvCall *);
@@ -77,6 +84,11 @@ typedef struct {
     bool (*backward_pooling)(const ConvCall *);
     bool (*forward_input_conv)(const InputConvCall *);
     bool (*backward_input_conv)(const InputConvCall *);
+    void (*compute_softmax)(float *, const float *, Index, Index, float);
+    void (*apply_sgd)(Value *, const Value *, Index, float, float);
+    bool (*quantize_values)(const Value *, const Value *, Index, Integer *);
+    uint64_t (*compute_checksum)(const Integer *, const Word *, Index);
+    void (*add_weighted_values)(Word *, const Integer *, Index, uint64_t);
 } KernelTable;
 
 extern const KernelTable portable_kernels;

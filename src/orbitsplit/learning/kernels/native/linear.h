@@ -70,14 +70,14 @@ FUNCTION bool forward_linear(const LinearCall *call) {
     return true;
 }
 
-/* result[row] = sum over terms of coefficients[row * row_stride + term * term_stride] *
+/* results[row] = sum over terms of coefficients[row * row_stride + term * term_stride] *
  * terms[term], where each term and each row of the result has `length` values. */
 typedef struct {
     const float *coefficients;
     Index row_stride, term_stride;
     const Value *const *terms;
     Index term_count, row_count, length;
-    Value *result;
+    Value *const *results;
 } Combination;
 
 /* Compute slice_count (a constant) slices of every row, from offset on. */
@@ -108,8 +108,7 @@ INLINE void combine_slices(const Combination *combination, Index offset, int sli
         FOR_UNROLLED(row, BLOCK_ROW_COUNT)
             if (first_row + row < local.row_count)
                 FOR_UNROLLED(slice, slice_count)
-                    store_lanes(local.result + (first_row + row) * local.length + offset +
-                                    slice * LANE_COUNT,
+                    store_lanes(local.results[first_row + row] + offset + slice * LANE_COUNT,
                                 sums[row][slice], lane_count);
     }
 }
@@ -143,14 +142,17 @@ FUNCTION bool backward_linear(const LinearCall *call) {
         for (Index feature = 0; feature < output_features; feature++)
             bias_gradient[feature] += gradient[feature];
     }
+    Value **rows = regions[1];
+    for (Index feature = 0; feature < output_features; feature++)
+        rows[feature] = call->weight_gradient + feature * input_features;
     combine_terms(&(Combination){gradients, 1, output_features, call->inputs, sample_count,
-                                 output_features, input_features, call->weight_gradient});
-    if (call->input_gradient) {
-        const Value **weights = regions[1];
+                                 output_features, input_features, rows});
+    if (call->input_gradients) {
         for (Index feature = 0; feature < output_features; feature++)
-            weights[feature] = call->weight + feature * input_features;
-        combine_terms(&(Combination){gradients, output_features, 1, weights, output_features,
-                                     sample_count, input_features, call->input_gradient});
+            rows[feature] = (Value *)call->weight + feature * input_features;
+        combine_terms(&(Combination){gradients, output_features, 1, (const Value *const *)rows,
+                                     output_features, sample_count, input_features,
+                                     call->input_gradients});
     }
     return true;
 }

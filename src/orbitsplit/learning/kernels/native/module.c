@@ -7,6 +7,8 @@
 #define Py_LIMITED_API 0x030B0000
 #endif
 #include <Python.h>
+#include <math.h>
+#include <stdlib.h>
 
 #include "kernels.h"
 
@@ -141,8 +143,9 @@ static PyObject *backward_linear(PyObject *module, PyObject *arguments) {
         acquire_array(&list, weight_gradient, "weight_gradient", weight_bytes, PyBUF_WRITABLE);
     call.bias_gradient =
         acquire_array(&list, bias_gradient, "bias_gradient", output_bytes, PyBUF_WRITABLE);
-    call.input_gradient = acquire_optional_output(&list, input_gradient, "input_gradient",
-                                                  call.sample_count * input_bytes);
+    if (input_gradient != Py_None)
+        call.input_gradients = acquire_samples(&list, input_gradient, "input_gradient", input_bytes,
+                                               &call.sample_count, PyBUF_WRITABLE);
     return finish_call(list, !PyErr_Occurred() && selected_table->backward_linear(&call));
 }
 
@@ -258,23 +261,6 @@ static PyObject *backward_input_conv(PyObject *module, PyObject *arguments) {
     return finish_call(list, !PyErr_Occurred() && selected_table->backward_input_conv(&call));
 }
 
-static PyObject *apply_sgd(PyObject *module, PyObject *arguments) {
-    PyObject *parameter_object, *gradient_object;
-    float scale, learning_rate;
-    if (!PyArg_ParseTuple(arguments, "OOff", &parameter_object, &gradient_object, &scale,
-                          &learning_rate))
-        return NULL;
-    Acquisition *list = NULL;
-    const Py_buffer *view = acquire_buffer(&list, parameter_object, "parameters", PyBUF_WRITABLE);
-    const Value *gradient = acquire_array(&list, gradient_object, "gradient", view ? view->len : 0, 0);
-    if (PyErr_Occurred())
-        return finish_call(list, false);
-    Value *parameters = view->buf;
-    for (Index index = 0, count = view->len / 4; index < count; index++)
-        parameters[index] -= gradient[index] * scale * learning_rate;
-    return finish_call(list, true);
-}
-
 static PyObject *count_samples(PyObject *module, PyObject *arguments) {
     PyObject *inputs;
     Index sample_bytes, sample_count = -1;
@@ -289,6 +275,12 @@ static PyObject *count_samples(PyObject *module, PyObject *arguments) {
     return PyErr_Occurred() ? NULL : PyLong_FromSsize_t(sample_count);
 }
 
+#include "chain.h"
+
+#include "back.h"
+#include "front.h"
+#include "vectors.h"
+
 static PyMethodDef methods[] = {
     {"forward_conv", forward_conv, METH_VARARGS, NULL},
     {"backward_conv", backward_conv, METH_VARARGS, NULL},
@@ -299,6 +291,12 @@ static PyMethodDef methods[] = {
     {"forward_input_conv", forward_input_conv, METH_VARARGS, NULL},
     {"backward_input_conv", backward_input_conv, METH_VARARGS, NULL},
     {"apply_sgd", apply_sgd, METH_VARARGS, NULL},
+    {"quantize_values", quantize_values, METH_VARARGS, NULL},
+    {"compute_checksum", compute_checksum, METH_VARARGS, NULL},
+    {"add_weighted_values", add_weighted_values, METH_VARARGS, NULL},
+    {"create_front", create_front, METH_VARARGS, NULL},
+    {"advance_fronts", advance_fronts, METH_VARARGS, NULL},
+    {"step_back", step_back, METH_VARARGS, NULL},
     {"count_samples", count_samples, METH_VARARGS, NULL},
     {"list_instruction_sets", list_instruction_sets, METH_NOARGS, NULL},
     {"get_instruction_set", get_instruction_set, METH_NOARGS, NULL},

@@ -25,6 +25,13 @@ INLINE Vector blend(Predicate condition, Vector if_true, Vector if_false) {
 INLINE Vector broadcast(float value) { return (Vector){value, value, value, value}; }
 INLINE Vector multiply_add(Vector a, Vector b, Vector c) { return a * b + c; }
 INLINE Vector get_maximum(Vector a, Vector b) { return blend(a > b, a, b); }
+/* As on x86, NaN and values out of range give INT32_MIN. */
+INLINE IntVector round_to_integers(Vector a) {
+    IntVector result;
+    FOR_UNROLLED(lane, LANE_COUNT)
+        result[lane] = __builtin_fabsf(a[lane]) < 0x1p31f ? (int32_t)__builtin_rintf(a[lane]) : INT32_MIN;
+    return result;
+}
 INLINE float sum_lanes(Vector a) { return (a[0] + a[2]) + (a[1] + a[3]); }
 
 INLINE Vector load_partial(const Value *source, Index count) {

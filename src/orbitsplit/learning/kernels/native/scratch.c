@@ -7,14 +7,10 @@
 static char *allocation;
 static size_t capacity;
 
-static size_t align_up(size_t value) {
-    return (value + CACHE_LINE_BYTES - 1) / CACHE_LINE_BYTES * CACHE_LINE_BYTES;
-}
-
 bool reserve_scratch(int region_count, const Index *byte_counts, void **regions) {
     size_t required = CACHE_LINE_BYTES;
     for (int region = 0; region < region_count; region++)
-        required += align_up(byte_counts[region]);
+        required += align_to_cache_line(byte_counts[region]);
     if (required > capacity) {
         free(allocation);
         allocation = malloc(required);
@@ -22,10 +18,10 @@ bool reserve_scratch(int region_count, const Index *byte_counts, void **regions)
         if (!allocation)
             return false;
     }
-    char *next = (char *)align_up((uintptr_t)allocation);
+    char *next = (char *)align_to_cache_line((uintptr_t)allocation);
     for (int region = 0; region < region_count; region++) {
         regions[region] = next;
-        next += align_up(byte_counts[region]);
+        next += align_to_cache_line(byte_counts[region]);
     }
     return true;
 }

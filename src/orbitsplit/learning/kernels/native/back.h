@@ -1,0 +1,81 @@
+/* One step of a relay's back layers, with the loss of losses.py. Part of module.c. */
+
+typedef struct {
+    const char *labels;
+    Index label_bytes, batch_size;
+    double adjustment, added_count;
+    float *offsets;
+} Loss;
+
+static Index get_label(const Loss *loss, Index sample) {
+    uint32_t label = 0;
+    memcpy((char *)&label + (PY_LITTLE_ENDIAN ? 0 : 4 - loss->label_bytes),
+           loss->labels + sample * loss->label_bytes, loss->label_bytes);
+    return label;
+}
+
+static bool compute_logit_offsets(const Loss *loss, Index sample_count, Index class_count) {
+    memset(loss->offsets, 0, 4 * class_count);
+    for (Index sample = 0; sample < sample_count; sample++) {
+        const Index label = get_label(loss, sample);
+        if (label >= class_count)
+            return PyErr_Format(PyExc_ValueError, "label %zd is not below class_count = %zd", label,
+                                class_count);
+        loss->offsets[label]++;
+    }
+    const float absent_offset = loss->adjustment * log(loss->added_count);
+    for (float *offset = loss->offsets; offset < loss->offsets + class_count; offset++)
+        *offset = *offset ? loss->adjustment * log(*offset + loss->added_count) : absent_offset;
+    return true;
+}
+
+static bool train_back(const Chain *chain, const Loss *loss, Value *const *inputs) {
+    const Layer *last = get_last_layer(chain);
+    if (!compute_logit_offsets(loss, chain->sample_count, last->output_count) ||
+        !forward_chain(chain, (const Value *const *)inputs))
+        return false;
+    selected_table->compute_softmax((float *)last->gradients[0], loss->offsets, chain->sample_count,
+                                    last->output_count, loss->batch_size);
+    for (Index sample = 0; sample < chain->sample_count; sample++)
+        last->gradients[sample][get_label(loss, sample)] -= 1.0f / loss->batch_size;
+    return backward_chain(chain, inputs, (double)loss->batch_size / chain->sample_count);
+}
+
+static void take_back_memory(Allocator *allocator, Chain *chain, Loss *loss) {
+    loss->offsets = take_region(allocator, 4 * get_last_layer(chain)->output_count);
+    take_layer_memory(allocator, chain, false);
+}
+
+static PyObject *step_back(PyObject *module, PyObject *arguments) {
+    Chain chain = {.sample_count = -1};
+    Loss loss;
+    PyObject *weights, *batch, *labels;
+    Acquisition *list = NULL;
+    Value *const *inputs = NULL;
+    if (PyArg_ParseTuple(arguments, "O&OOOnndd", parse_chain, &chain, &weights, &batch, &labels,
+                         &loss.label_bytes, &loss.batch_size, &loss.adjustment,
+                         &loss.added_count)) {
+        inputs = acquire_samples(&list, batch, "inputs", 4 * chain.layers->input_count,
+                                 &chain.sample_count, PyBUF_WRITABLE);
+        chain.weights =
+            acquire_array(&list, weights, "weights", 4 * chain.value_count, PyBUF_WRITABLE);
+        loss.labels =
+            acquire_array(&list, labels, "labels", chain.sample_count * loss.label_bytes, 0);
+    }
+    if (!PyErr_Occurred() && (!inputs || loss.label_bytes > 4))
+        PyErr_Format(PyExc_ValueError, "unsupported batch: %zd samples with labels of %zd bytes",
+                     chain.sample_count, loss.label_bytes);
+    bool has_succeeded = false;
+    if (!PyErr_Occurred()) {
+        Allocator size = {0};
+        take_back_memory(&size, &chain, &loss);
+        void *allocation = malloc(size.next + CACHE_LINE_BYTES);
+        if (allocation) {
+            take_back_memory(&(Allocator){(uintptr_t)allocation, true}, &chain, &loss);
+            has_succeeded = train_back(&chain, &loss, inputs);
+        }
+        free(allocation);
+    }
+    PyMem_Free(chain.layers);
+    return finish_call(list, has_succeeded);
+}

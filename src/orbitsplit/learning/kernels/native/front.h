@@ -1,0 +1,142 @@
+/* A sensor's front layers during a round: one Python capsule per sensor. Part of module.c. */
+
+#define FRONT_CAPSULE_NAME "orbitsplit.Front"
+
+typedef struct {
+    Chain chain;
+    Acquisition *buffers;
+    void *allocation;
+    const Value *images, **batch;
+    const char *labels;
+    Index label_bytes, header_bytes;
+    /* The state of sessions.BatchSampler. */
+    int32_t *clips;
+    Index clip_count, next_position;
+    uint64_t random_state;
+    bool has_started;
+} Front;
+
+static void free_front(Front *front) {
+    release_buffers(front->buffers);
+    PyMem_Free(front->chain.layers);
+    free(front->allocation);
+    PyMem_Free(front);
+}
+
+static void destroy_front_capsule(PyObject *capsule) {
+    free_front(PyCapsule_GetPointer(capsule, FRONT_CAPSULE_NAME));
+}
+
+static void take_front_memory(Allocator *allocator, Front *front) {
+    front->chain.weights = take_region(allocator, 4 * front->chain.value_count);
+    front->clips = take_region(allocator, 4 * front->clip_count);
+    front->batch = take_region(allocator, front->chain.sample_count * sizeof(Value *));
+    take_layer_memory(allocator, &front->chain, true);
+}
+
+static bool initialize_front(Front *front, PyObject *arguments) {
+    Chain *chain = &front->chain;
+    PyObject *images, *labels, *clips;
+    Index image_count;
+    unsigned long long seed;
+    if (!PyArg_ParseTuple(arguments, "(O&OOnnnn)OK", parse_chain, chain, &images, &labels,
+                          &image_count, &front->label_bytes, &chain->sample_count,
+                          &front->header_bytes, &clips, &seed))
+        return false;
+    front->random_state = seed;
+    front->images = acquire_array(&front->buffers, images, "images",
+                                  4 * image_count * chain->layers->input_count, 0);
+    front->labels =
+        acquire_array(&front->buffers, labels, "labels", image_count * front->label_bytes, 0);
+    const Py_buffer *view =
+        PyErr_Occurred() ? NULL : acquire_buffer(&front->buffers, clips, "clip_indices", 0);
+    if (!view)
+        return false;
+    front->clip_count = view->len / 4;
+    bool is_valid = front->clip_count > 0 && chain->sample_count > 0 &&
+                    chain->sample_count * front->label_bytes <= front->header_bytes;
+    for (Index index = 0; index < front->clip_count; index++)
+        is_valid &= (size_t)((const Integer *)view->buf)[index] < (size_t)image_count;
+    if (!is_valid)
+        return PyErr_Format(PyExc_ValueError,
+                            "expected 1 or more clip_indices below %zd, and a header for the "
+                            "labels of batch_size = %zd",
+                            image_count, chain->sample_count);
+    Allocator size = {0};
+    take_front_memory(&size, front);
+    if (!(front->allocation = malloc(size.next + CACHE_LINE_BYTES)))
+        return PyErr_NoMemory();
+    take_front_memory(&(Allocator){(uintptr_t)front->allocation, true}, front);
+    memcpy(front->clips, view->buf, 4 * front->clip_count);
+    return true;
+}
+
+static PyObject *create_front(PyObject *module, PyObject *arguments) {
+    Front *front = PyMem_Calloc(1, sizeof(Front));
+    if (!front)
+        return PyErr_NoMemory();
+    PyObject *capsule = initialize_front(front, arguments)
+                            ? PyCapsule_New(front, FRONT_CAPSULE_NAME, destroy_front_capsule)
+                            : NULL;
+    if (!capsule)
+        free_front(front);
+    return capsule;
+}
+
+/* One step of a Fisher-Yates shuffle, with the SplitMix64 generator. */
+static Index draw_clip(Front *front) {
+    uint64_t random = front->random_state += 0x9E3779B97F4A7C15;
+    random = (random ^ random >> 30) * 0xBF58476D1CE4E5B9;
+    random = (random ^ random >> 27) * 0x94D049BB133111EB;
+    const Index position = front->next_position;
+    const Index other = position + (random ^ random >> 31) % (front->clip_count - position);
+    const int32_t clip = front->clips[other];
+    front->clips[other] = front->clips[position];
+    front->next_position = position + 1 < front->clip_count ? position + 1 : 0;
+    return front->clips[position] = clip;
+}
+
+static bool advance_front(Front *front, char *slot, bool is_last) {
+    const Chain *chain = &front->chain;
+    const Layer *last = get_last_layer(chain);
+    Value *tensor = (Value *)(slot + front->header_bytes);
+    point_to_samples(last->gradients, chain->sample_count, tensor, last->output_count);
+    if (!front->has_started)
+        memcpy(chain->weights, tensor, 4 * chain->value_count);
+    else if (!backward_chain(chain, NULL, 1))
+        return false;
+    front->has_started = true;
+    if (is_last)
+        return memcpy(tensor, chain->weights, 4 * chain->value_count);
+    for (Index sample = 0; sample < chain->sample_count; sample++) {
+        const Index clip = draw_clip(front), label_bytes = front->label_bytes;
+        front->batch[sample] = front->images + clip * chain->layers->input_count;
+        memcpy(slot + sample * label_bytes, front->labels + clip * label_bytes, label_bytes);
+    }
+    return forward_chain(chain, front->batch);
+}
+
+static PyObject *advance_fronts(PyObject *module, PyObject *arguments) {
+    PyObject *pairs;
+    int is_last;
+    if (!PyArg_ParseTuple(arguments, "O!p", &PyList_Type, &pairs, &is_last))
+        return NULL;
+    Acquisition *list = NULL;
+    for (Index index = 0; index < PyList_Size(pairs); index++) {
+        PyObject *capsule, *slot;
+        Front *front;
+        const Py_buffer *view;
+        if (!PyArg_Parse(PyList_GetItem(pairs, index), "(OO)", &capsule, &slot) ||
+            !(front = PyCapsule_GetPointer(capsule, FRONT_CAPSULE_NAME)) ||
+            !(view = acquire_buffer(&list, slot, "slot", PyBUF_WRITABLE)))
+            return finish_call(list, false);
+        const Chain *chain = &front->chain;
+        const Index capacity = (view->len - front->header_bytes) / 4;
+        if (capacity < chain->value_count ||
+            capacity < chain->sample_count * get_last_layer(chain)->output_count)
+            PyErr_Format(PyExc_ValueError, "slot has %zd bytes, too few for its tensor", view->len);
+        if (PyErr_Occurred() || !advance_front(front, view->buf, is_last))
+            return finish_call(list, false);
+    }
+    return finish_call(list, true);
+}
