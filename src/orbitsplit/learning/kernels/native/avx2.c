@@ -30,8 +30,9 @@ INLINE float sum_lanes(Vector a) {
 
 INLINE Predicate is_greater(Vector a, Vector b) { return a > b; }
 INLINE Predicate is_at_most(Vector a, Vector b) { return a <= b; }
-INLINE Predicate has_nan(Vector a, Vector b) {
-    return (Predicate)_mm256_cmp_ps(a, b, _CMP_UNORD_Q);
+INLINE Predicate has_no_nan(const Vector values[4]) {
+    return (Predicate)_mm256_cmp_ps(values[0], values[1], _CMP_ORD_Q) &
+           (Predicate)_mm256_cmp_ps(values[2], values[3], _CMP_ORD_Q);
 }
 INLINE Predicate has_bit(IntVector a, int bit) {
     return (Predicate)_mm256_slli_epi32((__m256i)a, __builtin_clz(bit));
@@ -41,6 +42,15 @@ INLINE uint64_t convert_to_bits(Predicate condition) {
 }
 INLINE Vector blend(Predicate condition, Vector if_true, Vector if_false) {
     return _mm256_blendv_ps(if_false, if_true, (Vector)condition);
+}
+
+INLINE Vector interleave_lanes(Vector a, Vector b, int half) {
+    const Vector low = _mm256_unpacklo_ps(a, b), high = _mm256_unpackhi_ps(a, b);
+    return half ? _mm256_permute2f128_ps(low, high, 0x31) : _mm256_permute2f128_ps(low, high, 0x20);
+}
+INLINE Vector select_from_quad(const Value *quad, IntVector indices) {
+    const __m128 values = _mm_loadu_ps((const float *)quad);
+    return _mm256_permutevar_ps(_mm256_set_m128(values, values), (__m256i)indices);
 }
 
 INLINE Vector load_partial(const Value *source, Index count) {
@@ -69,5 +79,6 @@ INLINE void store_bytes(uint8_t *target, IntVector values, Index count) {
             target[lane] = bytes >> 8 * lane;
 }
 
+#include "byte_masks.h"
 #include "instantiate.h"
 #endif

@@ -52,7 +52,8 @@ FUNCTION bool backward_conv(const ConvCall *call) {
         [BIAS_SUMS] = output_slice_count * VECTOR_BYTES,
         [FILTER_SUMS] =
             is_narrow ? output_slice_count * 9 * call->input_channels * VECTOR_BYTES : filter_bytes,
-        [IMAGE] = is_narrow ? 4 * count_padded_values(call)
+        [IMAGE] = is_narrow ? 4 * ((call->height + 1) * get_pair_row_length(call) +
+                                   get_row_length(call))
                             : (get_canvas_offset(call, group_size, 1) + 1) * VECTOR_BYTES,
         [CHUNKS] = !is_narrow * divide_up(window_count, WORD_BITS) * output_slice_count *
                    (Index)sizeof(Chunk),

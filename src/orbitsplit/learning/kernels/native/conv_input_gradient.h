@@ -24,14 +24,9 @@ FUNCTION void pack_input_slices(const ConvCall *call, Vector *filters) {
 }
 
 INLINE PositionWords find_positions(const uint8_t *mask, Index channel_count) {
-    uint64_t is_right = 0, is_bottom = 0, is_inactive = 0;
-    for (Index channel = 0; channel < channel_count; channel += LANE_COUNT) {
-        IntVector position =
-            load_bytes(mask + channel, get_minimum(LANE_COUNT, channel_count - channel));
-        is_right |= convert_to_bits(has_bit(position, 1)) << channel;
-        is_bottom |= convert_to_bits(has_bit(position, 2)) << channel;
-        is_inactive |= convert_to_bits(has_bit(position, MASK_INACTIVE)) << channel;
-    }
+    const uint64_t is_right = test_bytes(mask, channel_count, 1);
+    const uint64_t is_bottom = test_bytes(mask, channel_count, 2);
+    const uint64_t is_inactive = test_bytes(mask, channel_count, MASK_INACTIVE);
     uint64_t is_active = ~is_inactive & UINT64_MAX >> (WORD_BITS - channel_count);
     uint64_t top = is_active & ~is_bottom, bottom = is_active & is_bottom;
     return (PositionWords){

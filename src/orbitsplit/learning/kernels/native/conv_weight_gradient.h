@@ -6,10 +6,13 @@
  * The narrow variant has one lane per output channel, and each lane selects its 3x3 patch from
  * the window's 4x4 patch. Its sums are [output slice][input channel][tap]. */
 
+/* The largest scale of an x86 address's index. */
+enum { OFFSET_BYTES = 8, PIXEL_OFFSET = sizeof(Vector) / OFFSET_BYTES };
+
 /* WORD_BITS windows of one slice of output channels. */
 typedef struct {
     Vector gradients[WORD_BITS];
-    IntVector patch_offsets[WORD_BITS]; /* In pixels of the canvas. */
+    IntVector patch_offsets[WORD_BITS]; /* In the canvas, in units of OFFSET_BYTES. */
     BitVector active_windows[2];        /* The low and the high half of the word. */
 } Chunk;
 
@@ -38,13 +41,15 @@ FUNCTION Vector build_chunks(const ConvCall *call, const SampleGroup *group, Ind
     const Index output_channels = call->output_channels, height = call->height, width = call->width;
     const Index lane_count = count_lanes(output_channels, slice);
     const uint8_t *mask = group->mask + slice * LANE_COUNT;
+    const int32_t position_offsets[4] = {0, PIXEL_OFFSET, PIXEL_OFFSET * (width + 1),
+                                         PIXEL_OFFSET * (width + 2)};
     Vector bias_sum = ZERO;
     BitVector active_windows = {0}, window_bit = active_windows + 1;
     size_t index = 0;
     for (Index sample = 0; sample < group->sample_count; sample++) {
         const Value *gradients = group->gradients[sample] + slice * LANE_COUNT;
         for (Index top = 0; top + 1 < height; top += 2) {
-            IntVector corner = broadcast_integer(get_canvas_offset(call, sample, top));
+            IntVector corner = broadcast_integer(PIXEL_OFFSET * get_canvas_offset(call, sample, top));
             for (Index left = 0; left + 1 < width; left += 2) {
                 IntVector position = load_bytes(mask, lane_count);
                 Predicate is_inactive = has_bit(position, MASK_INACTIVE);
@@ -52,8 +57,7 @@ FUNCTION Vector build_chunks(const ConvCall *call, const SampleGroup *group, Ind
                 bias_sum += gradient;
                 chunk->gradients[index] = gradient;
                 chunk->patch_offsets[index] =
-                    (position & 1) +
-                    blend_integers(has_bit(position, 2), corner + (int32_t)(width + 1), corner);
+                    corner + (IntVector)select_from_quad((const Value *)position_offsets, position);
                 active_windows =
                     (BitVector)blend_integers(is_inactive, (IntVector)active_windows,
                                               (IntVector)(active_windows | window_bit));
@@ -65,7 +69,7 @@ FUNCTION Vector build_chunks(const ConvCall *call, const SampleGroup *group, Ind
                     chunk += index / WORD_BITS;
                     index %= WORD_BITS;
                 }
-                corner += 2;
+                corner += 2 * PIXEL_OFFSET;
                 mask += output_channels;
                 gradients += output_channels;
             }
@@ -83,6 +87,11 @@ FUNCTION Vector build_chunks(const ConvCall *call, const SampleGroup *group, Ind
 FUNCTION void accumulate_chunk(const Chunk *chunk, Index lane_count, const Vector *canvas,
                                Index canvas_width, Vector *filter_sums, const char *next_mask,
                                const char *next_gradients) {
+    const char *rows[3];
+    FOR_UNROLLED(row, 3) {
+        rows[row] = (const char *)(canvas + row * canvas_width);
+        PIN_POINTER(rows[row]);
+    }
     for (Index lane = 0; lane < lane_count; lane++, filter_sums += 9) {
         prefetch_bytes(next_mask + lane * WORD_BITS, WORD_BITS);
         prefetch_bytes(next_gradients + lane * 4 * WORD_BITS, 4 * WORD_BITS);
@@ -98,13 +107,10 @@ FUNCTION void accumulate_chunk(const Chunk *chunk, Index lane_count, const Vecto
         for (; windows; windows &= windows - 1) {
             const size_t index = (unsigned)__builtin_ctzll(windows) * LANE_COUNT;
             const Vector gradient = broadcast(gradients[index]);
-            const Vector *pixels = canvas + patch_offsets[index];
-            FOR_UNROLLED(row, 3) {
-                FOR_UNROLLED(column, 3)
-                    sums[3 * row + column] =
-                        multiply_add(gradient, pixels[column], sums[3 * row + column]);
-                pixels += canvas_width;
-            }
+            const size_t offset = (size_t)patch_offsets[index] * OFFSET_BYTES;
+            FOR_UNROLLED(tap, 9)
+                sums[tap] = multiply_add(
+                    gradient, ((const Vector *)(rows[tap / 3] + offset))[tap % 3], sums[tap]);
         }
         FOR_UNROLLED(tap, 9)
             filter_sums[tap] += sums[tap];
@@ -147,38 +153,59 @@ FUNCTION void store_sparse_gradient(const ConvCall *call, const Vector *filter_s
                 call->weight_gradient + 9 * (channel * input_channels + slice * LANE_COUNT), 9);
 }
 
+/* A plane of pairs holds each pixel of one padded channel next to the pixel below it, so the four
+ * candidates of a tap are four consecutive values. */
+INLINE Index get_pair_row_length(const ConvCall *call) { return 2 * (call->width + 2); }
+
+/* Fill the interior of a plane of pairs. input_channels is a constant. */
+INLINE void fill_pairs(const ConvCall *call, const Value *image, Index channel,
+                       const Value *zero_row, float *pairs, int input_channels) {
+    const Index width = call->width;
+    for (Index row = 0; row <= call->height; row++, pairs += get_pair_row_length(call)) {
+        const Value *upper = get_row(call, image, row - 1, zero_row) + channel;
+        const Value *lower = get_row(call, image, row, zero_row) + channel;
+        Index x = 0;
+        for (; input_channels == 1 && x + LANE_COUNT <= width; x += LANE_COUNT) {
+            const Vector a = load_lanes(upper + x, LANE_COUNT), b = load_lanes(lower + x, LANE_COUNT);
+            FOR_UNROLLED(half, 2)
+                store_lanes(pairs + 2 * (x + 1) + half * LANE_COUNT, interleave_lanes(a, b, half),
+                            LANE_COUNT);
+        }
+        for (; x < width; x++) {
+            pairs[2 * x + 2] = upper[x * input_channels];
+            pairs[2 * x + 3] = lower[x * input_channels];
+        }
+    }
+}
+
 /* Add one sample to the sums of one input channel and one output slice, and return the slice's
- * bias gradient. input_channels is a constant. */
-INLINE Vector accumulate_plane(const ConvCall *call, const float *padded, const Value *gradients,
-                               const uint8_t *mask, Index lane_count, Vector *filter_sums,
-                               int input_channels) {
+ * bias gradient. */
+INLINE Vector accumulate_plane(const ConvCall *call, const float *pairs, const Value *gradients,
+                               const uint8_t *mask, Index lane_count, Vector *filter_sums) {
+    static const int32_t pair_indices[4] = {0, 2, 1, 3}; /* By position. */
     const Index output_channels = call->output_channels, width = call->width;
-    const Index row_length = get_padded_row_length(call);
+    const Index row_length = get_pair_row_length(call);
     Vector sums[9], bias_sum = ZERO;
     FOR_UNROLLED(tap, 9)
         sums[tap] = ZERO;
-    for (Index row_count = call->height / 2; row_count > 0; row_count--, padded += 2 * row_length) {
-        const float *patch = padded;
-        for (Index count = width / 2; count > 0; count--, patch += 2 * input_channels) {
+    for (Index row_count = call->height / 2; row_count > 0; row_count--, pairs += 2 * row_length) {
+        const float *patch = pairs;
+        for (Index count = width / 2; count > 0; count--, patch += 4) {
             prefetch_bytes((const char *)(mask + PREFETCH_DISTANCE * output_channels), 1);
             prefetch_bytes((const char *)(gradients + PREFETCH_DISTANCE * output_channels), 1);
-            IntVector position = load_bytes(mask, lane_count);
-            Predicate is_right = has_bit(position, 1), is_bottom = has_bit(position, 2);
-            Vector gradient =
+            const IntVector position = load_bytes(mask, lane_count);
+            const IntVector indices =
+                (IntVector)select_from_quad((const Value *)pair_indices, position);
+            const Vector gradient =
                 blend(has_bit(position, MASK_INACTIVE), ZERO, load_lanes(gradients, lane_count));
             bias_sum += gradient;
-            Vector above[3] = {ZERO, ZERO, ZERO};
             const float *pixels = patch;
-            FOR_UNROLLED(row, 4) {
-                FOR_UNROLLED(column, 3) {
-                    Vector value = blend(is_right, broadcast(pixels[(column + 1) * input_channels]),
-                                         broadcast(pixels[column * input_channels]));
-                    if (row > 0)
-                        sums[3 * (row - 1) + column] =
-                            multiply_add(gradient, blend(is_bottom, value, above[column]),
-                                         sums[3 * (row - 1) + column]);
-                    above[column] = value;
-                }
+            FOR_UNROLLED(row, 3) {
+                PIN_POINTER(pixels);
+                FOR_UNROLLED(column, 3)
+                    sums[3 * row + column] =
+                        multiply_add(gradient, select_from_quad(pixels + 2 * column, indices),
+                                     sums[3 * row + column]);
                 pixels += row_length;
             }
             mask += output_channels;
@@ -190,24 +217,28 @@ INLINE Vector accumulate_plane(const ConvCall *call, const float *padded, const 
     return bias_sum;
 }
 
-FUNCTION void accumulate_narrow(const ConvCall *call, const SampleGroup *group, float *padded,
+/* The borders of pairs are zero, and a row of zeros follows it. */
+FUNCTION void accumulate_narrow(const ConvCall *shared_call, const SampleGroup *group, float *pairs,
                                 Vector *filter_sums, Vector *bias_sums) {
+    const ConvCall local = *shared_call, *call = &local;
     const Index input_channels = call->input_channels, output_channels = call->output_channels;
-    for (Index sample = 0; sample < group->sample_count; sample++) {
-        const uint8_t *mask = group->mask + sample * count_windows(call) * output_channels;
-        copy_padded_image(call, group->first_sample + sample, padded);
-        prefetch_bytes(get_later_input(call, group->first_sample + sample + 1),
-                       4 * call->height * call->width * input_channels);
-        for (Index slice = 0; slice < count_slices(output_channels); slice++) {
-            Vector bias_sum = ZERO;
-            for (Index channel = 0; channel < input_channels; channel++)
-                FOR_UNROLLED(index, NARROW_CHANNEL_LIMIT)
-                    if (input_channels == index + 1)
-                        bias_sum = accumulate_plane(
-                            call, padded + channel, group->gradients[sample] + slice * LANE_COUNT,
-                            mask + slice * LANE_COUNT, count_lanes(output_channels, slice),
-                            filter_sums + 9 * (slice * input_channels + channel), index + 1);
-            bias_sums[slice] += bias_sum;
+    const Value *zero_row = pairs + (call->height + 1) * get_pair_row_length(call);
+    for (Index index = 0; index < group->sample_count; index++) {
+        const Index sample = group->first_sample + index;
+        const uint8_t *mask = group->mask + index * count_windows(call) * output_channels;
+        prefetch_bytes(get_later_input(call, sample + 1), 4 * call->height * get_row_length(call));
+        for (Index channel = 0; channel < input_channels; channel++) {
+            FOR_UNROLLED(count, NARROW_CHANNEL_LIMIT)
+                if (input_channels == count + 1)
+                    fill_pairs(call, call->inputs[sample], channel, zero_row, pairs, count + 1);
+            for (Index slice = 0; slice < count_slices(output_channels); slice++) {
+                const Vector bias_sum = accumulate_plane(
+                    call, pairs, group->gradients[index] + slice * LANE_COUNT,
+                    mask + slice * LANE_COUNT, count_lanes(output_channels, slice),
+                    filter_sums + 9 * (slice * input_channels + channel));
+                if (channel == 0)
+                    bias_sums[slice] += bias_sum;
+            }
         }
     }
 }

@@ -51,70 +51,42 @@ INLINE IntVector blend_integers(Predicate condition, IntVector if_true, IntVecto
     return (IntVector)blend(condition, (Vector)if_true, (Vector)if_false);
 }
 
-typedef float Quad __attribute__((vector_size(16), may_alias, aligned(1)));
-
-INLINE void transpose_quads(const Value *source, Index source_stride, Value *target,
-                            Index target_stride) {
-    Quad rows[4];
-    FOR_UNROLLED(row, 4)
-        rows[row] = *(const Quad *)(source + row * source_stride);
-    /* Two perfect shuffles transpose a 4x4 matrix. */
-    FOR_UNROLLED(stage, 2) {
-        Quad a = rows[0], b = rows[1], c = rows[2], d = rows[3];
-        rows[0] = (Quad){a[0], c[0], a[1], c[1]};
-        rows[1] = (Quad){a[2], c[2], a[3], c[3]};
-        rows[2] = (Quad){b[0], d[0], b[1], d[1]};
-        rows[3] = (Quad){b[2], d[2], b[3], d[3]};
-    }
-    FOR_UNROLLED(row, 4)
-        *(Quad *)(target + row * target_stride) = rows[row];
-}
-
 /* target[column][row] = source[row][column]. */
 FUNCTION void transpose_matrix(const Value *source, Index source_stride, Index row_count,
                                Index column_count, Value *target, Index target_stride) {
-    if (row_count < 4 || column_count < 4) {
-        for (Index row = 0; row < row_count; row++)
-            for (Index column = 0; column < column_count; column++)
-                target[column * target_stride + row] = source[row * source_stride + column];
-        return;
-    }
-    /* The last block of each dimension overlaps the previous one. */
-    for (Index next_row = 0; next_row < row_count; next_row += 4)
-        for (Index next_column = 0; next_column < column_count; next_column += 4) {
-            Index row = get_minimum(next_row, row_count - 4);
-            Index column = get_minimum(next_column, column_count - 4);
-            transpose_quads(source + row * source_stride + column, source_stride,
-                            target + column * target_stride + row, target_stride);
+    for (Index top = 0; top < row_count; top += LANE_COUNT)
+        for (Index left = 0; left < column_count; left += LANE_COUNT) {
+            const Index height = get_minimum(LANE_COUNT, row_count - top);
+            const Index width = get_minimum(LANE_COUNT, column_count - left);
+            const Value *row = source + top * source_stride + left;
+            Value *column = target + left * target_stride + top;
+            Vector block[LANE_COUNT], previous[LANE_COUNT];
+            FOR_UNROLLED(index, LANE_COUNT) {
+                block[index] = index < height ? load_lanes(row, width) : ZERO;
+                row += source_stride;
+                PIN_POINTER(row);
+            }
+            /* log2(LANE_COUNT) perfect shuffles transpose a square block. */
+            FOR_UNROLLED(stage, __builtin_ctz(LANE_COUNT)) {
+                FOR_UNROLLED(index, LANE_COUNT)
+                    previous[index] = block[index];
+                FOR_UNROLLED(index, LANE_COUNT)
+                    block[index] = interleave_lanes(previous[index / 2],
+                                                    previous[(LANE_COUNT + index) / 2], index % 2);
+            }
+            FOR_UNROLLED(index, LANE_COUNT) {
+                if (index < width)
+                    store_lanes(column, block[index], height);
+                column += target_stride;
+                PIN_POINTER(column);
+            }
         }
 }
 
-/* A padded image has one pixel of zeros at the top and left, and three at the bottom and right,
- * which completes the last Winograd tile. */
-INLINE Index get_padded_row_length(const ConvCall *call) {
-    return (call->width + 4) * call->input_channels;
-}
+INLINE Index get_row_length(const ConvCall *call) { return call->width * call->input_channels; }
 
-INLINE Index count_padded_values(const ConvCall *call) {
-    return (call->height + 4) * get_padded_row_length(call);
-}
-
-/* Copy one sample into the interior of an image whose border is already zero. */
-INLINE void copy_padded_image(const ConvCall *call, Index sample, float *padded) {
-    Index row_length = call->width * call->input_channels;
-    Index padded_row_length = get_padded_row_length(call);
-    const Value *source = call->inputs[sample];
-    float *target = padded + padded_row_length + call->input_channels;
-    for (Index row = call->height; row > 0; row--) {
-        Index offset = 0;
-        for (; offset + LANE_COUNT <= row_length; offset += LANE_COUNT) {
-            Vector values = load_lanes(source + offset, LANE_COUNT);
-            store_lanes(target + offset, values, LANE_COUNT);
-        }
-        if (offset < row_length)
-            store_partial(target + offset, load_partial(source + offset, row_length - offset),
-                          row_length - offset);
-        source += row_length;
-        target += padded_row_length;
-    }
+/* Return a row of an image, or zero_row for the padding above and below it. */
+INLINE const Value *get_row(const ConvCall *call, const Value *image, Index row,
+                            const Value *zero_row) {
+    return (size_t)row < (size_t)call->height ? image + row * get_row_length(call) : zero_row;
 }

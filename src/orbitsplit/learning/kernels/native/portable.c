@@ -13,7 +13,10 @@ typedef IntVector Predicate;
 
 INLINE Predicate is_greater(Vector a, Vector b) { return a > b; }
 INLINE Predicate is_at_most(Vector a, Vector b) { return a <= b; }
-INLINE Predicate has_nan(Vector a, Vector b) { return (a != a) | (b != b); }
+INLINE Predicate has_no_nan(const Vector values[4]) {
+    return (values[0] == values[0]) & (values[1] == values[1]) & (values[2] == values[2]) &
+           (values[3] == values[3]);
+}
 INLINE Predicate has_bit(IntVector a, int bit) { return (a & bit) == bit; }
 INLINE uint64_t convert_to_bits(Predicate condition) {
     return (condition[0] & 1) | (condition[1] & 2) | (condition[2] & 4) | (condition[3] & 8);
@@ -34,6 +37,14 @@ INLINE IntVector round_to_integers(Vector a) {
 }
 INLINE float sum_lanes(Vector a) { return (a[0] + a[2]) + (a[1] + a[3]); }
 
+INLINE Vector interleave_lanes(Vector a, Vector b, int half) {
+    return (Vector){a[2 * half], b[2 * half], a[2 * half + 1], b[2 * half + 1]};
+}
+INLINE Vector select_from_quad(const Value *quad, IntVector indices) {
+    indices &= 3;
+    return (Vector){quad[indices[0]], quad[indices[1]], quad[indices[2]], quad[indices[3]]};
+}
+
 INLINE Vector load_partial(const Value *source, Index count) {
     return (Vector){source[0], count > 1 ? source[1] : 0, count > 2 ? source[2] : 0,
                     count > 3 ? source[3] : 0};
@@ -53,4 +64,5 @@ INLINE void store_bytes(uint8_t *target, IntVector values, Index count) {
             target[lane] = values[lane];
 }
 
+#include "byte_masks.h"
 #include "instantiate.h"

@@ -89,28 +89,45 @@ FUNCTION void transform_filters(const ConvCall *call, Vector *packed, Vector *tr
     }
 }
 
-/* Write Bt patch B for one tile, as [input slice][element][tile within the group]. The lanes
- * beyond the last channel hold the next pixel's values, and multiply_element does not read them. */
-FUNCTION void transform_patch(const float *patch, Index row_length, Index input_channels,
-                              Vector *target) {
-    for (Index channel = 0; channel < input_channels; channel += LANE_COUNT) {
-        Vector elements[ELEMENT_COUNT];
-        const float *pixels = patch + channel;
-        FOR_UNROLLED(row, 6) {
-            PIN_POINTER(pixels);
-            FOR_UNROLLED(column, 6)
-                elements[6 * row + column] =
-                    load_lanes(pixels + column * input_channels, LANE_COUNT);
-            transform_patch_line(elements + 6 * row, 1);
-            pixels += row_length;
-        }
-        FOR_UNROLLED(column, 6) {
-            transform_patch_line(elements + column, 6);
+/* Write Bt patch B for one slice of one tile. rows start at the patch's second column, and the
+ * columns before first_column and from end_column on are padding. */
+INLINE void transform_patch_slice(const Value *const rows[6], Index offset, Index input_channels,
+                                  Index first_column, Index end_column, Index lane_count,
+                                  Vector *target) {
+    Vector elements[ELEMENT_COUNT];
+    FOR_UNROLLED(column, 6) {
+        FOR_UNROLLED(row, 6)
+            elements[6 * row + column] = ZERO;
+        if (column == 0 ? first_column == 0 : column < 3 || column < end_column) {
             FOR_UNROLLED(row, 6)
-                target[(6 * row + column) * TILE_GROUP_SIZE] = elements[6 * row + column];
+                elements[6 * row + column] =
+                    load_lanes(rows[row] + offset + (column - 1) * input_channels, lane_count);
+            transform_patch_line(elements + column, 6);
         }
+    }
+    FOR_UNROLLED(row, 6) {
+        transform_patch_line(elements + 6 * row, 1);
+        FOR_UNROLLED(column, 6)
+            target[(6 * row + column) * TILE_GROUP_SIZE] = elements[6 * row + column];
+    }
+}
+
+/* Write one tile's Bt patch B as [input slice][element][tile within the group]. */
+FUNCTION void transform_patch(const Value *const shared_rows[6], Index left, Index width,
+                              Index input_channels, Vector *target) {
+    const Value *rows[6];
+    FOR_UNROLLED(row, 6)
+        rows[row] = shared_rows[row] + left * input_channels;
+    const Index first_column = left == 0, end_column = width - left + 1;
+    Index channel = 0;
+    for (; channel + LANE_COUNT <= input_channels; channel += LANE_COUNT) {
+        transform_patch_slice(rows, channel, input_channels, first_column, end_column, LANE_COUNT,
+                              target);
         target += ELEMENT_COUNT * TILE_GROUP_SIZE;
     }
+    if (channel < input_channels)
+        transform_patch_slice(rows, channel, input_channels, first_column, end_column,
+                              input_channels - channel, target);
 }
 
 /* Write one element's matrix product as [slice][tile]. slice_count is a constant. */
@@ -206,11 +223,10 @@ FUNCTION void finish_group(const ConvCall *call, const Tile *tiles, Index tile_c
 
 FUNCTION bool forward_winograd(const ConvCall *call) {
     const Index input_channels = call->input_channels, height = call->height, width = call->width;
-    const Index row_length = get_padded_row_length(call);
     const Index group_bytes = ELEMENT_COUNT * TILE_GROUP_SIZE * VECTOR_BYTES;
-    enum { IMAGE, PATCHES, PRODUCTS, FILTERS, PACKED_FILTERS, REGION_COUNT };
+    enum { ZERO_ROW, PATCHES, PRODUCTS, FILTERS, PACKED_FILTERS, REGION_COUNT };
     const Index byte_counts[REGION_COUNT] = {
-        [IMAGE] = 4 * count_padded_values(call) + VECTOR_BYTES,
+        [ZERO_ROW] = 4 * get_row_length(call),
         [PATCHES] = count_slices(input_channels) * group_bytes,
         [PRODUCTS] = SLICE_GROUP_SIZE * group_bytes,
         [FILTERS] =
@@ -220,7 +236,7 @@ FUNCTION bool forward_winograd(const ConvCall *call) {
     void *regions[REGION_COUNT];
     if (!reserve_scratch(REGION_COUNT, byte_counts, regions))
         return false;
-    float *padded = memset(regions[IMAGE], 0, byte_counts[IMAGE]);
+    const Value *zero_row = memset(regions[ZERO_ROW], 0, byte_counts[ZERO_ROW]);
     Vector *patches = memset(regions[PATCHES], 0, byte_counts[PATCHES]);
     transform_filters(call, regions[PACKED_FILTERS], regions[FILTERS]);
 
@@ -229,22 +245,24 @@ FUNCTION bool forward_winograd(const ConvCall *call) {
     Index tile_count = 0;
     for (Index sample = 0; sample < call->sample_count; sample++) {
         const char *next_input = get_later_input(call, sample + 1);
-        copy_padded_image(call, sample, padded);
-        for (Index top = 0; top + 1 < height; top += 4)
+        for (Index top = 0; top + 1 < height; top += 4) {
+            const Value *rows[6];
+            FOR_UNROLLED(row, 6)
+                rows[row] = get_row(call, call->inputs[sample], top - 1 + row, zero_row);
             for (Index left = 0; left + 1 < width; left += 4) {
                 prefetch_bytes(next_input, 16 * 4 * input_channels);
                 next_input += 16 * 4 * input_channels;
                 Index window = (sample * (height / 2) + top / 2) * (width / 2) + left / 2;
                 tiles[tile_count] =
                     (Tile){window * call->output_channels, left + 3 < width, top + 3 < height};
-                transform_patch(padded + top * row_length + left * input_channels, row_length,
-                                input_channels, patches + tile_count);
+                transform_patch(rows, left, width, input_channels, patches + tile_count);
                 if (++tile_count == TILE_GROUP_SIZE) {
                     finish_group(call, tiles, tile_count, patches, regions[FILTERS],
                                  regions[PRODUCTS]);
                     tile_count = 0;
                 }
             }
+        }
     }
     if (tile_count > 0)
         finish_group(call, tiles, tile_count, patches, regions[FILTERS], regions[PRODUCTS]);
