@@ -211,3 +211,16 @@ def test_f3_gradient_for_a_version_that_is_not_adopted(create_builder):
 def test_step_keys_do_not_overflow():
     columns = np.array([[2**40, 0, 2**40, 2**40], [2**62, 5, 2**62, 0], [7, 7, 7, 2**50]])
     assert number_tuples(columns).tolist() == [2, 0, 2, 1]
+
+
+@pytest.mark.parametrize("was_lost", [False, True])
+def test_superseded_work_may_be_refused_later_only_if_it_was_lost_undecided(builder, was_lost):
+    key = (0, 0, OTHER_DIGEST)
+    add_refusal(builder, 0, "duplicate")
+    builder.history.append(events.ContributionSuperseded(612 * SECOND_US, *key, "superseded"))
+    if was_lost:
+        builder.history.append(events.ContributionLost(601 * SECOND_US, 0, 0, b"", "crash"))
+    builder.add_fault("crash", [6], 600, 601)
+    builder.add_fault("crash", [6], 614, 615)
+    violations = builder.verify_files().get_check("P5").violations
+    assert any("two different outcomes" in text for text in violations) != was_lost

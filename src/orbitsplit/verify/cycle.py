@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.link_budget import ROUND_STATE_SIZE_IN_VERSIONS
 from orbitsplit.units import compute_transmission_us, round_up, to_microseconds
 
 # A round trip's request and reply, and the header that names the payload's digest.
@@ -26,7 +27,7 @@ def compute_cycle_costs(
     version_byte_count: int,
     update_byte_count: int,
 ) -> CycleCosts:
-    """A quorum write takes one contribution over `hop_count` crosslinks, and a reply back."""
+    """A quorum write takes one contribution over `hop_count` crosslinks, and the commit over one."""
     links = scenario.links
     loss_fraction = max(
         [links.loss_fraction]
@@ -35,9 +36,10 @@ def compute_cycle_costs(
     hop_us = _compute_round_trip_us(scenario, "crosslink") + compute_transmission_us(
         update_byte_count, crosslink_kbit_s
     )
+    commit_byte_count = ROUND_STATE_SIZE_IN_VERSIONS * version_byte_count
     return CycleCosts(
         _compute_round_trip_us(scenario, "relay"),
-        hop_count * hop_us,
+        hop_count * hop_us + compute_transmission_us(commit_byte_count, crosslink_kbit_s),
         _add_overhead(version_byte_count, loss_fraction),
         _add_overhead(update_byte_count, loss_fraction),
     )

@@ -13,7 +13,7 @@ from operator import attrgetter
 import numpy as np
 
 from orbitsplit.records import events
-from orbitsplit.units import compute_transmission_us, to_microseconds, to_seconds
+from orbitsplit.units import SECOND_US, compute_transmission_us, to_microseconds, to_seconds
 from orbitsplit.verify.exemptions import find_exemptions, list_components
 from orbitsplit.verify.intervals import add_running_time, has_time_in_range, merge_intervals
 from orbitsplit.verify.links import Contacts, count_hops
@@ -21,6 +21,7 @@ from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
 # Admitting the successor takes three round trips, and its takeover up to three more.
+_SUCCESSOR_HORIZON_US = 4 * 3600 * SECOND_US  # A later pass makes no successor yet.
 _HANDOFF_TRIP_COUNT = 12
 _RECORD_TRIP_COUNT = 2  # to the successor, and from it to the replicas
 _RECORD_SIZE_IN_VERSIONS = 5  # the version, two moments and an int64 sum
@@ -242,6 +243,7 @@ def _has_coming_pass(
 ) -> bool:
     """Return whether another satellite, live at `time_us`, has contact with a relay after it."""
     is_coming = (contacts.source >= records.names.satellite_count) & (contacts.end_us > time_us)
+    is_coming &= contacts.start_us < time_us + _SUCCESSOR_HORIZON_US
     return any(
         satellite != aggregator and not records.faults.is_silent(satellite, time_us, time_us)
         for satellite in np.unique(contacts.destination[is_coming]).tolist()
@@ -255,7 +257,19 @@ def _is_overdue(
     limit_us = 3 * records.pass_window_us
     if held_until_us - term.pass_end_us <= limit_us:
         return False
-    periods = find_exemptions(records, contacts, term.pass_end_us, held_until_us).periods
+    exemptions = find_exemptions(records, contacts, term.pass_end_us, held_until_us)
+    # The round cannot move while the satellite with the next pass is cut off.
+    rows = contacts.select_rows(contacts.source >= records.names.satellite_count)
+    rows = rows.select_rows((rows.destination != term.satellite) & (rows.end_us > term.pass_end_us))
+    successor = rows.destination[rows.start_us.argmin()] if len(rows.source) else None
+    periods = merge_intervals(
+        exemptions.periods
+        + [
+            (item.start_us, item.end_us)
+            for item in exemptions.partitions
+            if successor in item.nodes
+        ]
+    )
     deadline_us = add_running_time(periods, term.pass_end_us, limit_us)
     return deadline_us < held_until_us and _has_coming_pass(
         records, contacts, term.satellite, deadline_us

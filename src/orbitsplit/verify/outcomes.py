@@ -111,10 +111,13 @@ def _check_sequence(
         if not is_sent and not isinstance(row, events.ContributionLost):
             check.add_violation(f"{key[0]} was {_describe_outcome(row)}, but had not been sent")
     # Work that was lost before any aggregator decided on it can return with a rolled-back disk.
+    # If it had not been sent yet, the row of its loss has no digest.
+    is_lost = any(
+        get_payload_key(row) in (key, (key[0], ""))
+        for row in (records.get_rows(events.ContributionLost) if len(rows) > 1 else ())
+    )
     undecided_types: tuple[type, ...] = (
-        (events.ContributionLost, events.ContributionSuperseded)
-        if events.ContributionLost in row_types
-        else ()
+        (events.ContributionLost, events.ContributionSuperseded) if is_lost else ()
     )
     for first, second in itertools.pairwise(rows):
         if not records.faults.has_crashed(node, first.time_us, second.time_us):
