@@ -119,6 +119,17 @@ def test_a_relay_leaves_a_gateway_that_does_not_answer_if_another_is_in_view(tmp
         assert selector.choose_gateway()[0].destination == 1 - unresponsive
 
 
+def test_a_relay_tries_its_only_silent_gateway_again_at_the_next_poll(world):
+    context = create_context(world, FIRST_RELAY)
+    selector = GatewaySelector(context, 0)
+    advance_time(context, 1)
+    for _ in range(2):
+        selector.record_undelivered(0)
+    assert selector.choose_gateway() == (None, world.timing.poll_us)
+    context.now_us = world.timing.poll_us
+    assert selector.choose_gateway()[0].destination == 0
+
+
 def test_a_cancelled_request_is_not_granted(fixture):
     fixture.request_upload(0, 100)
     fixture.gateway.handle_message(FIRST_RELAY, m.CancelRequest())

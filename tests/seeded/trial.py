@@ -236,7 +236,7 @@ class Trial:
     def _find_violations(self, run_directory, is_finished):
         specification, history, rows = self.specification, self.read_history(), self.events
         violations = promises.find_promise_violations(run_directory, specification.has_time_bounds)
-        if self.profile == "disks_lost" and not all(self._list_holders()):
+        if self.profile == "disks_lost" and self._has_destroyed_version():
             # Three losses destroyed a version, and with it the record of what it had merged.
             self.world.branch_counts["version_destroyed"] += 1
             violations = filterfalse(promises.follows_from_destroyed_version, violations)
@@ -254,6 +254,12 @@ class Trial:
             yield f"cold start: within the fault budget: {cold_starts[0]}"
         if is_finished and self.profile != "disks_lost":
             yield from self._find_recovery_errors()
+
+    def _has_destroyed_version(self):
+        try:
+            return len(list(read_versions(self.list_disks()))) < len(self.versions)
+        except JobError:
+            return True
 
     def _list_holders(self):
         """Return, for each version, the satellites whose disks hold it."""

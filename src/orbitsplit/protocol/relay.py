@@ -60,7 +60,7 @@ class Relay:
         context.set_timer(self._send_request, context.now_us)
 
     def handle_message(self, sender: int, message: m.LinkMessage) -> None:
-        self._selector.record_reply()
+        self._selector.record_reply(sender)
         match message:
             case m.VersionPart():
                 self._receive_version(message)

@@ -8,6 +8,7 @@ from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.timing import RATE_MARGIN
 from orbitsplit.units import compute_transmission_us
 
+MIN_SPARE_LINK_COUNT = 8  # for the relays that ask later
 PART_HEADER_BYTE_COUNT = 192  # at most; on the slowest links it outlasts the margin
 
 
@@ -27,6 +28,10 @@ class Budget:
     def __init__(self, context: NodeContext, kbit_s: float) -> None:
         self._context = context
         self.kbit_s = kbit_s
+        links = context.environment.scenario.links
+        self._is_lossy = any(
+            [links.loss_fraction, *(item.loss_fraction for item in links.impairments)]
+        )
         self.booked_until_us = 0
         self.waiting: dict[int, WaitingRelay] = {}
 
@@ -48,11 +53,12 @@ class Budget:
         timing = self._context.timing
         booked_us = max(self.booked_until_us, self._context.now_us)
         start_us = max(booked_us, link_free_us)
+        link_kbit_s = min(relay.kbit_s, self.kbit_s)
+        kbit_s = link_kbit_s * self._get_rate_margin(relay)
         available_us = relay.pass_end_us - start_us - 2 * timing.link_timeout_us
-        kbit_s = min(relay.kbit_s, self.kbit_s) * RATE_MARGIN
         available_us -= compute_transmission_us(PART_HEADER_BYTE_COUNT, kbit_s)
         if compute_transmission_us(byte_count, kbit_s) > available_us:
-            whole_us = compute_transmission_us(byte_count, kbit_s / RATE_MARGIN)
+            whole_us = compute_transmission_us(byte_count, link_kbit_s)
             # A short transfer that `book_margin` can take whole is not worth splitting.
             fits_margin = start_us + whole_us < relay.pass_end_us
             if available_us < timing.tick_us // (2 if fits_margin else 8):
@@ -60,6 +66,14 @@ class Budget:
             byte_count = int(available_us * kbit_s / 8000)
         self.booked_until_us = booked_us + compute_transmission_us(byte_count, self.kbit_s)
         return byte_count, start_us + compute_transmission_us(byte_count, kbit_s)
+
+    def _get_rate_margin(self, relay: WaitingRelay) -> float:
+        """A link needs no margin if it repeats no chunk and has the shared rate to itself."""
+        is_idle = self.booked_until_us - self._context.now_us < self._context.timing.slot_us
+        is_isolated = (
+            is_idle and relay.kbit_s * (len(self.waiting) + MIN_SPARE_LINK_COUNT) < self.kbit_s
+        )
+        return 1.0 if is_isolated and not self._is_lossy else RATE_MARGIN
 
     def book_margin(
         self, relay: WaitingRelay, booked_count: int, byte_count: int, link_free_us: int

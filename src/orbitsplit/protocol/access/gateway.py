@@ -286,7 +286,8 @@ class Gateway:
         latest_start_us = relay.pass_end_us - compute_transmission_us(byte_count, kbit_s)
         rest_us = compute_transmission_us(byte_count - request.offset, kbit_s)
         finish_us = self._context.now_us + rest_us + 2 * timing.link_timeout_us
-        return self._current_until_us < latest_start_us < finish_us
+        arrival_us = self._current_until_us + timing.write_us + timing.round_trip_us
+        return arrival_us < latest_start_us < finish_us
 
     def _query_version(self) -> None:
         context = self._context

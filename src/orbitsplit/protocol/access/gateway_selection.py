@@ -4,11 +4,14 @@ import zlib
 
 from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.units import NEVER_US
+from orbitsplit.units import NEVER_US, round_up
 
 
 class GatewaySelector:
-    """Avoids a satellite for half of `request_timeout_us` after two consecutive undelivered messages."""
+    """Avoids a satellite for half of `request_timeout_us` after two consecutive undelivered messages.
+
+    With no other in view it tries again at every poll, because the pass may end soon after it returns.
+    """
 
     def __init__(self, context: NodeContext, relay: int) -> None:
         self._context = context
@@ -18,12 +21,13 @@ class GatewaySelector:
         self._failed_gateway: int | None = None
         self._unresponsive_gateway: int | None = None
 
-    def record_reply(self) -> None:
+    def record_reply(self, satellite: int) -> None:
+        self._silent_until_us.pop(satellite, None)
         self._failed_gateway = None
 
     def record_undelivered(self, satellite: int) -> None:
         context = self._context
-        if self._failed_gateway == satellite:
+        if self._failed_gateway == satellite or satellite in self._silent_until_us:
             self._silent_until_us[satellite] = (
                 context.now_us + context.timing.request_timeout_us // 2
             )
@@ -37,14 +41,17 @@ class GatewaySelector:
         """Return a satellite in view, or else the time at which to look again."""
         context = self._context
         now_us, timing = context.now_us, context.timing
-        usable, retry_us = [], NEVER_US
+        usable, silent = [], []
         for contact in self._plan.list_relay_contacts(self._relay, now_us):
             silent_until_us = self._silent_until_us.get(contact.destination, 0)
             if silent_until_us > now_us:
-                retry_us = min(retry_us, silent_until_us)
+                silent.append(contact)
             elif contact.end_us - now_us > 3 * timing.link_timeout_us:
                 usable.append(contact)
+        if not usable and silent and now_us % timing.poll_us == 0:
+            return silent[now_us // timing.poll_us % len(silent)], NEVER_US
         if not usable:
+            retry_us = round_up(now_us, timing.poll_us) if silent else NEVER_US
             return None, min(retry_us, self._plan.find_next_rise_us(self._relay, now_us))
 
         def get_rank(contact: Contact) -> tuple[bool, bool, int]:
