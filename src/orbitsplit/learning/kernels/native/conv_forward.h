@@ -8,15 +8,15 @@ INLINE void pool_window(const Vector values[4], float scale, Value *output, uint
                         Index offset, Index lane_count) {
     const Vector top = get_maximum(values[0], values[1]);
     const Vector bottom = get_maximum(values[2], values[3]);
-    const Vector maximum =
-        blend(has_no_nan(values), get_maximum(top, bottom), broadcast(__builtin_nanf("")));
-    const Predicate is_inactive = is_at_most(maximum, ZERO);
-    store_lanes(output + offset, get_maximum(ZERO, maximum * scale), lane_count);
+    const Vector maximum = get_maximum(top, bottom);
+    const Vector result =
+        blend(has_no_nan(values), get_maximum(ZERO, maximum * scale), broadcast(__builtin_nanf("")));
+    store_lanes(output + offset, result, lane_count);
     if (!mask)
         return;
     const Predicate is_bottom = is_greater(bottom, top);
     const Predicate is_right = is_greater(maximum, blend(is_bottom, values[2], values[0]));
-    store_positions(mask + offset, is_right, is_bottom, is_inactive, lane_count);
+    store_positions(mask + offset, is_right, is_bottom, is_at_most(result, ZERO), lane_count);
 }
 
 /* Repack the filters of one slice of output channels as [input channel][tap]. */

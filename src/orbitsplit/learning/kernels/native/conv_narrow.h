@@ -80,7 +80,9 @@ INLINE void convolve_lines(const ConvCall *call, const float *lines, const Vecto
     for (int tap = 0; tap < NARROW_TAP_COUNT * input_channels; tap++)
         taps[tap] = slice_taps[tap];
     Index offset = sample * count_windows(call) * output_channels + slice * LANE_COUNT;
-    for (Index count = call->height / 2; count > 0; count--, lines += LINE_COUNT * line_length)
+    const char *next_input = get_later_input(call, sample + 1);
+    for (Index count = call->height / 2; count > 0; count--, lines += LINE_COUNT * line_length) {
+        next_input = prefetch_bytes(next_input, slice ? 0 : 2 * 4 * get_row_length(call));
         /* Two windows give 8 independent sums, which hides the latency of multiply_add. */
         for (Index column = 0; column < column_count; column += 2) {
             const float *pixels = lines + 2 * column * input_channels;
@@ -103,6 +105,7 @@ INLINE void convolve_lines(const ConvCall *call, const float *lines, const Vecto
                     offset += output_channels;
                 }
         }
+    }
 }
 
 FUNCTION bool forward_narrow(const ConvCall *shared_call) {
@@ -125,7 +128,6 @@ FUNCTION bool forward_narrow(const ConvCall *shared_call) {
         transform_narrow_filters(call, slice, taps + slice * tap_count);
     for (Index sample = 0; sample < call->sample_count; sample++) {
         transform_rows(call, call->inputs[sample], regions[ZERO_ROW], regions[LINES]);
-        prefetch_bytes(get_later_input(call, sample + 1), 4 * call->height * get_row_length(call));
         for (Index slice = 0; slice < slice_count; slice++)
             FOR_UNROLLED(index, NARROW_CHANNEL_LIMIT)
                 if (call->input_channels == index + 1)

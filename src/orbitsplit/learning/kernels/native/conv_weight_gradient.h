@@ -179,9 +179,10 @@ INLINE void fill_pairs(const ConvCall *call, const Value *image, Index channel,
 }
 
 /* Add one sample to the sums of one input channel and one output slice, and return the slice's
- * bias gradient. */
+ * bias gradient. One plane's worth of next_input is prefetched. */
 INLINE Vector accumulate_plane(const ConvCall *call, const float *pairs, const Value *gradients,
-                               const uint8_t *mask, Index lane_count, Vector *filter_sums) {
+                               const uint8_t *mask, Index lane_count, Vector *filter_sums,
+                               const char *next_input) {
     static const int32_t pair_indices[4] = {0, 2, 1, 3}; /* By position. */
     const Index output_channels = call->output_channels, width = call->width;
     const Index row_length = get_pair_row_length(call);
@@ -190,6 +191,7 @@ INLINE Vector accumulate_plane(const ConvCall *call, const float *pairs, const V
         sums[tap] = ZERO;
     for (Index row_count = call->height / 2; row_count > 0; row_count--, pairs += 2 * row_length) {
         const float *patch = pairs;
+        next_input = prefetch_bytes(next_input, 2 * 4 * width);
         for (Index count = width / 2; count > 0; count--, patch += 4) {
             prefetch_bytes((const char *)(mask + PREFETCH_DISTANCE * output_channels), 1);
             prefetch_bytes((const char *)(gradients + PREFETCH_DISTANCE * output_channels), 1);
@@ -226,7 +228,6 @@ FUNCTION void accumulate_narrow(const ConvCall *shared_call, const SampleGroup *
     for (Index index = 0; index < group->sample_count; index++) {
         const Index sample = group->first_sample + index;
         const uint8_t *mask = group->mask + index * count_windows(call) * output_channels;
-        prefetch_bytes(get_later_input(call, sample + 1), 4 * call->height * get_row_length(call));
         for (Index channel = 0; channel < input_channels; channel++) {
             FOR_UNROLLED(count, NARROW_CHANNEL_LIMIT)
                 if (input_channels == count + 1)
@@ -235,7 +236,8 @@ FUNCTION void accumulate_narrow(const ConvCall *shared_call, const SampleGroup *
                 const Vector bias_sum = accumulate_plane(
                     call, pairs, group->gradients[index] + slice * LANE_COUNT,
                     mask + slice * LANE_COUNT, count_lanes(output_channels, slice),
-                    filter_sums + 9 * (slice * input_channels + channel));
+                    filter_sums + 9 * (slice * input_channels + channel),
+                    get_later_input(call, sample + 1) + 4 * channel * call->height * call->width);
                 if (channel == 0)
                     bias_sums[slice] += bias_sum;
             }

@@ -32,10 +32,12 @@ INLINE void store_lanes(Value *target, Vector values, Index lane_count) {
 }
 
 /* A batch exceeds the L2 cache, so the kernels request the next sample a few cache lines at a time
- * while they compute. Prefetching beyond the end of a buffer does not fault. */
-INLINE void prefetch_bytes(const char *start, Index byte_count) {
+ * while they compute: a burst would delay their own loads. Prefetching beyond the end of a buffer
+ * does not fault. Return the end of the range. */
+INLINE const char *prefetch_bytes(const char *start, Index byte_count) {
     for (Index offset = 0; offset < byte_count; offset += CACHE_LINE_BYTES)
         __builtin_prefetch(start + offset, 0, 2);
+    return start + byte_count;
 }
 
 INLINE void prefetch_for_store(const void *address) { __builtin_prefetch(address, 1, 3); }

@@ -17,10 +17,12 @@ enum {
     /* The accumulators of a matrix product: tiles by slices of output channels. */
     TILE_GROUP_SIZE = 6,
     SLICE_GROUP_SIZE = 2,
+    PREFETCH_PART_COUNT = ELEMENT_COUNT / TILE_GROUP_SIZE,
 };
 
 typedef struct {
     Index output_offset;
+    const char *later_input; /* A tile's worth of a later sample, to prefetch. */
     /* False where the image ends after the tile's first window. */
     bool has_right_windows, has_bottom_windows;
 } Tile;
@@ -197,9 +199,15 @@ FUNCTION void finish_group(const ConvCall *call, const Tile *tiles, Index tile_c
                            const Vector *patches, const Vector *filters, Vector *products) {
     const Index input_channels = call->input_channels, output_channels = call->output_channels;
     const Index slice_count = count_slices(output_channels);
+    const Index prefetch_byte_count =
+        divide_up(input_channels, PREFETCH_PART_COUNT) * CACHE_LINE_BYTES;
     for (Index first_slice = 0; first_slice < slice_count; first_slice += SLICE_GROUP_SIZE) {
         const Index group_size = get_minimum(SLICE_GROUP_SIZE, slice_count - first_slice);
         for (Index element = 0; element < ELEMENT_COUNT; element++) {
+            if (first_slice == 0 && element / PREFETCH_PART_COUNT < tile_count)
+                prefetch_bytes(tiles[element / PREFETCH_PART_COUNT].later_input +
+                                   element % PREFETCH_PART_COUNT * prefetch_byte_count,
+                               prefetch_byte_count);
             const Vector *element_patches = patches + element * TILE_GROUP_SIZE;
             Vector *target = products + element * SLICE_GROUP_SIZE * TILE_GROUP_SIZE;
             if (group_size == SLICE_GROUP_SIZE)
@@ -243,18 +251,19 @@ FUNCTION bool forward_winograd(const ConvCall *call) {
     /* Groups span samples, so only the last group of the batch is partial. */
     Tile tiles[TILE_GROUP_SIZE];
     Index tile_count = 0;
+    const Index prefetch_distance =
+        1 + TILE_GROUP_SIZE / (divide_up(height - 1, 4) * divide_up(width - 1, 4));
     for (Index sample = 0; sample < call->sample_count; sample++) {
-        const char *next_input = get_later_input(call, sample + 1);
+        const char *next_input = get_later_input(call, sample + prefetch_distance);
         for (Index top = 0; top + 1 < height; top += 4) {
             const Value *rows[6];
             FOR_UNROLLED(row, 6)
                 rows[row] = get_row(call, call->inputs[sample], top - 1 + row, zero_row);
             for (Index left = 0; left + 1 < width; left += 4) {
-                prefetch_bytes(next_input, 16 * 4 * input_channels);
-                next_input += 16 * 4 * input_channels;
                 Index window = (sample * (height / 2) + top / 2) * (width / 2) + left / 2;
-                tiles[tile_count] =
-                    (Tile){window * call->output_channels, left + 3 < width, top + 3 < height};
+                tiles[tile_count] = (Tile){window * call->output_channels, next_input,
+                                           left + 3 < width, top + 3 < height};
+                next_input += 16 * 4 * input_channels;
                 transform_patch(rows, left, width, input_channels, patches + tile_count);
                 if (++tile_count == TILE_GROUP_SIZE) {
                     finish_group(call, tiles, tile_count, patches, regions[FILTERS],
