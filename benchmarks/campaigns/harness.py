@@ -35,6 +35,11 @@ class JobFailureError(Exception):
     """A job did not behave as a campaign requires."""
 
 
+def list_checkpoint_settings(seed: int) -> list[str]:
+    """A job with an odd seed resumes from checkpoints, and one with an even seed from the start."""
+    return [f"seed={seed}", *(["runtime.checkpoint_interval_s=0.5"] if seed % 2 else [])]
+
+
 def create_parser(description: str | None, scenario_path: Path) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         description=description, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -253,6 +258,18 @@ class Campaign:
             return False
         findings = [text for check in job.read_checks() for text in check["unconfirmed"]]
         return self.expect(not findings, f"rows are absent without a power loss: {findings}", job)
+
+    def expect_uninterrupted_result(self, job: Job, settings: Sequence[str]) -> bool:
+        """Run the ended `job` again without an interruption. Its history must be the same."""
+        with self.start_job(f"{job.directory.name}-uninterrupted", settings) as reference:
+            self.expect_success(reference)
+            actual, expected = (
+                subprocess.check_output([*PROGRAM, "history", other.directory])
+                for other in (job, reference)
+            )
+        return self.expect(
+            actual == expected, "the history differs from an uninterrupted job's", job
+        )
 
     def expect(self, condition: bool, message: str, job: Job | None = None) -> bool:
         if not condition:

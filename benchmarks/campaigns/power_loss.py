@@ -8,7 +8,15 @@ import random
 from functools import partial
 from pathlib import Path
 
-from harness import TINY_SCENARIO_PATH, Campaign, Job, create_parser, open_campaign, print_result
+from harness import (
+    TINY_SCENARIO_PATH,
+    Campaign,
+    Job,
+    create_parser,
+    list_checkpoint_settings,
+    open_campaign,
+    print_result,
+)
 
 import orbitsplit
 from orbitsplit.experiment.job.coordinator import SYNCED_EVENTS
@@ -54,7 +62,7 @@ def damage_unsynced_files(job: Job, generator: random.Random) -> None:
 
 
 def run_job(campaign: Campaign, loss_count: int, version_count: int, seed: int) -> None:
-    settings, generator = [f"seed={seed}"], random.Random(seed)
+    settings, generator = list_checkpoint_settings(seed), random.Random(seed)
     with campaign.start_job(f"power-loss-{seed}", settings) as first_job:
         job, seen_digests = first_job, []
         for version in sorted(generator.sample(range(1, version_count * 2 // 3), loss_count)):
@@ -76,6 +84,7 @@ def run_job(campaign: Campaign, loss_count: int, version_count: int, seed: int) 
             "a version or a row of metrics.csv was lost",
             first_job,
         )
+        first_job.has_failure |= not campaign.expect_uninterrupted_result(job, settings)
         print_result(
             seed=seed,
             loss_count=len(seen_digests),

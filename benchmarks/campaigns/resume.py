@@ -1,20 +1,28 @@
 """Kills a job's launcher, and so all of its processes, at random progress, and resumes the job.
 
 The first kills fall in start-up. Each kill must end a running job. The record is verified after
-each, and no version that was written before a kill may change.
+each, no version that was written before a kill may change, and the final history must be that of
+an uninterrupted job.
 """
 
 import random
 from functools import partial
 
-from harness import TINY_SCENARIO_PATH, Campaign, create_parser, open_campaign, print_result
+from harness import (
+    TINY_SCENARIO_PATH,
+    Campaign,
+    create_parser,
+    list_checkpoint_settings,
+    open_campaign,
+    print_result,
+)
 
 START_UP_FILES = ("scenario.toml", "run.json")  # a kill follows the creation of each
 MAX_KILL_PROGRESS = 0.6  # of the job's versions, which leaves the last kill time to arrive
 
 
 def run_job(campaign: Campaign, kill_count: int, version_count: int, seed: int) -> None:
-    settings, generator = [f"seed={seed}"], random.Random(seed)
+    settings, generator = list_checkpoint_settings(seed), random.Random(seed)
     versions = sorted(
         generator.uniform(0, MAX_KILL_PROGRESS * version_count) for _ in range(kill_count)
     )
@@ -43,6 +51,7 @@ def run_job(campaign: Campaign, kill_count: int, version_count: int, seed: int) 
             "a version changed after a resume",
             first_job,
         )
+        first_job.has_failure |= not campaign.expect_uninterrupted_result(job, settings)
         print_result(seed=seed, kill_count=landed_count, version_count=digest_count - 1)
 
 

@@ -105,14 +105,24 @@ def test_job_survives_the_aggregators_machine(cluster, scenario_path, tmp_path, 
     assert summary["lost_machine_count"] == 1
 
 
-def test_job_resumes_after_the_launcher_dies(cluster, scenario_path, tmp_path):
-    arguments = ["run", scenario_path, "--output", tmp_path / "run", *LONG_JOB]
-    launcher = cluster.start_command(*arguments)
-    wait_for_version(tmp_path / "run", 3)
+def test_job_resumes_from_a_checkpoint_after_the_launcher_dies(cluster, scenario_path, tmp_path):
+    run = tmp_path / "run"
+    arguments = ["run", scenario_path, "--output", run, *LONG_JOB, LARGE_MODEL]
+    launcher = cluster.start_command(*arguments, "--set=runtime.checkpoint_interval_s=0.5")
+    wait_until(lambda: len(list(run.glob("checkpoints/*/manifest"))) > 1)
     launcher.kill()
     wait_until(lambda: not any(psutil.Process(worker.pid).children() for worker in cluster.workers))
+    stamp = (run / "versions/000000.json").stat().st_mtime_ns  # a replay would write it again
     assert cluster.start_command(*arguments, "--resume").wait(WAIT_TIMEOUT_S) == 0
-    assert read_json(tmp_path / "run/summary.json")["unplanned_faults"] == []
+    assert (run / "versions/000000.json").stat().st_mtime_ns == stamp
+    local = orbitsplit.run_job(
+        run / "scenario.toml", tmp_path / "local", process_limit=1, report=False
+    )
+    summary = read_json(run / "summary.json")
+    assert (summary["final_digest"], summary["unplanned_faults"]) == (
+        local.summary["final_digest"],
+        [],
+    )
 
 
 def test_sweep_sends_its_inputs_again_to_a_worker_restarted_at_its_address(

@@ -15,6 +15,7 @@ from orbitsplit import InputError, load_run, run_job, run_sweep, verify_run
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.experiment.job import checkpoints
 from orbitsplit.experiment.job.checkpoints import CheckpointStore
+from orbitsplit.records.events import GradientsSent
 
 FREQUENT_CHECKPOINTS = {"runtime.checkpoint_interval_s": 0.1}
 
@@ -79,6 +80,30 @@ def test_packets_with_detached_bodies_are_restored(expected_directory, tmp_path)
     assert any(list_checkpoint_paths(directory)[-1].glob("body-*"))
     resume_job(directory, process_limit=2)
     assert_same_record(directory, expected_directory)
+
+
+def test_open_rounds_of_a_pytorch_model_are_computed_again(tmp_path):
+    (tmp_path / "model.py").write_text(
+        "from torch import nn\n"
+        "def build(shape, count):\n"
+        "    front = nn.Sequential(nn.Conv2d(shape[0], 2, 3), nn.BatchNorm2d(2), nn.Dropout(0.2))\n"
+        "    return nn.Sequential(front, nn.Flatten(), nn.Dropout(0.2), nn.LazyLinear(count))\n"
+    )
+    overrides = {
+        "model.factory": f"{tmp_path / 'model.py'}:build",
+        "training.optimizer": "adam",
+        "training.learning_rate": 0.001,
+        "training.steps_per_round": 8,
+        "runtime.cell_lookahead": False,  # so every round is open for its whole duration
+        "stop.max_versions": 1,
+    }
+    expected = resume_job(tmp_path / "expected", overrides)
+    rows = [row for row in expected.read_history() if isinstance(row, GradientsSent)]
+    time_s = next(row.time_us for row in rows if row.step == 3) / 10**6
+    run_until_killed(tmp_path / "run", time_s + 30, [time_s], process_limit=9, overrides=overrides)
+    assert list_checkpoint_paths(tmp_path / "run")
+    resume_job(tmp_path / "run", overrides, process_limit=12)
+    assert_same_record(tmp_path / "run", expected.path)
 
 
 def test_job_that_is_killed_during_its_replay_loses_nothing(
@@ -164,6 +189,14 @@ def test_extended_job_equals_a_longer_one(expected_directory, tmp_path, override
     assert_same_record(tmp_path / "run", expected_directory)
 
 
+def test_central_training_is_extended(tmp_path):
+    overrides = {"training.scheme": "central"}
+    expected = resume_job(tmp_path / "expected", overrides)
+    resume_job(tmp_path / "run", overrides | {"stop.max_versions": 2})
+    resume_job(tmp_path / "run", overrides)
+    assert_same_record(tmp_path / "run", expected.path)
+
+
 def test_job_that_cannot_be_replayed_is_extended_after_its_drain(tmp_path):
     directory, overrides = tmp_path / "run", {"stop.max_versions": 3}
     run_until_killed(directory, 1100, crash_s=450, overrides=overrides)
@@ -200,6 +233,18 @@ def test_sweep_is_extended_and_its_job_returns_to_an_undisturbed_checkpoint(
     run_single_job_sweep(tmp_path / "sweep")
     assert (job_directory / "versions/000001.json").stat().st_mtime_ns == stamp
     assert_same_record(job_directory, expected_directory)
+
+
+def test_jobs_on_standing_hosts_are_extended_from_their_checkpoints(tmp_path):
+    path = tmp_path / "sweep.toml"
+    path.write_text(f'base = "{SCENARIO_PATH}"\nfaults = []\n[grid]\nseed = [1, 2]\n')
+    expected = run_sweep(path, tmp_path / "expected", process_limit=1, report=False)
+    assert not any(tmp_path.glob("expected/jobs/*/checkpoints"))
+    for overrides in (FREQUENT_CHECKPOINTS | {"stop.max_versions": 4}, {}):
+        result = run_sweep(path, tmp_path / "sweep", overrides=overrides, report=False)
+        assert all(list_checkpoint_paths(job.directory) for job in result.jobs)
+    for job, expected_job in zip(result.jobs, expected.jobs, strict=True):
+        assert_same_record(job.directory, expected_job.directory)
 
 
 def test_limit_that_a_job_did_not_reach_runs_nothing(expected_directory, tmp_path):
