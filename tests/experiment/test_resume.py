@@ -207,9 +207,14 @@ def test_job_that_cannot_be_replayed_is_extended_after_its_drain(tmp_path):
     assert (summary["version_count"], summary["cold_start_count"]) == (6, 2)
 
 
-def test_lower_limit_is_refused(directory):
-    with pytest.raises(InputError, match=r"stop.max_versions was 6 and is now 5"):
-        resume_job(directory, {"stop.max_versions": 5})
+def test_limit_can_fall_only_to_a_version_that_the_job_has_not_reached(directory, tmp_path):
+    latest = len(load_run(directory).manifests) - 1
+    with pytest.raises(InputError, match=rf"stop.max_versions was 6 and is now {latest}"):
+        resume_job(directory, {"stop.max_versions": latest})
+    assert latest + 1 < 6
+    for path in (directory, tmp_path / "expected"):
+        resume_job(path, {"stop.max_versions": latest + 1})
+    assert_same_record(directory, tmp_path / "expected")
 
 
 def run_single_job_sweep(directory, overrides=()):

@@ -1,8 +1,12 @@
-"""One seed's job, which is saved at random slots and continued each time by a new process."""
+"""One seed's job, which is saved at random slots and continued each time by a new process.
+
+`python -m tests.seeded.restored_trial FIRST_SEED END_SEED` runs a range of seeds.
+"""
 
 import random
 import subprocess
 import sys
+import tempfile
 from collections import Counter
 from pathlib import Path
 
@@ -19,6 +23,7 @@ from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
 
+CAMPAIGN_SEGMENT_COUNT = 6
 DESCRIPTOR_LIMIT = 600
 REPOSITORY = Path(__file__).parents[2]
 
@@ -135,7 +140,8 @@ def compare_restored_job(seed, directory, segment_count):
     for index in range(segment_count):
         arguments = map(str, (seed, directory / "restored", index, segment_count))
         output = subprocess.check_output(
-            [sys.executable, "-m", "tests.seeded.restored_trial", *arguments], cwd=REPOSITORY
+            [sys.executable, "-m", "tests.seeded.restored_trial", "--segment", *arguments],
+            cwd=REPOSITORY,
         )
         counts["open_rounds"] += int(output)
     actual, expected = read_record(directory / "restored"), read_record(directory / "expected")
@@ -146,5 +152,16 @@ def compare_restored_job(seed, directory, segment_count):
     return counts
 
 
+def main(arguments):
+    if arguments[0] == "--segment":
+        _, seed, directory, index, segment_count = arguments
+        print(run_segment(int(seed), Path(directory), int(index), int(segment_count)))
+        return
+    for seed in range(*map(int, arguments)):
+        with tempfile.TemporaryDirectory() as directory:
+            counts = compare_restored_job(seed, Path(directory), CAMPAIGN_SEGMENT_COUNT)
+        print(f"seed {seed}: the same history, with {counts['open_rounds']} open rounds restored")
+
+
 if __name__ == "__main__":
-    print(run_segment(int(sys.argv[1]), Path(sys.argv[2]), int(sys.argv[3]), int(sys.argv[4])))
+    main(sys.argv[1:])

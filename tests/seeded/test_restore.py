@@ -8,10 +8,18 @@ SEGMENT_COUNT = 4
 MAX_SEARCH_SEED_COUNT = 10
 
 
-@pytest.mark.parametrize("profile", ["disks_survive", "scheduled", "fault_free"])
+def iterate_seeds(profile):
+    return (seed for seed in itertools.count() if get_profile(seed) == profile)
+
+
+@pytest.mark.parametrize("profile", ["within_budget", "scheduled"])
 def test_job_restored_in_new_processes_has_the_same_history(profile, tmp_path):
+    compare_restored_job(next(iterate_seeds(profile)), tmp_path, SEGMENT_COUNT)
+
+
+def test_open_rounds_are_restored(tmp_path):
     # Any change of the protocol redraws the schedules, so the seeds are searched, not listed.
-    seeds = (seed for seed in itertools.count() if get_profile(seed) == profile)
+    seeds = iterate_seeds("disks_survive")
     assert any(
         compare_restored_job(seed, tmp_path / str(seed), SEGMENT_COUNT)["open_rounds"]
         for seed in itertools.islice(seeds, MAX_SEARCH_SEED_COUNT)

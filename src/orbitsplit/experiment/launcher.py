@@ -98,7 +98,12 @@ def run_job(
     ):
         job = ScheduledJob(directory.name, scenario, directory)
         if (directory / INPUTS_FILE).exists():
-            require_same_inputs(read_recorded_inputs(directory), job.inputs, str(directory))
+            recorded_inputs, limit_key = read_recorded_inputs(directory), "stop.max_versions"
+            if scenario.stop.max_versions >= len(Run(directory).list_manifest_paths()):
+                recorded_inputs[limit_key] = job.inputs[
+                    limit_key
+                ]  # It may fall, until it is reached.
+            require_same_inputs(recorded_inputs, job.inputs, str(directory))
         elif source:
             initialize_fork(directory, scenario, *source)
         if cluster is None and (directory / CLUSTER_AGENTS_FILE).exists():
