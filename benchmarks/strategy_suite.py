@@ -28,11 +28,11 @@ FIXED_SCHEDULES = {
         "strategy.decay_versions": decay,
     }
     for optimizer, rate, decay in [
-        ("adaptive", 0.028, 2),
-        ("adaptive", 0.028, 6),
-        ("adaptive", 0.028, 20),
-        ("adaptive", 0.014, 6),
-        ("adaptive", 0.014, 20),
+        ("adaptive", 0.03, 2),
+        ("adaptive", 0.03, 6),
+        ("adaptive", 0.03, 20),
+        ("adaptive", 0.015, 6),
+        ("adaptive", 0.015, 20),
         ("fedmuon", 0.015, 2),
         ("fedmuon", 0.015, 20),
     ]
@@ -196,7 +196,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data", type=Path, default=Path(__file__).parents[2] / "shared/data")
     parser.add_argument("--tasks", nargs="+", choices=TASKS, default=list(TASKS))
-    parser.add_argument("--seeds", type=int, nargs="+", default=[21, 22])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[21, 22, 23])
     parser.add_argument("--processes", type=int)
     arguments = parser.parse_args()
     variants, names, jobs = {"default": {}} | FIXED_SCHEDULES, [], []

@@ -39,7 +39,7 @@ def whiten_tensor(tensor, shape, roots):
     return result.reshape(tensor.shape)
 
 
-def compute_direction(tensor, shape, roots):
+def compute_direction(tensor, shape, roots, refinement_count):
     gain, matrix = 1, tensor
     if tensor.ndim >= 2:
         matrix = whiten_tensor(tensor.reshape(len(tensor), -1), shape, roots)
@@ -49,6 +49,8 @@ def compute_direction(tensor, shape, roots):
             gram = round_to_grid(matrix @ matrix.T)
             polynomial = round_to_grid(-4.775 * gram + 2.0315 * (gram @ gram))
             matrix = round_to_grid(3.4445 * matrix + polynomial @ matrix)
+        for _ in range(refinement_count):
+            matrix = round_to_grid(1.5 * matrix - 0.5 * (round_to_grid(matrix @ matrix.T) @ matrix))
         matrix = whiten_tensor(matrix.T if is_tall else matrix, shape, roots).reshape(tensor.shape)
     return gain / np.sqrt(np.mean(matrix * matrix)) * matrix
 
@@ -59,7 +61,7 @@ class ServerOptimizer:
     def __init__(self, scenario, relay_count):
         settings = scenario["strategy"]
         self.is_adaptive = settings["optimizer"] == "adaptive"
-        self.learning_rate = settings.get("learning_rate", 0.028 if self.is_adaptive else 0.015)
+        self.learning_rate = settings.get("learning_rate", 0.03 if self.is_adaptive else 0.015)
         self.momentum = settings.get("momentum", 0.6 if self.is_adaptive else 0.5)
         self.decay_versions = settings.get("decay_versions", None if self.is_adaptive else 2)
         self.conv_channels = scenario["model"]["conv_channels"]
@@ -86,10 +88,14 @@ class ServerOptimizer:
             moment = moment + blend * (change - moment)
             self.moments[name] = moment.astype(np.float32).astype(np.float64)
             if (lookahead := moment + blend * (change - moment)).any():
-                directions[name] = compute_direction(lookahead, shape, roots)
-                if self.is_adaptive and change.ndim >= 2:
-                    directions[name] -= parent[name]
-        step_size = self.update_step_size(fraction, cosines, staleness)
+                directions[name] = compute_direction(lookahead, shape, roots, 2 * self.is_adaptive)
+        divisor = self.update_progress(fraction, cosines, staleness)
+        step_size = fraction * self.learning_rate / divisor
+        if self.is_adaptive:
+            step_size /= math.sqrt(1 + staleness)
+            for name in directions:
+                if parent[name].ndim >= 2:
+                    directions[name] -= (1 - 1 / divisor) * parent[name].astype(np.float64)
         return {name: step_size * direction for name, direction in directions.items()}
 
     def update_roots(self, name, change, fraction):
@@ -105,17 +111,15 @@ class ServerOptimizer:
                 roots[axis] = compute_root(gram, order)
         return normalized.shape, roots
 
-    def update_step_size(self, fraction, cosines, staleness):
+    def update_progress(self, fraction, cosines, staleness):
+        """Return the divisor of the learning rate."""
         if self.decay_versions:
             divisor = 1 + self.progress / self.decay_versions
             self.progress += fraction
         else:
             if cosines:
                 target = 0.4 * (1 + staleness / (1 + staleness))
-                rate = max(1.6 * (target - sum(cosines) / len(cosines)), -0.5)
-                self.progress = max(
-                    0, self.progress + fraction * rate / math.sqrt(1 + self.progress)
-                )
+                rate = max(2.5 * (target - sum(cosines) / len(cosines)), -0.5)
+                self.progress = max(0, self.progress + fraction * rate / (1 + self.progress))
             divisor = 1 + self.progress
-        step_size = fraction * self.learning_rate / divisor
-        return step_size / math.sqrt(1 + staleness) if self.is_adaptive else step_size
+        return divisor

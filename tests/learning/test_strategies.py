@@ -77,7 +77,9 @@ def test_orthogonalization_does_not_depend_on_summation_order(row_count, column_
     generator = np.random.default_rng(seed)
     matrix = generator.integers(1, 1000, (row_count, column_count)).astype(float)
     order = np.ix_(generator.permutation(row_count), generator.permutation(column_count))
-    assert np.array_equal(orthogonalize_matrix(matrix[order]), orthogonalize_matrix(matrix)[order])
+    assert np.array_equal(
+        orthogonalize_matrix(matrix[order], 2), orthogonalize_matrix(matrix, 2)[order]
+    )
 
 
 def create_gram(size, rank, seed=0):
@@ -127,7 +129,7 @@ def measure_step_sizes(settings, signs, **options):
 def test_adaptive_step_decays_only_while_the_changes_disagree():
     sizes = measure_step_sizes(Strategy(learning_rate=1), [1] * 10 + [-1, 1] * 5 + [1] * 30)
     np.testing.assert_allclose(sizes[:10], 1)
-    assert sizes[19] < 0.2
+    assert sizes[19] < 0.25
     assert (np.diff(sizes[21:]) > 0).all()
 
 

@@ -27,9 +27,9 @@ def test_only_the_exact_audit_orthogonalizes(builder, monkeypatch):
     directory, shapes = builder.write_files(), []
     orthogonalize = strategies.orthogonalize_matrix
 
-    def record_shape(matrix):
+    def record_shape(matrix, refinement_count=0):
         shapes.append(matrix.shape)
-        return orthogonalize(matrix)
+        return orthogonalize(matrix, refinement_count)
 
     for module in (strategies, large_matrices):
         monkeypatch.setattr(module, "orthogonalize_matrix", record_shape)

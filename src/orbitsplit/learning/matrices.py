@@ -24,16 +24,21 @@ def normalize_to_grid(tensor: Array) -> Array:
     return _round_to_grid(tensor / np.sqrt(np.sum(tensor * tensor)))
 
 
-def orthogonalize_matrix(matrix: Array) -> Array:
-    """Return a nonzero `matrix` with its singular values moved near 1 by Newton-Schulz iteration."""
+def orthogonalize_matrix(matrix: Array, refinement_count: int = 0) -> Array:
+    """Return a nonzero `matrix` with its singular values moved near 1 by Newton-Schulz iteration.
+
+    They end between 0.68 and 1.21, and each refinement about squares their distance from 1.
+    """
     if matrix.shape[0] > matrix.shape[1]:
-        return orthogonalize_matrix(matrix.T).T
+        return orthogonalize_matrix(matrix.T, refinement_count).T
     linear, cubic, quintic = NEWTON_SCHULZ_COEFFICIENTS
     result = normalize_to_grid(matrix)
     for _ in range(NEWTON_SCHULZ_ITERATION_COUNT):
         gram = _round_to_grid(result @ result.T)
         polynomial = _round_to_grid(cubic * gram + quintic * (gram @ gram))
         result = _round_to_grid(linear * result + polynomial @ result)
+    for _ in range(refinement_count):
+        result = _round_to_grid(1.5 * result - 0.5 * (_round_to_grid(result @ result.T) @ result))
     return result
 
 

@@ -25,9 +25,9 @@ PEAK_COUNT_DECAY = 0.9
 FULL_STEP_FAN_IN = 512
 FULL_STEP_CONTRIBUTION_COUNT = 12
 TARGET_COSINE = 0.4
-PROGRESS_GAIN = 1.6
+PROGRESS_GAIN = 2.5
 MIN_PROGRESS_RATE = -0.5
-WEIGHT_DECAY = 1.0
+REFINEMENT_COUNT = 2
 
 
 @dataclass(frozen=True)
@@ -133,7 +133,7 @@ class FedMuon:
     learning_rate: float
     momentum: float
     decay_versions: float
-    orthogonalize: Callable[[Array], Array] | None = None  # None: `orthogonalize_matrix`
+    orthogonalize: Callable[..., Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
         return _create_zeros(parameters, "first") | {
@@ -173,13 +173,16 @@ class AdaptiveMuon:
     learning_rate: float
     momentum: float
     decay_versions: float | None
-    orthogonalize: Callable[[Array], Array] | None = None  # None: `orthogonalize_matrix`
+    orthogonalize: Callable[..., Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
         return (
             _create_zeros(parameters, "first")
             | create_grams(infer_channel_shapes(parameters))
-            | {name: np.zeros(()) for name in ("progress", "peak_count", "step_size")}
+            | {
+                name: np.zeros(())
+                for name in ("progress", "peak_count", "step_size", "weight_decay")
+            }
         )
 
     def update_parameters(
@@ -195,7 +198,9 @@ class AdaptiveMuon:
             if _is_zero(change):
                 continue
             first = state[f"first.{name}"].astype(np.float64)
-            orthogonalize = self.orthogonalize or orthogonalize_matrix
+            orthogonalize = functools.partial(
+                self.orthogonalize or orthogonalize_matrix, refinement_count=REFINEMENT_COUNT
+            )
             if name in shapes:
                 preconditioner = update_preconditioner(
                     state, name, shapes[name], change, participation
@@ -214,14 +219,17 @@ class AdaptiveMuon:
         else:
             if cosines:
                 rate = _compute_progress_rate(sum(cosines) / len(cosines), summary.mean_staleness)
-                progress = max(0.0, progress + participation * rate / math.sqrt(1 + progress))
+                progress = max(0.0, progress + participation * rate / (1 + progress))
             divisor = 1 + progress
         step_size = participation * self.learning_rate / divisor
         step_size /= math.sqrt(1 + summary.mean_staleness)
+        # The weights decay against overfitting, which begins only once the step size has fallen.
+        weight_decay = 1 - 1 / divisor
         for name, direction in directions.items():
-            decay = WEIGHT_DECAY * parameters[name] if name in shapes else 0
+            decay = weight_decay * parameters[name] if name in shapes else 0
             parameters[name] += step_size * (direction - decay)
         state["step_size"] = np.array(step_size)
+        state["weight_decay"] = np.array(weight_decay)
         state["progress"] = np.array(progress)
         state["peak_count"] = np.array(float(peak_count))
         return parameters, state
@@ -238,7 +246,7 @@ def build_strategy(settings: Strategy) -> MergeStrategy:
     default_momentum = {"adaptive": 0.6, "fedmuon": 0.5}.get(settings.optimizer, 0.9)
     momentum = default_momentum if settings.momentum is None else settings.momentum
     if settings.optimizer == "adaptive":
-        return AdaptiveMuon(settings.learning_rate or 0.028, momentum, settings.decay_versions)
+        return AdaptiveMuon(settings.learning_rate or 0.03, momentum, settings.decay_versions)
     if settings.optimizer == "fedmuon":
         return FedMuon(settings.learning_rate or 0.015, momentum, settings.decay_versions or 2.0)
     if settings.optimizer == "fedadam":

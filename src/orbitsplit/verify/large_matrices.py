@@ -13,7 +13,6 @@ import numpy as np
 from orbitsplit.learning.layout import Array, parse_tensors
 from orbitsplit.learning.matrices import MAX_ROOT_SIZE, orthogonalize_matrix
 from orbitsplit.learning.strategies import (
-    WEIGHT_DECAY,
     AdaptiveMuon,
     FedMuon,
     MergeStrategy,
@@ -42,7 +41,8 @@ def has_matching_step(
 ) -> bool:
     """Compare a version with `audit_file`, which the audit strategy made from the same parent."""
     parents, expected, actual = map(parse_tensors, (parent_file, audit_file, version_file))
-    shrinkage = 1 - WEIGHT_DECAY * float(parse_tensors(audit_state).get("step_size", 0))
+    state = parse_tensors(audit_state)
+    shrinkage = 1 - float(state.get("step_size", 0)) * float(state.get("weight_decay", 0))
     return expected.keys() == actual.keys() and all(
         (tensor.shape, tensor.dtype) == (actual[name].shape, actual[name].dtype)
         and (
@@ -56,8 +56,8 @@ def has_matching_step(
     )
 
 
-def _orthogonalize_small_matrix(matrix: Array) -> Array:
-    return matrix if is_large_matrix(matrix) else orthogonalize_matrix(matrix)
+def _orthogonalize_small_matrix(matrix: Array, refinement_count: int = 0) -> Array:
+    return matrix if is_large_matrix(matrix) else orthogonalize_matrix(matrix, refinement_count)
 
 
 def _is_orthogonalized(parent: Array, expected: Array, actual: Array) -> bool:

@@ -152,7 +152,7 @@ class Strategy(Section):
     learning_rate: Annotated[
         Annotated[float, Meta(gt=0, le=1e6)] | None,
         Meta(
-            description="Server learning rate. Absent: 0.028 for `adaptive`, 0.015 for `fedmuon`, 0.005 for `fedadam`, otherwise 1."
+            description="Server learning rate. Absent: 0.03 for `adaptive`, 0.015 for `fedmuon`, 0.005 for `fedadam`, otherwise 1."
         ),
     ] = None
     momentum: Annotated[
