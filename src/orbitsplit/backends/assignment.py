@@ -5,12 +5,12 @@ the hosts map its arrays. The pickle is in a private temporary directory, beside
 """
 
 import dataclasses
-import itertools
+import hashlib
 import mmap
 import pickle
 import struct
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from orbitsplit.contacts.routing import Router
 from orbitsplit.data.datasets import Dataset
@@ -21,6 +21,9 @@ from orbitsplit.units import round_up
 
 ALIGNMENT = 64
 UNPICKLED_FIELDS = ("dataset", "policies", "router", "branch_counts")
+# Jobs with equal values of these share one object and its caches, since no answer depends on them.
+SHARED_FIELDS = ("plan", "relays", "sensors", "partition", "mobility", "placement")
+MAX_SHARED_COUNT = 48
 _HEADER = struct.Struct("<QQ")  # the offset and length of the index
 
 
@@ -31,39 +34,60 @@ class Assignment(NamedTuple):
 
 
 def write_assignment(path: Path, assignment: Assignment) -> None:
-    world, *other_values = assignment
-    fields = {
+    world = assignment.world
+    values = {
         field.name: getattr(world, field.name)
         for field in dataclasses.fields(world)
         if field.name not in UNPICKLED_FIELDS
     }
-    buffers: list[pickle.PickleBuffer] = []
-    data = pickle.dumps((fields, other_values), 5, buffer_callback=buffers.append)
-    lengths = [buffer.raw().nbytes for buffer in buffers]
-    padded_lengths = (round_up(length, ALIGNMENT) for length in lengths)
-    *offsets, index_offset = itertools.accumulate(padded_lengths, initial=ALIGNMENT)
-    index = pickle.dumps((data, offsets, lengths))
-    header = _HEADER.pack(index_offset, len(index))
-    parts: list[bytes | memoryview] = [header, *(buffer.raw() for buffer in buffers), index]
+    values |= {"placement": assignment.placement, "run_directory": assignment.run_directory}
+    has_forced_moves = any(fault.kind == "move" for fault in world.scenario.faults)
+    index = {}  # by name: a digest if the value is shared, and the ranges of its pickle and arrays
     with path.open("xb") as stream:
-        for offset, part in zip((0, *offsets, index_offset), parts, strict=True):
-            stream.seek(offset)
-            stream.write(part)
+        end = _HEADER.size
+        for name, value in values.items():
+            buffers: list[pickle.PickleBuffer] = []
+            data = pickle.dumps(value, 5, buffer_callback=buffers.append)
+            digest, ranges = hashlib.sha256(), []
+            for part in (memoryview(data), *(buffer.raw() for buffer in buffers)):
+                start = stream.seek(round_up(end, ALIGNMENT))
+                end = start + stream.write(part)
+                ranges.append((start, end))
+                digest.update(part)
+            is_shared = name in SHARED_FIELDS and not (name == "mobility" and has_forced_moves)
+            index[name] = (digest.digest() if is_shared else b"", ranges)
+        index_length = stream.write(pickle.dumps(index))
+        stream.seek(0)
+        stream.write(_HEADER.pack(end, index_length))
 
 
-def read_assignment(path: Path, dataset: Dataset) -> Assignment:
-    """`dataset` is the job's, which the host has inherited."""
-    with path.open("rb") as stream:
-        view = memoryview(mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_COPY))
-    index_offset, index_length = _HEADER.unpack_from(view)
-    data, offsets, lengths = pickle.loads(view[index_offset : index_offset + index_length])
-    buffers = [view[offset:][:length] for offset, length in zip(offsets, lengths, strict=True)]
-    fields, other_values = pickle.loads(data, buffers=buffers)
-    fields["learner"].dataset = dataset
-    world = World(
-        **fields,
-        dataset=dataset,
-        policies=load_policies(fields["scenario"]),
-        router=Router(fields["plan"], fields["timing"].slot_us),
-    )
-    return Assignment(world, *other_values)
+class AssignmentReader:
+    def __init__(self, dataset: Dataset) -> None:
+        """`dataset` is that of every job, which the host has inherited."""
+        self._dataset = dataset
+        self._shared: dict[bytes, Any] = {}  # by digest, least recently used first
+
+    def read_assignment(self, path: Path) -> Assignment:
+        with path.open("rb") as stream:
+            view = memoryview(mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_COPY))
+        offset, length = _HEADER.unpack_from(view)
+        index, values = pickle.loads(view[offset : offset + length]), {}
+        for name, (digest, ranges) in index.items():
+            value = self._shared.pop(digest, None)
+            if value is None:
+                data, *buffers = [view[start:end] for start, end in ranges]
+                value = pickle.loads(data, buffers=buffers)
+            values[name] = value
+            if digest:
+                self._shared[digest] = value
+        while len(self._shared) > MAX_SHARED_COUNT:
+            del self._shared[next(iter(self._shared))]
+        placement, run_directory = values.pop("placement"), values.pop("run_directory")
+        values["learner"].attach_inputs(self._dataset, values["partition"])
+        world = World(
+            **values,
+            router=Router(values["plan"], values["timing"].slot_us),
+            dataset=self._dataset,
+            policies=load_policies(values["scenario"]),
+        )
+        return Assignment(world, placement, run_directory)

@@ -1,5 +1,6 @@
 """The event loop of a process that hosts nodes, for one job or for several at once."""
 
+import gc
 import resource
 import socket
 import time
@@ -24,6 +25,7 @@ from orbitsplit.simulation.storage import Storage
 from orbitsplit.units import NEVER_US
 
 RESERVED_DESCRIPTOR_COUNT = 40
+COLLECTION_THRESHOLD = 20_000  # new objects; a running job creates hardly any cycles
 _decode = msgspec.msgpack.Decoder(frames.CoordinatorRequest).decode
 # Returns a job's assignment, its storage, and its commands so far.
 JobFactory = Callable[[frames.StartJob], tuple[Assignment, Storage, CommandLog]]
@@ -178,6 +180,7 @@ class HostProcess:
 
     def serve_jobs(self, is_standing: bool) -> None:
         """Return when no coordinator is left or, with `is_standing`, never."""
+        gc.set_threshold(COLLECTION_THRESHOLD)
         active, jobs, has_work = self._active, self._jobs, False
         while is_standing or self._coordinators:
             self._poller.dispatch_events(0 if has_work else None)

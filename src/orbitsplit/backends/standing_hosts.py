@@ -7,6 +7,7 @@ A standing host is never replaced: if one dies, all are killed, and their jobs s
 
 import contextlib
 import gc
+import itertools
 import os
 import socket
 import struct
@@ -16,7 +17,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from orbitsplit.backends.assignment import Assignment, read_assignment, write_assignment
+from orbitsplit.backends.assignment import Assignment, AssignmentReader, write_assignment
 from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.exchanges import measure_region
 from orbitsplit.backends.forking import fork_children
@@ -35,6 +36,7 @@ from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
 from orbitsplit.system_limits import MAX_JOB_COUNT
 
+JOBS_PER_COLLECTION = 4
 CONNECT_INTERVAL_S = 0.01
 _CREDENTIALS = struct.Struct("iII")  # of SO_PEERCRED: pid, uid and gid
 
@@ -58,10 +60,12 @@ def _serve_jobs(
     stream: socket.socket,
 ) -> None:
     descriptor_count = count_free_descriptors(host_count) // 2
+    reader, job_numbers = AssignmentReader(inherited.dataset), itertools.count(1)
 
     def create_job(start: StartJob) -> tuple[Assignment, Storage, CommandLog]:
-        gc.collect()  # The objects of ended jobs form cycles, which hold memory and descriptors.
-        assignment = read_assignment(directory / start.assignment_path, inherited.dataset)
+        if next(job_numbers) % JOBS_PER_COLLECTION == 0:
+            gc.collect()  # The objects of ended jobs form cycles, which hold memory and descriptors.
+        assignment = reader.read_assignment(directory / start.assignment_path)
         storage = RunFiles(
             assignment.world, assignment.run_directory, descriptor_count // MAX_JOB_COUNT
         )

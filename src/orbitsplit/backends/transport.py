@@ -1,6 +1,7 @@
 """Framed stream connections. A frame is a MessagePack header and raw buffers."""
 
 import itertools
+import mmap
 import select
 import socket
 import struct
@@ -11,13 +12,14 @@ from typing import Any
 import msgspec
 
 ALIGNMENT = 16
-READ_BYTES = 16384
+READ_BYTES = 1 << 20
 SEND_BUFFER_BYTES = 4 << 20  # a step's activations in one write, where the kernel allows it
 MAX_VECTOR_COUNT = 512
 MAX_FRAME_BYTES = 1 << 32
 _PREFIX = struct.Struct("<QQ")  # the lengths of the header and of the payload
 _PADDING = bytes(ALIGNMENT)
-_encode = msgspec.msgpack.Encoder().encode
+_NO_PAYLOAD = memoryview(b"")
+_encode_into = msgspec.msgpack.Encoder().encode_into
 
 Buffer = bytes | bytearray | memoryview
 FrameHandler = Callable[[memoryview, memoryview], None]
@@ -27,19 +29,14 @@ def align_length(length: int) -> int:
     return -(-length // ALIGNMENT) * ALIGNMENT
 
 
-def _encode_frame(header: object, buffers: Sequence[Buffer]) -> list[Buffer]:
-    encoded = _encode(header)
-    vectors: list[Buffer] = [b"", encoded]
-    payload_length = 0
-    if buffers:
-        vectors.append(_PADDING[: -len(encoded) % ALIGNMENT])
-        for buffer in buffers:
-            vectors.append(buffer)
-            if len(buffer) % ALIGNMENT:
-                vectors.append(_PADDING[: -len(buffer) % ALIGNMENT])
-        payload_length = sum(map(len, vectors)) - len(encoded)
-    vectors[0] = _PREFIX.pack(len(encoded), payload_length)
-    return vectors
+def _encode_frame(frame: bytearray, header: object, buffers: Sequence[Buffer]) -> None:
+    """Replace the content of `frame`, whose memory is reused."""
+    _encode_into(header, frame, _PREFIX.size)
+    header_end = len(frame)
+    for buffer in buffers:
+        frame += _PADDING[: -len(frame) % ALIGNMENT]
+        frame += buffer
+    _PREFIX.pack_into(frame, 0, header_end - _PREFIX.size, len(frame) - header_end)
 
 
 class RequestStream:
@@ -49,7 +46,8 @@ class RequestStream:
         self.stream = stream
 
     def send(self, message: object) -> None:
-        self.stream.sendall(b"".join(_encode_frame(message, ())))
+        _encode_frame(frame := bytearray(), message, ())
+        self.stream.sendall(frame)
 
     def receive(self, message_type: Any) -> Any:
         length, _ = _PREFIX.unpack(receive_exactly(self.stream, _PREFIX.size))
@@ -82,6 +80,9 @@ class Poller:
     def __init__(self) -> None:
         self.epoll = select.epoll()
         self._handlers: dict[int, Callable[[int], None]] = {}
+        # Its connections share these, so that they stay in the CPU's cache.
+        self.send_buffer = bytearray()
+        self.read_buffers: list[memoryview] = []
 
     def add_descriptor(self, descriptor: int, handler: Callable[[int], None]) -> None:
         self._handlers[descriptor] = handler
@@ -119,15 +120,25 @@ class Connection:
         self._handle_close = handle_close
         self.is_closed = False
         self.backlog: deque[Buffer] = deque()
-        self._prefix = b""  # the start of an incomplete prefix
-        self._body: memoryview | None = None  # of a frame that is incomplete
-        self._body_count = self._header_length = 0
+        self._partial_frame: memoryview | None = None  # or only its prefix, if that is incomplete
+        self._partial_count = 0
         self._count_pending = getattr(stream, "pending", None)  # of a TLS stream, unseen by epoll
         poller.add_descriptor(stream.fileno(), self._handle_events)
 
     def send_frame(self, header: object, buffers: Sequence[Buffer] = ()) -> None:
-        if not self.is_closed:
-            self.send_vectors(_encode_frame(header, buffers))
+        if self.is_closed:
+            return
+        frame, sent_count = self._poller.send_buffer, 0
+        _encode_frame(frame, header, buffers)
+        if not self.backlog:
+            try:
+                sent_count = self._stream.send(frame)
+            except OSError:  # `_write_backlog` tells a full socket from a closed one
+                sent_count = 0
+        if sent_count < len(frame) or sent_count > READ_BYTES:
+            self._poller.send_buffer = bytearray()
+        if sent_count < len(frame):
+            self.send_vectors([memoryview(frame)[sent_count:]])
 
     def send_vectors(self, vectors: list[Buffer]) -> None:
         if self.backlog:
@@ -201,45 +212,41 @@ class Connection:
 
     def _read_frames(self) -> bool:
         """Read what has arrived. Return False at the end of the stream."""
-        if self._body is None:
-            data = self._stream.recv(READ_BYTES)
-            if not data:
-                return False
-            self._parse_frames(memoryview(self._prefix + data))
-        while (body := self._body) is not None:
-            count = self._stream.recv_into(body[self._body_count :])
-            if not count:
-                return False
-            self._body_count += count
-            if self._body_count == len(body):
-                self._body = None
-                self._deliver_frame(body, self._header_length)
-        return True
+        if (frame := self._partial_frame) is not None:
+            count = self._stream.recv_into(frame[self._partial_count :])
+            self._partial_count += count
+            if self._partial_count == len(frame):
+                self._partial_frame = None
+                self._parse_frames(frame, is_private=True)
+            return count > 0
+        buffers = self._poller.read_buffers  # a handler may read from another connection
+        buffer = (
+            buffers.pop() if buffers else memoryview(mmap.mmap(-1, READ_BYTES, mmap.MAP_PRIVATE))
+        )
+        try:
+            count = self._stream.recv_into(buffer)
+            self._parse_frames(buffer[:count], is_private=False)
+        finally:
+            buffers.append(buffer)
+        return count > 0
 
-    def _parse_frames(self, data: memoryview) -> None:
-        offset = 0
-        while len(data) - offset >= _PREFIX.size:
-            header_length, payload_length = _PREFIX.unpack_from(data, offset)
-            if header_length + payload_length > MAX_FRAME_BYTES:
-                raise ConnectionError(f"a frame exceeds {MAX_FRAME_BYTES} bytes")
-            start = offset + _PREFIX.size
-            offset = start + header_length + payload_length
-            if not payload_length and offset <= len(data):
-                self._deliver_frame(data[start:offset], header_length)
-                continue
-            body = memoryview(bytearray(header_length + payload_length))
-            received = data[start:offset]
-            body[: len(received)] = received
-            if offset <= len(data):
-                self._deliver_frame(body, header_length)
-            else:
-                self._body, self._body_count, self._header_length = (
-                    body,
-                    len(received),
-                    header_length,
-                )
-        self._prefix = bytes(data[offset:])
-
-    def _deliver_frame(self, body: memoryview, header_length: int) -> None:
-        if not self.is_closed:
-            self._handle_frame(body[:header_length], body[align_length(header_length) :])
+    def _parse_frames(self, data: memoryview, is_private: bool) -> None:
+        """A handler may keep a frame's payload, but not its header."""
+        while data and not self.is_closed:
+            header_end = end = _PREFIX.size
+            if len(data) >= _PREFIX.size:
+                header_length, payload_length = _PREFIX.unpack_from(data)
+                header_end += header_length
+                end = header_end + payload_length
+            if end > len(data):
+                if end > MAX_FRAME_BYTES:
+                    raise ConnectionError(f"a frame exceeds {MAX_FRAME_BYTES} bytes")
+                self._partial_frame, self._partial_count = memoryview(bytearray(end)), len(data)
+                self._partial_frame[: len(data)] = data
+                return
+            payload = _NO_PAYLOAD
+            if end > header_end:
+                payload = data[align_length(header_end) : end]
+                payload = payload if is_private else memoryview(bytes(payload))
+            self._handle_frame(data[_PREFIX.size : header_end], payload)
+            data = data[end:]

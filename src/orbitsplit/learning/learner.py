@@ -20,6 +20,7 @@ from orbitsplit.learning.sessions import BackSession, FrontSession, TrainingSetu
 from orbitsplit.learning.stages import SplitModel
 from orbitsplit.learning.step_times import compute_step_times
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.sections.learning import Model
 
 __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "build_learner"]
 
@@ -39,7 +40,9 @@ class Learner:
         training = scenario.training
         self._scenario, self.dataset, self.partition = scenario, dataset, partition
         self._relay_count = relay_count
-        model = self._model
+        self._model = model = build_split_model(
+            scenario.model, dataset.train_images, dataset.class_count, scenario.seed
+        )
         self.initial_version = format_tensors(model.initial_tensors)
         self.buffer_names = model.buffer_names
         self.value_count = self.merger.layout.value_count
@@ -56,19 +59,21 @@ class Learner:
         )
 
     def __getstate__(self) -> dict[str, Any]:
-        """A copy gets its `dataset` from its owner, and builds the rest if it comes to need it.
+        """A copy needs `attach_inputs`, and builds the rest if it comes to need it.
 
         A pickle would turn the model's views of one array into separate arrays.
         """
-        omitted_names = ("dataset", "_model", "merger", "setup")
+        omitted_names = ("dataset", "partition", "_model", "merger", "setup")
         return {name: value for name, value in vars(self).items() if name not in omitted_names}
+
+    def attach_inputs(self, dataset: Dataset, partition: Partition) -> None:
+        self.dataset, self.partition = dataset, partition
 
     @functools.cached_property
     def _model(self) -> SplitModel:
-        scenario, dataset = self._scenario, self.dataset
-        return build_split_model(
-            scenario.model, dataset.train_images, dataset.class_count, scenario.seed
-        )
+        """Only a copy evaluates this. It needs no initial weights, so jobs can share the stages."""
+        model = self._scenario.model
+        return _build_shared_model(model, self.dataset, self._scenario.seed if model.factory else 0)
 
     @functools.cached_property
     def merger(self) -> Merger:
@@ -172,6 +177,11 @@ class Learner:
         if self._model.has_channels_last_input:
             images = images.transpose(0, 2, 3, 1)
         return np.require(images, np.float32, "C")
+
+
+@functools.lru_cache(maxsize=16)
+def _build_shared_model(settings: Model, dataset: Dataset, seed: int) -> SplitModel:
+    return build_split_model(settings, dataset.train_images, dataset.class_count, seed)
 
 
 def build_learner(
