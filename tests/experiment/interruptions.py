@@ -41,6 +41,7 @@ def finish_scripted_slot(self, simulation):
     self._checkpointer._due_s = 0 if is_due else float("inf")
     count = self._checkpointer.checkpoint_count
     finish_slot(self, simulation)
+    self._checkpointer.finish_commit(timeout_s=600)
     del checkpoint_times_s[: self._checkpointer.checkpoint_count - count]
 
 coordinator.JobCoordinator._finish_slot = finish_scripted_slot

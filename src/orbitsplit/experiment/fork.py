@@ -5,6 +5,7 @@ replays the source's history, from one of its checkpoints if it can, and must re
 """
 
 import contextlib
+import math
 import shutil
 from pathlib import Path
 
@@ -96,8 +97,9 @@ def _check_version(source: Run, version: int, scenario: Scenario) -> None:
             f"--fork {source.path}: this release cannot replay a run of format "
             f"{source.info['format_version']}; run its scenario.toml again, and fork that"
         )
-    final_version = source.final_version or 0
-    if type(version) is not int or not 0 <= version <= final_version or not source.manifests:
+    stop_s = source.read_stop_time_s() or math.inf
+    final_version = sum(time_s < stop_s for time_s in source.read_commit_times_s().values()) - 1
+    if type(version) is not int or not 0 <= version <= final_version:
         raise InputError(
             f"--at-version {version!r}: expected a version of {source.path}, from 0 to {final_version}"
         )

@@ -1,7 +1,17 @@
-"""Saves a running job at intervals of wall time."""
+"""Saves a running job at intervals of wall time.
 
+The job waits only while its state is written. A child process syncs it and completes the checkpoint.
+"""
+
+import contextlib
+import select
+import socket
 import time
+from functools import partial
+from typing import NamedTuple
 
+from orbitsplit.backends.forking import fork_child, kill_child
+from orbitsplit.errors import JobError
 from orbitsplit.experiment.job.checkpoints import Checkpoint, CheckpointStore
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.experiment.job.results import Results
@@ -10,6 +20,14 @@ from orbitsplit.simulation.main_loop import Simulation
 
 # After an interruption another is likely, and after an incomplete checkpoint one is overdue.
 SHORT_INTERVAL_FRACTION = 0.125
+SUCCESS_REPLY = b"\0"  # any other reply is an error's text
+MAX_REPLY_BYTE_COUNT = 4096
+
+
+class PendingCommit(NamedTuple):
+    checkpoint: Checkpoint
+    pid: int
+    stream: socket.socket
 
 
 class Checkpointer:
@@ -25,16 +43,18 @@ class Checkpointer:
         self._results = results
         self._syncer = syncer
         self._interval_s = interval_s
+        self._pending: PendingCommit | None = None
         self._schedule_checkpoint(is_soon=is_resumed)
         self.checkpoint_count = 0
-        self.total_time_s = 0.0
+        self.total_time_s = 0.0  # for which the job has waited
 
     def save_if_due(self, simulation: Simulation, has_unplanned_faults: bool) -> None:
         started_s = time.monotonic()
         if started_s < self._due_s or simulation.is_stop_pending():
             return
+        self.finish_commit(timeout_s=0)
         store, now_us = self._store, simulation.now_us
-        if store.checkpoints and now_us <= store.checkpoints[-1].time_us:
+        if self._pending or (store.checkpoints and now_us <= store.checkpoints[-1].time_us):
             return
         digests = save_simulation(simulation, store.files, store.create_directory(now_us))
         if digests is not None:
@@ -44,13 +64,45 @@ class Checkpointer:
                 is_stopped=simulation.stop_reason is not None,
                 has_unplanned_faults=has_unplanned_faults,
                 evaluations=list(self._results.evaluations),
-                log_byte_counts=self._syncer.sync_logs(),
+                log_byte_counts=self._syncer.measure_logs(),
                 blob_digests=digests,
             )
-            store.commit_checkpoint(checkpoint)
-            self.checkpoint_count += 1
+            child = fork_child(partial(self._commit_checkpoint, checkpoint))
+            self._pending = PendingCommit(checkpoint, *child)
         self.total_time_s += time.monotonic() - started_s
         self._schedule_checkpoint(is_soon=digests is None)
+
+    def finish_commit(self, timeout_s: float) -> None:
+        """Take the child's result, if it comes within `timeout_s`. A killed child has none."""
+        if self._pending is None:
+            return
+        poller = select.poll()
+        poller.register(self._pending.stream, select.POLLIN)
+        if not poller.poll(1000 * timeout_s):
+            return
+        checkpoint, reply = self._pending.checkpoint, b""
+        with contextlib.suppress(ConnectionError):
+            reply = self._pending.stream.recv(MAX_REPLY_BYTE_COUNT)
+        self.close()
+        if reply == SUCCESS_REPLY:
+            self._store.add_checkpoint(checkpoint)
+            self.checkpoint_count += 1
+        elif reply:
+            raise JobError(f"a checkpoint could not be saved: {reply.decode(errors='replace')}")
+
+    def close(self) -> None:
+        if self._pending:
+            self._pending.stream.close()
+            kill_child(self._pending.pid)
+            self._pending = None
+
+    def _commit_checkpoint(self, checkpoint: Checkpoint, stream: socket.socket) -> None:
+        try:
+            self._store.commit_checkpoint(checkpoint)
+        except OSError as error:
+            stream.sendall(str(error).encode(errors="replace"))
+        else:
+            stream.sendall(SUCCESS_REPLY)
 
     def _schedule_checkpoint(self, is_soon: bool) -> None:
         fraction = SHORT_INTERVAL_FRACTION if is_soon else 1

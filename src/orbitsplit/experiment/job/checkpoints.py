@@ -15,7 +15,7 @@ from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.source_digest import compute_source_digest
 from orbitsplit.learning.losses import Evaluation
-from orbitsplit.records.files import sync_paths, sync_tree
+from orbitsplit.records.files import sync_paths
 from orbitsplit.records.layout import (
     CHECKPOINT_BLOB_DIRECTORY,
     CHECKPOINT_DIRECTORY,
@@ -88,19 +88,19 @@ class CheckpointStore:
         name, root = format_checkpoint_name(checkpoint.time_us), self._directory
         checkpoint.file_names = sorted(os.listdir(root / name))
         checkpoint.source_digest = compute_source_digest()
-        new_digests = set(checkpoint.blob_digests).difference(
-            *(other.blob_digests for other in self.checkpoints)
-        )
-        sync_paths([root / format_blob_name(digest) for digest in new_digests])
-        sync_tree(root / name)
-        manifest_name = f"{name}/{CHECKPOINT_MANIFEST_FILE}"
-        write_checked(self.files, manifest_name, checkpoint)
-        synced_names = (CHECKPOINT_BLOB_DIRECTORY, manifest_name, name, CHECKPOINT_DIRECTORY, "")
-        sync_paths([root / synced_name for synced_name in synced_names])
+        manifest_path = root / name / CHECKPOINT_MANIFEST_FILE
+        paths = [root / path for path in checkpoint.list_paths() if root / path != manifest_path]
+        sync_paths([*paths, *{path.parent for path in paths}, root / CHECKPOINT_DIRECTORY, root])
+        write_checked(self.files, f"{name}/{CHECKPOINT_MANIFEST_FILE}", checkpoint)
+        sync_paths([manifest_path, manifest_path.parent])
+        self.add_checkpoint(checkpoint)
+        self.retain_checkpoints(self.checkpoints)
+
+    def add_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """List `checkpoint` in place of those that it supersedes. It changes no file."""
         self.checkpoints.append(checkpoint)
-        self.retain_checkpoints(
-            [*self.list_extension_start(), *self.checkpoints[-RECENT_CHECKPOINT_COUNT:]]
-        )
+        kept = [*self.list_extension_start(), *self.checkpoints[-RECENT_CHECKPOINT_COUNT:]]
+        self.checkpoints = [entry for entry in self.checkpoints if entry in kept]
 
     def list_extension_start(self) -> list[Checkpoint]:
         """Return the last checkpoint before training stopped, if there is one."""

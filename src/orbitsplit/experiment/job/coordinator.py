@@ -149,12 +149,14 @@ class JobCoordinator:
             else:
                 self._run_simulation(process_limit, hosts_directory)
             self._finish_replay()
+            self._checkpointer.finish_commit(world.scenario.runtime.hang_timeout_s)
         except ForkError:
             (self._directory / STATUS_FILE).unlink(missing_ok=True)  # it has not begun
             raise
         except (JobError, InputError, OSError) as error:
             failure = str(error)
         finally:
+            self._checkpointer.close()
             if self._backend:
                 self._backend.close()
         self._state, self._backend = "finishing", None

@@ -35,7 +35,7 @@ class LogSyncer:
         self._directory = run_directory
         self._watermark = Watermark(start_us, read_boot_id(), {})
         if inherited := read_watermark(run_directory):
-            for name in self._measure_logs():
+            for name in self.measure_logs():
                 truncate_unsynced_damage(run_directory / name, inherited.byte_counts.get(name, 0))
             if start_us:
                 with LogWriter(run_directory / EVENT_LOG) as event_log:
@@ -47,10 +47,8 @@ class LogSyncer:
         if time.monotonic() >= self._due_s and time_us > self._watermark.time_us:
             self._sync_logs(time_us)
 
-    def sync_logs(self) -> dict[str, int]:
-        """Sync the logs now, and return their lengths."""
+    def sync_logs(self) -> None:
         self._sync_logs(self._watermark.time_us)
-        return self._watermark.byte_counts
 
     def sync_run(self) -> None:
         """Sync the whole run directory, and remove the watermark. No row may follow."""
@@ -58,7 +56,7 @@ class LogSyncer:
         (self._directory / WATERMARK_FILE).unlink(missing_ok=True)
         sync_directory(self._directory)
 
-    def _measure_logs(self) -> dict[str, int]:
+    def measure_logs(self) -> dict[str, int]:
         return {
             os.path.relpath(path, self._directory): path.stat().st_size
             for pattern in LOG_PATTERNS
@@ -66,7 +64,7 @@ class LogSyncer:
         }
 
     def _sync_logs(self, time_us: int) -> None:
-        started_s, byte_counts = time.monotonic(), self._measure_logs()
+        started_s, byte_counts = time.monotonic(), self.measure_logs()
         paths = [
             self._directory / name
             for name, byte_count in byte_counts.items()
