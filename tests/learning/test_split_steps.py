@@ -2,15 +2,19 @@
 
 import copy
 import functools
+import pickle
 
 import numpy as np
 import pytest
+import safetensors.numpy
 import torch
 from torch.nn import functional
 
 from orbitsplit.learning import fused, kernels
 from orbitsplit.learning.architecture import list_children
+from orbitsplit.learning.checksums import compute_checksums
 from orbitsplit.learning.layout import parse_tensors
+from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout
 from orbitsplit.learning.sessions import BatchSampler
 from orbitsplit.learning.torch_model import create_builtin_module
 from orbitsplit.scenario import load_factory
@@ -294,12 +298,31 @@ def test_fused_steps_equal_staged_steps(
     }
     learner = create_learner(overrides)
     assert (learner.setup.fused_back is None) == (cut == 4)  # whose back starts with a ReLU
-    assert fused.fuse_chain(learner.setup.model.front, learner.scenario.training)
-    version, _ = train_version(learner)
+    assert learner.fused_front
+    assert bool(learner.back_plan) == (cut != 4 and scheme == "merged")
+    version, update = train_version(learner, clip_counts=[1, 2, 5])
+    assert update.checksums == compute_checksums(np.frombuffer(update.payload, "<i4"))
     monkeypatch.setattr(fused, "is_plain_sgd", lambda settings: False)
-    expected = parse_tensors(train_version(create_learner(overrides))[0])
+    expected = parse_tensors(train_version(create_learner(overrides), clip_counts=[1, 2, 5])[0])
     expected = {name: torch.tensor(value) for name, value in expected.items()}
     assert_same_weights(version, expected, 1e-6)
+
+
+@pytest.mark.skipif(not kernels.is_available(), reason="the native kernels were not compiled")
+def test_copy_of_a_learner_trains_without_building_the_model(create_learner, train_version):
+    learner = create_learner()
+    copied = pickle.loads(pickle.dumps(learner))
+    copied.attach_inputs(learner.dataset, learner.partition)
+    slots = {0: memoryview(bytearray(SlotLayout(copied).byte_count))}
+    # Metadata moves the values within the file.
+    file = safetensors.numpy.save(parse_tensors(learner.initial_version), {"key": "value"})
+    back, fronts = RelayRound(copied, file, 0, slots), SensorRounds(copied)
+    fronts.start_fronts({0: 0}, slots)
+    for step in range(3):
+        back.step_back([0])
+        fronts.step_fronts([0], slots, is_last=step == 2)
+    assert back.finish_round({0: 1}, has_fronts=True) == train_version(learner, [0])[1]
+    assert not vars(copied).keys() & {"_model", "merger", "setup"}
 
 
 def test_8_bit_links_are_a_quarter_of_the_size_and_close(create_learner, train_version):

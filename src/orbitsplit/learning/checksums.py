@@ -11,15 +11,14 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitsplit.learning import kernels
-from orbitsplit.learning.layout import Array, view_bytes
+from orbitsplit.learning.layout import Array
 
 CHECKSUM_COUNT = 2
 CHECKSUM_MODULUS = 2**64
 
 
 @functools.lru_cache(maxsize=4)
-def _generate_coefficients(value_count: int) -> NDArray[np.uint64]:
+def generate_coefficients(value_count: int) -> NDArray[np.uint64]:
     """Return odd coefficients: they are invertible, so any one wrong value changes a checksum."""
     stream = hashlib.shake_128(b"orbitsplit").digest(8 * CHECKSUM_COUNT * value_count)
     coefficients: NDArray[np.uint64] = np.frombuffer(stream, "<u8") | np.uint64(1)
@@ -28,12 +27,8 @@ def _generate_coefficients(value_count: int) -> NDArray[np.uint64]:
 
 def compute_checksums(values: Array) -> tuple[int, ...]:
     """Return the checksums of a vector of signed integers, each in [0, CHECKSUM_MODULUS)."""
-    coefficients = _generate_coefficients(len(values))
-    if values.dtype == np.int32 and values.flags.c_contiguous and kernels.is_available():
-        data = view_bytes(values)
-        return tuple(kernels.compute_checksum(data, view_bytes(row)) for row in coefficients)
     unsigned_values = values.astype(np.int64, copy=False).view(np.uint64)
-    return tuple(np.dot(coefficients, unsigned_values).tolist())
+    return tuple(np.dot(generate_coefficients(len(values)), unsigned_values).tolist())
 
 
 def combine_checksums(terms: Iterable[tuple[int, Sequence[int]]]) -> tuple[int, ...]:

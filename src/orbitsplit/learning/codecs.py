@@ -62,16 +62,6 @@ class Uint8ActivationCodec:
         return values
 
 
-def quantize_values(values: FloatArray, scales: FloatArray) -> Array | None:
-    """Return `rint(values * scales)` as int32, or None if one is NaN or outside the range."""
-    if kernels.is_available():
-        data = kernels.quantize_values(values, scales)
-        return None if data is None else np.frombuffer(data, np.int32)
-    with np.errstate(all="ignore"):
-        scaled: Array = np.rint(values * scales)
-    return scaled.astype(np.int32) if float(np.abs(scaled).max()) <= MAX_FIXED_POINT_VALUE else None
-
-
 def add_weighted_values(sums: Array, values: Array, weight: int) -> None:
     """Add `weight` times the integer `values` to the int64 `sums`."""
     if values.dtype == np.int32 and kernels.is_available():

@@ -1,18 +1,38 @@
 """Whole steps in one native call: the passes of every layer, the loss and plain SGD.
 
-They apply to a chain of block and linear kernels, and use the same kernels as its stages.
+They apply to a chain of block and linear kernels, and use the same kernels as its stages. A plan
+holds only numbers, so a process that has one trains without building the model or the merger.
 """
 
+import json
 import math
+from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Any
 
+from orbitsplit.learning.checksums import generate_coefficients
 from orbitsplit.learning.kernels import native
-from orbitsplit.learning.layout import Array, FloatArray, view_bytes
+from orbitsplit.learning.layout import (
+    Array,
+    Buffer,
+    FloatArray,
+    format_tensors,
+    parse_tensors,
+    view_bytes,
+)
+from orbitsplit.learning.losses import ABSENT_CLASS_COUNT
+from orbitsplit.learning.merge import Merger, Update
 from orbitsplit.learning.optimizers import is_plain_sgd
-from orbitsplit.learning.stages import Chain, ConvStage, LinearStage
+from orbitsplit.learning.stages import Chain, ConvStage, LinearStage, SplitModel
 from orbitsplit.scenario.sections.learning import Training
 
 FusedChain = tuple[tuple[Any, ...], int, float]  # the layers, value count and learning rate
+FusedLoss = tuple[int, int, float, float, float]
+# Of each tensor: its offsets in the half's vector, the version's values and the payload; its size.
+Segments = tuple[tuple[int, int, int, int], ...]
+
+_DEFECTS = (None, "out_of_range", "non_finite")
+_VECTOR_COUNT = 8  # an upper bound on the copies of the model that a relay's round holds at once
 
 
 def fuse_chain(chain: Chain, settings: Training) -> FusedChain | None:
@@ -28,15 +48,20 @@ def fuse_chain(chain: Chain, settings: Training) -> FusedChain | None:
     return tuple(layers), chain.layout.value_count, settings.learning_rate
 
 
-def estimate_step_bytes(chain: Chain, clip_count: int) -> int:
-    """Return an upper bound on the outputs, masks and gradients of a fused step on `clip_count`."""
-    return clip_count * sum(
-        5 * math.prod(stage.kernel.output_shape)
-        if isinstance(stage, ConvStage)
-        else 8 * stage.kernel.shape[1]
-        for stage in chain.stages
-        if isinstance(stage, ConvStage | LinearStage)
-    )
+def describe_loss(labels: Array, batch_size: int, adjustment: float, smoothing: float) -> FusedLoss:
+    """Return the native description of the loss of losses.py, for labels of the type of `labels`."""
+    return labels.itemsize, batch_size, adjustment, smoothing, ABSENT_CLASS_COUNT
+
+
+def step_back(
+    chain: FusedChain,
+    loss: FusedLoss,
+    weights: Buffer | FloatArray,
+    inputs: list[Any],
+    labels: bytes,
+) -> None:
+    """Step on the mean loss, and overwrite each sensor's `inputs` with its own loss's gradient."""
+    native.step_back(chain, loss, weights, inputs, labels)
 
 
 class FusedFronts:
@@ -70,17 +95,87 @@ class FusedFronts:
         native.advance_fronts(pairs, is_last)
 
 
-def step_back(
-    chain: FusedChain,
-    weights: FloatArray,
-    inputs: list[Any],
-    labels: bytes,
-    label_byte_count: int,
-    batch_size: int,
-    logit_adjustment: float,
-    added_count: float,
-) -> None:
-    """Step on the mean loss, and overwrite each sensor's `inputs` with its own loss's gradient."""
-    native.step_back(
-        chain, weights, inputs, labels, label_byte_count, batch_size, logit_adjustment, added_count
+@dataclass(frozen=True)
+class BackPlan:
+    """What `FusedBack` needs. `max_byte_count` bounds the memory that its round allocates."""
+
+    chain: FusedChain
+    loss: FusedLoss
+    file_header: bytes
+    front_segments: Segments
+    back_segments: Segments
+    value_count: int
+    scale: float
+    max_byte_count: int
+
+
+def plan_back(
+    model: SplitModel, settings: Training, loss: FusedLoss, merger: Merger, version_file: bytes
+) -> BackPlan | None:
+    """Return None unless the scheme is `merged`, and links and tensors are float32 parameters."""
+    chain = fuse_chain(model.back, settings)
+    header = version_file[: 8 + int.from_bytes(version_file[:8], "little")]
+    entries = json.loads(header[8:])
+    is_float32 = all(entry["dtype"] == "F32" for entry in entries.values())
+    has_float32_links = settings.activation_bits == settings.update_bits == 32
+    if not (chain and is_float32 and has_float32_links):
+        return None
+    if settings.scheme != "merged" or model.buffer_names:
+        return None
+
+    def list_segments(half: Chain) -> Segments:
+        return tuple(
+            (
+                indices.start,
+                entries[name]["data_offsets"][0] // 4,
+                merger.layout.slices[name].start,
+                indices.stop - indices.start,
+            )
+            for name, indices in half.layout.slices.items()
+        )
+
+    clip_byte_count = sum(  # of the outputs, masks and gradients
+        8 * math.prod(stage.kernel.output_shape)
+        for stage in model.back.stages
+        if isinstance(stage, ConvStage | LinearStage)
     )
+    value_count = merger.layout.value_count
+    return BackPlan(
+        chain,
+        loss,
+        header,
+        list_segments(model.front),
+        list_segments(model.back),
+        value_count,
+        2.0 ** settings.get_fixed_point_bits(),
+        settings.sensors_per_round * settings.batch_size * clip_byte_count
+        + _VECTOR_COUNT * 4 * value_count,
+    )
+
+
+class FusedBack:
+    """The operations of `BackSession`. Gradients always overwrite their activations."""
+
+    def __init__(self, plan: BackPlan, version_file: Buffer) -> None:
+        self._plan = plan
+        file = bytes(version_file)
+        if not file.startswith(plan.file_header):
+            file = format_tensors(parse_tensors(file))
+        self._base = memoryview(file)[len(plan.file_header) :]
+        self.front: Buffer = native.gather_segments(self._base, plan.front_segments)
+        self._weights = native.gather_segments(self._base, plan.back_segments)
+
+    def step_in_place(self, activations: list[memoryview], labels: bytes) -> None:
+        step_back(self._plan.chain, self._plan.loss, self._weights, activations, labels)
+
+    def finish_round(self, fronts: Sequence[tuple[int, Buffer, int]]) -> Update:
+        """Average the (sensor, weights, clip count) `fronts`, and encode the model's change."""
+        plan, total_count = self._plan, max(sum([front[2] for front in fronts]), 1)
+        halves = [
+            (plan.front_segments, [(front, count / total_count) for _, front, count in fronts]),
+            (plan.back_segments, [(self._weights, 1)]),
+        ]
+        payload, defect, checksums = native.encode_change(
+            self._base, halves, plan.scale, view_bytes(generate_coefficients(plan.value_count))
+        )
+        return Update(payload, _DEFECTS[defect], checksums)

@@ -1,6 +1,5 @@
 """The mapping between named tensors and one flat vector."""
 
-import json
 import math
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -30,28 +29,6 @@ def format_tensors(tensors: Mapping[str, Array]) -> bytes:
 def view_bytes(array: Array) -> memoryview:
     """Return the bytes of a C-contiguous `array` without copying them."""
     return array.data.cast("B")
-
-
-class FileViewer:
-    """Reads safetensors files that differ from `model_file` only in their values, without a copy."""
-
-    def __init__(self, model_file: bytes) -> None:
-        data_start = 8 + int.from_bytes(model_file[:8], "little")
-        self._header = model_file[:data_start]
-        entries = json.loads(self._header[8:])
-        self._entries = [
-            (name, tensor.shape, tensor.dtype, data_start + entries[name]["data_offsets"][0])
-            for name, tensor in parse_tensors(model_file).items()
-        ]
-
-    def view_tensors(self, file: Buffer) -> Tensors:
-        """Return the tensors of `parse_tensors(file)`, which may alias `file`."""
-        if bytes(file[: len(self._header)]) != self._header:
-            return parse_tensors(file)
-        return {
-            name: np.ndarray(shape, dtype, file, offset)
-            for name, shape, dtype, offset in self._entries
-        }
 
 
 class Layout:

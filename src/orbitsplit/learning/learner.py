@@ -12,7 +12,8 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
 from orbitsplit.learning.codecs import Float32ActivationCodec, Uint8ActivationCodec
-from orbitsplit.learning.layout import Buffer, FloatArray, format_tensors, parse_tensors
+from orbitsplit.learning.fused import fuse_chain, plan_back
+from orbitsplit.learning.layout import Array, Buffer, FloatArray, format_tensors, parse_tensors
 from orbitsplit.learning.losses import Evaluation, compute_evaluation
 from orbitsplit.learning.merge import Merger, Update, build_merger
 from orbitsplit.learning.models import build_split_model
@@ -45,12 +46,21 @@ class Learner:
         )
         self.initial_version = format_tensors(model.initial_tensors)
         self.buffer_names = model.buffer_names
+        self._has_channels_last_input = model.has_channels_last_input
         self.value_count = self.merger.layout.value_count
         self.front_byte_count = 4 * model.front.layout.value_count
         self.activation_byte_count = self.setup.codec.count_bytes(
             training.batch_size * math.prod(model.activation_shape)
         )
         self.update_byte_count = self.merger.payload_byte_count
+        self.batch_size = training.batch_size
+        self.label_byte_count = training.batch_size * self.setup.labels.itemsize
+        self.fused_front = (
+            fuse_chain(model.front, training) if training.activation_bits == 32 else None
+        )
+        self.back_plan = plan_back(
+            model, training, self.setup.fused_loss, self.merger, self.initial_version
+        )
         # The first layer needs no gradient for its input.
         self._front_flops = 3 * sum(model.front_forward_flops) - sum(model.front_forward_flops[:1])
         self._back_flops = 3 * sum(model.back_forward_flops)
@@ -63,7 +73,7 @@ class Learner:
 
         A pickle would turn the model's views of one array into separate arrays.
         """
-        omitted_names = ("dataset", "partition", "_model", "merger", "setup")
+        omitted_names = ("dataset", "partition", "_model", "merger", "train_clips", "setup")
         return {name: value for name, value in vars(self).items() if name not in omitted_names}
 
     def attach_inputs(self, dataset: Dataset, partition: Partition) -> None:
@@ -82,9 +92,17 @@ class Learner:
         )
 
     @functools.cached_property
+    def train_clips(self) -> tuple[FloatArray, Array]:
+        """The images, in the order that the front expects, and their labels."""
+        dataset, is_channels_last = self.dataset, self._has_channels_last_input
+        return (
+            dataset.channels_last_train_images if is_channels_last else dataset.train_images,
+            dataset.train_labels.astype(np.min_scalar_type(dataset.class_count)),
+        )
+
+    @functools.cached_property
     def setup(self) -> TrainingSetup:
         training, strategy, dataset = self._scenario.training, self._scenario.strategy, self.dataset
-        is_channels_last = self._model.has_channels_last_input
         return TrainingSetup(
             training,
             strategy.get_logit_adjustment(),
@@ -93,9 +111,7 @@ class Learner:
             self._model,
             self.merger,
             Uint8ActivationCodec() if training.activation_bits == 8 else Float32ActivationCodec(),
-            dataset.channels_last_train_images if is_channels_last else dataset.train_images,
-            dataset.train_labels.astype(np.min_scalar_type(dataset.class_count)),
-            self.initial_version,
+            *self.train_clips,
         )
 
     def describe_model(self) -> dict[str, Any]:

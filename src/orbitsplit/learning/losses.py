@@ -22,11 +22,6 @@ class Evaluation:
     loss: float
 
 
-def compute_added_count(label_count: int, class_count: int, smoothing: float) -> float:
-    """Return what smoothing adds to each class's count among `label_count` labels."""
-    return ABSENT_CLASS_COUNT + smoothing * label_count / class_count
-
-
 def compute_logit_offsets(
     labels: Array, class_count: int, strength: float, smoothing: float
 ) -> FloatArray:
@@ -35,7 +30,7 @@ def compute_logit_offsets(
     Without `smoothing`, absent classes leave the softmax: a batch of one class has no gradient,
     and classes that never share a batch are never told apart.
     """
-    added_count = compute_added_count(len(labels), class_count, smoothing)
+    added_count = ABSENT_CLASS_COUNT + smoothing * len(labels) / class_count
     counts = np.bincount(labels, minlength=class_count)
     offsets: FloatArray = (strength * np.log(counts + added_count)).astype(np.float32)
     return offsets

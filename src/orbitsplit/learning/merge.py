@@ -23,7 +23,6 @@ from orbitsplit.learning.codecs import (
     Int32PayloadCodec,
     PayloadCodec,
     add_weighted_values,
-    quantize_values,
 )
 from orbitsplit.learning.layout import (
     Array,
@@ -132,11 +131,13 @@ class Merger:
 
     def encode_change(self, change: FloatArray) -> Update:
         """Quantise `change`, a vector in the order of `layout`."""
-        values, defect = quantize_values(change, self._scales), None
-        if values is None:
+        with np.errstate(all="ignore"):
+            scaled = np.rint(change * self._scales)
+        defect = None
+        if not float(np.abs(scaled).max()) <= MAX_FIXED_POINT_VALUE:
             defect = "out_of_range" if np.isfinite(change).all() else "non_finite"
-            values = np.zeros(len(change), np.int32)
-        payload = self._codec.encode_values(values)
+            scaled[:] = 0
+        payload = self._codec.encode_values(scaled.astype(np.int32))
         return Update(payload, defect, compute_checksums(self._codec.decode_values(payload)))
 
     def get_weight(self, clip_count: int, staleness: int) -> int:

@@ -8,10 +8,14 @@ import functools
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-from orbitsplit.learning.codecs import Float32ActivationCodec
-from orbitsplit.learning.fused import FusedFronts, fuse_chain
+from orbitsplit.learning.fused import FusedBack, FusedFronts
 from orbitsplit.learning.layout import Array, Buffer
 from orbitsplit.learning.learner import Learner, Update
+from orbitsplit.learning.memory import (
+    MAX_RETAINED_BYTE_COUNT,
+    limit_memory_growth,
+    read_anonymous_memory,
+)
 from orbitsplit.learning.sessions import FrontSession, TrainingSetup
 from orbitsplit.units import round_up
 
@@ -21,8 +25,7 @@ Slots = Mapping[int, memoryview]  # by sensor
 
 class SlotLayout:
     def __init__(self, learner: Learner) -> None:
-        setup = learner.setup
-        label_byte_count = setup.settings.batch_size * setup.labels.itemsize
+        label_byte_count = learner.label_byte_count
         self.header_byte_count = start = round_up(label_byte_count, SLOT_ALIGNMENT)
         self.labels = slice(0, label_byte_count)
         self.activations = slice(start, start + learner.activation_byte_count)
@@ -64,12 +67,11 @@ class SensorRounds:
 
     @functools.cached_property
     def _trainer(self) -> FusedFronts | StagedFronts:
-        setup, layout = self._learner.setup, SlotLayout(self._learner)
-        chain = fuse_chain(setup.model.front, setup.settings)
-        if chain is None or not isinstance(setup.codec, Float32ActivationCodec):
-            return StagedFronts(setup, layout)
+        learner, layout = self._learner, SlotLayout(self._learner)
+        if learner.fused_front is None:
+            return StagedFronts(learner.setup, layout)
         return FusedFronts(
-            chain, setup.images, setup.labels, setup.settings.batch_size, layout.header_byte_count
+            learner.fused_front, *learner.train_clips, learner.batch_size, layout.header_byte_count
         )
 
     def start_fronts(self, seeds: Mapping[int, int], slots: Slots) -> None:
@@ -96,13 +98,24 @@ class RelayRound:
         """Write the front layers into each of `slots`."""
         self._layout = layout = SlotLayout(learner)
         self._slots = slots
-        self._session = learner.start_back(version_file, seed)
+        plan = learner.back_plan
+        is_small = plan and plan.max_byte_count < MAX_RETAINED_BYTE_COUNT
+        self._initial_byte_count = None if is_small else read_anonymous_memory()
+        self._session = (
+            FusedBack(plan, version_file) if plan else learner.start_back(version_file, seed)
+        )
         for slot in slots.values():
             slot[layout.front] = self._session.front
 
     def step_back(self, sensors: list[int]) -> None:
         """Step on the activations of `sensors`, and replace them by their gradients."""
         layout, slots = self._layout, self._slots
+        if isinstance(self._session, FusedBack):
+            self._session.step_in_place(
+                [slots[sensor][layout.activations] for sensor in sensors],
+                b"".join([slots[sensor][layout.labels] for sensor in sensors]),
+            )
+            return
         batches = [
             (sensor, slots[sensor][layout.activations], slots[sensor][layout.labels].tobytes())
             for sensor in sensors
@@ -114,9 +127,12 @@ class RelayRound:
     def finish_round(self, clip_counts: Mapping[int, int], has_fronts: bool) -> Update:
         """Return the model's change. Without `has_fronts`, the front layers are unchanged."""
         base, front = self._session.front, self._layout.front
-        return self._session.finish_round(
+        update = self._session.finish_round(
             [
                 (sensor, self._slots[sensor][front] if has_fronts else base, clip_count)
                 for sensor, clip_count in clip_counts.items()
             ]
         )
+        if self._initial_byte_count is not None:
+            limit_memory_growth(self._initial_byte_count)
+        return update

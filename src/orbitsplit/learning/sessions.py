@@ -9,7 +9,7 @@ its reply in it. One buffer then carries all steps of a sensor, and nothing is c
 import array
 import functools
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -17,17 +17,8 @@ import numpy as np
 
 from orbitsplit.learning import fused
 from orbitsplit.learning.codecs import ActivationCodec, Float32ActivationCodec
-from orbitsplit.learning.layout import Array, Buffer, FileViewer, FloatArray, view_bytes
-from orbitsplit.learning.losses import (
-    compute_added_count,
-    compute_logit_gradient,
-    compute_logit_offsets,
-)
-from orbitsplit.learning.memory import (
-    MAX_RETAINED_BYTE_COUNT,
-    limit_memory_growth,
-    read_anonymous_memory,
-)
+from orbitsplit.learning.layout import Array, Buffer, FloatArray, parse_tensors, view_bytes
+from orbitsplit.learning.losses import compute_logit_gradient, compute_logit_offsets
 from orbitsplit.learning.merge import Merger, Update
 from orbitsplit.learning.optimizers import Optimizer
 from orbitsplit.learning.stages import Batch, Chain, SplitModel
@@ -35,8 +26,6 @@ from orbitsplit.scenario.sections.learning import Training
 
 _SEED_INCREMENT = 0x9E3779B97F4A7C15
 _WORD_MASK = 2**64 - 1
-_VECTOR_COUNT = 8  # an upper bound on the copies of the model that a relay's round holds at once
-Terms = Sequence[tuple[FloatArray, int]]  # weights, and their clip count
 
 
 @dataclass(frozen=True)
@@ -52,27 +41,15 @@ class TrainingSetup:
     codec: ActivationCodec
     images: FloatArray
     labels: Array
-    initial_version: bytes
-
-    @functools.cached_property
-    def version_viewer(self) -> FileViewer:
-        return FileViewer(self.initial_version)
 
     @functools.cached_property
     def fused_back(self) -> fused.FusedChain | None:
         return fused.fuse_chain(self.model.back, self.settings)
 
     @functools.cached_property
-    def has_small_rounds(self) -> bool:
-        """Whether a relay's round is known to allocate less than `MAX_RETAINED_BYTE_COUNT`."""
-        settings = self.settings
-        if not self.fused_back or settings.scheme == "splitfed_v1":
-            return False
-        clip_count = settings.sensors_per_round * settings.batch_size
-        byte_count = fused.estimate_step_bytes(self.model.back, clip_count)
-        return (
-            byte_count + _VECTOR_COUNT * 4 * self.merger.layout.value_count
-            < MAX_RETAINED_BYTE_COUNT
+    def fused_loss(self) -> fused.FusedLoss:
+        return fused.describe_loss(
+            self.labels, self.settings.batch_size, self.logit_adjustment, self.logit_smoothing
         )
 
 
@@ -168,8 +145,7 @@ class BackSession:
 
     def __init__(self, setup: TrainingSetup, version_file: Buffer, seed: int) -> None:
         self._setup = setup
-        self._initial_byte_count = None if setup.has_small_rounds else read_anonymous_memory()
-        tensors = setup.version_viewer.view_tensors(version_file)
+        tensors = parse_tensors(version_file)
         self._base_front = setup.model.front.layout.flatten_tensors(tensors)
         self._base_back = setup.model.back.layout.flatten_tensors(tensors)
         self._generator = random.Random(seed)
@@ -193,27 +169,14 @@ class BackSession:
     @np.errstate(all="ignore")
     def finish_round(self, fronts: Sequence[tuple[int, Buffer, int]]) -> Update:
         """Average the (sensor, weights, clip count) `fronts`, and encode the model's change."""
+        model, merger = self._setup.model, self._setup.merger
         front_terms = [(np.frombuffer(front, np.float32), count) for _, front, count in fronts]
         if self._setup.settings.scheme == "splitfed_v1":
             back_terms = [(self._get_half(sensor).weights, count) for sensor, _, count in fronts]
         else:
             back_terms = [(self._get_half(None).weights, 1)]
-        update = self._encode_change(front_terms, back_terms, _average_change)
-        if update.defect == "non_finite":
-            update = self._encode_change(front_terms, back_terms, _average_changed_values)
-        if self._initial_byte_count is not None:
-            limit_memory_growth(self._initial_byte_count)
-        return update
-
-    def _encode_change(
-        self,
-        front_terms: Terms,
-        back_terms: Terms,
-        average: Callable[[FloatArray, Terms], FloatArray],
-    ) -> Update:
-        model, merger = self._setup.model, self._setup.merger
-        changes = model.front.layout.view_tensors(average(self._base_front, front_terms))
-        changes |= model.back.layout.view_tensors(average(self._base_back, back_terms))
+        changes = model.front.layout.view_tensors(_average_change(self._base_front, front_terms))
+        changes |= model.back.layout.view_tensors(_average_change(self._base_back, back_terms))
         return merger.encode_change(merger.layout.flatten_tensors(changes))
 
     def _get_half(self, sensor: int | None) -> ModelHalf:
@@ -228,34 +191,18 @@ class BackSession:
         self, sensor: int | None, batches: Sequence[tuple[int, Buffer, bytes]]
     ) -> list[Buffer]:
         setup, half = self._setup, self._get_half(sensor)
-        is_float32 = isinstance(setup.codec, Float32ActivationCodec)
-        buffers = [batch[1] for batch in batches]
+        inputs = [setup.codec.decode_values(batch[1]) for batch in batches]
         labels = b"".join([batch[2] for batch in batches])
-        is_writable = is_float32 and not any(memoryview(buffer).readonly for buffer in buffers)
-        if setup.fused_back and is_writable:
-            self._step_fused(setup.fused_back, half, buffers, labels)
-            return buffers
-        inputs = [setup.codec.decode_values(buffer) for buffer in buffers]
+        is_writable = all(values.flags.writeable for values in inputs)
         if setup.fused_back:
-            inputs = [np.require(values, requirements="W") for values in inputs]
-            self._step_fused(setup.fused_back, half, inputs, labels)
-            gradient = inputs
+            gradient = inputs if is_writable else [values.copy() for values in inputs]
+            fused.step_back(setup.fused_back, setup.fused_loss, half.weights, gradient, labels)
         else:
             gradient = self._step_stages(half, inputs, np.frombuffer(labels, setup.labels.dtype))
-        if gradient is inputs and is_writable:
-            return buffers
-        parts = inputs if gradient is inputs else np.reshape(gradient, (len(batches), -1))
+        if gradient is inputs and isinstance(setup.codec, Float32ActivationCodec):
+            return [batch[1] for batch in batches]
+        parts = gradient if isinstance(gradient, list) else gradient.reshape(len(batches), -1)
         return [setup.codec.encode_values(part) for part in parts]
-
-    def _step_fused(
-        self, chain: fused.FusedChain, half: ModelHalf, inputs: list[Any], labels: bytes
-    ) -> None:
-        setup, batch_size = self._setup, self._setup.settings.batch_size
-        added_count = compute_added_count(
-            len(inputs) * batch_size, setup.class_count, setup.logit_smoothing
-        )
-        loss = setup.labels.itemsize, batch_size, setup.logit_adjustment, added_count
-        fused.step_back(chain, half.weights, inputs, labels, *loss)
 
     @np.errstate(all="ignore")
     def _step_stages(self, half: ModelHalf, inputs: list[FloatArray], labels: Array) -> Any:
@@ -270,20 +217,12 @@ class BackSession:
         return half.backward(logit_gradient, needs_input_gradient=True, divisor=len(inputs))
 
 
-def _average_change(base: FloatArray, terms: Terms) -> FloatArray:
-    """Return the mean of `weights - base` over `terms`."""
+def _average_change(base: FloatArray, terms: Sequence[tuple[FloatArray, int]]) -> FloatArray:
+    """Return the mean of `weights - base` over the (weights, clip count) `terms`."""
     total_count = max(sum(count for _, count in terms), 1)
-    change = None
+    change = np.zeros_like(base)
     for weights, count in terms:
-        term = weights - base
-        if count != total_count:
-            term *= count / total_count
-        change = term if change is None else np.add(change, term, out=change)
-    return np.zeros_like(base) if change is None else change
-
-
-def _average_changed_values(base: FloatArray, terms: Terms) -> FloatArray:
-    """Like `_average_change`, but an unchanged infinite buffer, such as a mask, is no defect."""
-    change = _average_change(base, terms)
-    change[np.all([weights == base for weights, _ in terms], axis=0)] = 0
+        change += (weights - base) * (count / total_count)
+    if np.isnan(change).any():  # An unchanged infinite buffer, such as a mask, is no defect.
+        change[np.all([weights == base for weights, _ in terms], axis=0)] = 0
     return change

@@ -15,6 +15,7 @@ The kernels keep no state between calls and start no threads. A buffer of the wr
 """
 
 import importlib
+import math
 from typing import Any
 
 import numpy as np
@@ -61,15 +62,9 @@ def apply_sgd(
     native.apply_sgd(parameters, gradient, scale, learning_rate)
 
 
-def quantize_values(values: FloatArray, scales: FloatArray) -> bytes | None:
-    """Return `rint(values * scales)` as int32, or None unless all are below 2**31 in magnitude."""
-    result: bytes | None = native.quantize_values(values, scales)
-    return result
-
-
-def compute_checksum(values: Buffer, coefficients: Buffer) -> int:
-    """Return the dot product of int32 `values` and uint64 `coefficients`, modulo 2**64."""
-    return int(native.compute_checksum(values, coefficients))
+def allocate_array(*shape: int) -> FloatArray:
+    """Return an uninitialised array that is aligned to a cache line, which kernels read faster."""
+    return np.ndarray(shape, np.float32, native.allocate_bytes(4 * math.prod(shape)))
 
 
 def add_weighted_values(sums: Buffer, values: Buffer, weight: int) -> None:
@@ -113,7 +108,7 @@ class ConvBlock:
         """Return an uninitialised output, unless `output` is given, and a mask for `inputs`."""
         sample_count = native.count_samples(inputs, self._input_byte_count)
         if output is None:
-            output = np.empty((sample_count, *self.output_shape), np.float32)
+            output = allocate_array(sample_count, *self.output_shape)
         return output, np.empty((sample_count, *self._mask_shape), np.uint8)
 
     def forward(
@@ -127,7 +122,7 @@ class ConvBlock:
     def evaluate(self, inputs: Batch, weight: FloatArray, bias: FloatArray) -> FloatArray:
         """Return the output of `forward` without computing a mask."""
         sample_count = native.count_samples(inputs, self._input_byte_count)
-        output = np.empty((sample_count, *self.output_shape), np.float32)
+        output = allocate_array(sample_count, *self.output_shape)
         native.forward_conv(self.shape, inputs, weight, bias, output, None)
         return output
 
@@ -151,7 +146,7 @@ class ConvBlock:
         if needs_input_gradient and overwrites_inputs:
             input_gradient = inputs
         elif needs_input_gradient:
-            input_gradient = np.empty((len(mask), *self.input_shape), np.float32)
+            input_gradient = allocate_array(len(mask), *self.input_shape)
         native.backward_conv(
             self.shape,
             inputs,
@@ -173,12 +168,13 @@ class Linear:
 
     def __init__(self, input_features: int, output_features: int, has_relu: bool = False) -> None:
         self.shape = (input_features, output_features, has_relu)
+        self.output_shape = (output_features,)
 
     def forward(self, inputs: Batch, weight: FloatArray, bias: FloatArray) -> FloatArray:
         """Return the output, `sample_count x output_features`."""
         input_features, output_features, _ = self.shape
         sample_count = native.count_samples(inputs, 4 * input_features)
-        output = np.empty((sample_count, output_features), np.float32)
+        output = allocate_array(sample_count, output_features)
         native.forward_linear(self.shape, inputs, weight, bias, output)
         return output
 
@@ -198,7 +194,7 @@ class Linear:
         None unless `needs_input_gradient`.
         """
         input_gradient = (
-            np.empty((len(output), self.shape[0]), np.float32) if needs_input_gradient else None
+            allocate_array(len(output), self.shape[0]) if needs_input_gradient else None
         )
         native.backward_linear(
             self.shape,
@@ -229,7 +225,7 @@ class Pooling:
 
     def backward(self, mask: MaskArray, output_gradient: Batch) -> FloatArray:
         """Return the input's gradient."""
-        input_gradient = np.empty((len(mask), *self._block.input_shape), np.float32)
+        input_gradient = allocate_array(len(mask), *self._block.input_shape)
         native.backward_pooling(self._block.shape, mask, output_gradient, input_gradient)
         return input_gradient
 
@@ -257,7 +253,7 @@ class InputConv:
     def forward(self, inputs: Batch, weight: FloatArray, bias: FloatArray | None) -> FloatArray:
         """Return the output."""
         sample_count = native.count_samples(inputs, self._input_byte_count)
-        output = np.empty((sample_count, *self._output_shape), np.float32)
+        output = allocate_array(sample_count, *self._output_shape)
         native.forward_input_conv(self._shape, inputs, weight, bias, output)
         return output
 

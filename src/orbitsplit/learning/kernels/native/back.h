@@ -3,7 +3,7 @@
 typedef struct {
     const char *labels;
     Index label_bytes, batch_size;
-    double adjustment, added_count;
+    double adjustment, smoothing, absent_count;
     float *offsets;
 } Loss;
 
@@ -23,9 +23,10 @@ static bool compute_logit_offsets(const Loss *loss, Index sample_count, Index cl
                                 class_count);
         loss->offsets[label]++;
     }
-    const float absent_offset = loss->adjustment * log(loss->added_count);
+    const double added_count = loss->absent_count + loss->smoothing * sample_count / class_count;
+    const float absent_offset = loss->adjustment * log(added_count);
     for (float *offset = loss->offsets; offset < loss->offsets + class_count; offset++)
-        *offset = *offset ? loss->adjustment * log(*offset + loss->added_count) : absent_offset;
+        *offset = *offset ? loss->adjustment * log(*offset + added_count) : absent_offset;
     return true;
 }
 
@@ -52,9 +53,9 @@ static PyObject *step_back(PyObject *module, PyObject *arguments) {
     PyObject *weights, *batch, *labels;
     Acquisition *list = NULL;
     Value *const *inputs = NULL;
-    if (PyArg_ParseTuple(arguments, "O&OOOnndd", parse_chain, &chain, &weights, &batch, &labels,
-                         &loss.label_bytes, &loss.batch_size, &loss.adjustment,
-                         &loss.added_count)) {
+    if (PyArg_ParseTuple(arguments, "O&(nnddd)OOO", parse_chain, &chain, &loss.label_bytes,
+                         &loss.batch_size, &loss.adjustment, &loss.smoothing, &loss.absent_count,
+                         &weights, &batch, &labels)) {
         inputs = acquire_samples(&list, batch, "inputs", 4 * chain.layers->input_count,
                                  &chain.sample_count, PyBUF_WRITABLE);
         chain.weights =

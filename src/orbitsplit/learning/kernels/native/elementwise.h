@@ -51,14 +51,23 @@ FUNCTION void apply_sgd(Value *parameters, const Value *gradient, Index count, f
     }
 }
 
-/* Round values * scales to even. Return false if a result is NaN or not below 2**31 in magnitude. */
-FUNCTION bool quantize_values(const Value *values, const Value *scales, Index count,
-                              Integer *results) {
+FUNCTION void add_difference(float *restrict sums, const Value *values, const Value *base,
+                             Index count, float factor) {
+    for (Index index = 0; index < count; index += LANE_COUNT) {
+        const Index lane_count = get_minimum(LANE_COUNT, count - index);
+        const Vector difference =
+            load_lanes(values + index, lane_count) - load_lanes(base + index, lane_count);
+        store_lanes(sums + index, load_lanes(sums + index, lane_count) + difference * factor,
+                    lane_count);
+    }
+}
+
+/* Round values * scale to even. Return false if a result is NaN or not below 2**31 in magnitude. */
+FUNCTION bool quantize_values(const float *values, Index count, float scale, Integer *results) {
     IntVector is_invalid = {0};
     for (Index index = 0; index < count; index += LANE_COUNT) {
         const Index lane_count = get_minimum(LANE_COUNT, count - index);
-        const IntVector rounded = round_to_integers(load_lanes(values + index, lane_count) *
-                                                    load_lanes(scales + index, lane_count));
+        const IntVector rounded = round_to_integers(load_lanes(values + index, lane_count) * scale);
         is_invalid |= rounded == INT32_MIN;
         store_lanes((Value *)(results + index), (Vector)rounded, lane_count);
     }

@@ -9,7 +9,8 @@
 #include "pooling.h"
 
 const KernelTable KERNEL_TABLE = {
-    INSTRUCTION_SET_NAME, forward_conv,     backward_conv,      forward_linear,      backward_linear,
-    forward_pooling,      backward_pooling, forward_input_conv, backward_input_conv, compute_softmax,
-    apply_sgd,            quantize_values,  compute_checksum,   add_weighted_values,
+    INSTRUCTION_SET_NAME, forward_conv,        backward_conv,    forward_linear,
+    backward_linear,      forward_pooling,     backward_pooling, forward_input_conv,
+    backward_input_conv,  compute_softmax,     apply_sgd,        add_difference,
+    quantize_values,      compute_checksum,    add_weighted_values,
 };

@@ -86,7 +86,8 @@ typedef struct {
     bool (*backward_input_conv)(const InputConvCall *);
     void (*compute_softmax)(float *, const float *, Index, Index, float);
     void (*apply_sgd)(Value *, const Value *, Index, float, float);
-    bool (*quantize_values)(const Value *, const Value *, Index, Integer *);
+    void (*add_difference)(float *, const Value *, const Value *, Index, float);
+    bool (*quantize_values)(const float *, Index, float, Integer *);
     uint64_t (*compute_checksum)(const Integer *, const Word *, Index);
     void (*add_weighted_values)(Word *, const Integer *, Index, uint64_t);
 } KernelTable;

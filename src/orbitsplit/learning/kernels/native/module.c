@@ -279,6 +279,7 @@ static PyObject *count_samples(PyObject *module, PyObject *arguments) {
 
 #include "back.h"
 #include "front.h"
+#include "payload.h"
 #include "vectors.h"
 
 static PyMethodDef methods[] = {
@@ -291,8 +292,9 @@ static PyMethodDef methods[] = {
     {"forward_input_conv", forward_input_conv, METH_VARARGS, NULL},
     {"backward_input_conv", backward_input_conv, METH_VARARGS, NULL},
     {"apply_sgd", apply_sgd, METH_VARARGS, NULL},
-    {"quantize_values", quantize_values, METH_VARARGS, NULL},
-    {"compute_checksum", compute_checksum, METH_VARARGS, NULL},
+    {"gather_segments", gather_segments, METH_VARARGS, NULL},
+    {"encode_change", encode_change, METH_VARARGS, NULL},
+    {"allocate_bytes", allocate_bytes, METH_VARARGS, NULL},
     {"add_weighted_values", add_weighted_values, METH_VARARGS, NULL},
     {"create_front", create_front, METH_VARARGS, NULL},
     {"advance_fronts", advance_fronts, METH_VARARGS, NULL},

@@ -1,4 +1,4 @@
-/* The Python functions of elementwise.h. Part of module.c. */
+/* The Python functions that update one vector. Part of module.c. */
 
 /* Acquire a buffer of 4-byte values, and return their count. */
 static Index acquire_vector(Acquisition **list, PyObject *object, const char *name, int flags,
@@ -22,40 +22,6 @@ static PyObject *apply_sgd(PyObject *module, PyObject *arguments) {
     if (!PyErr_Occurred())
         selected_table->apply_sgd(parameters, gradient, count, scale, learning_rate);
     return finish_call(list, !PyErr_Occurred());
-}
-
-static PyObject *quantize_values(PyObject *module, PyObject *arguments) {
-    PyObject *value_object, *scale_object;
-    if (!PyArg_ParseTuple(arguments, "OO", &value_object, &scale_object))
-        return NULL;
-    Acquisition *list = NULL;
-    const Value *values = NULL;
-    Index count = acquire_vector(&list, value_object, "values", 0, &values);
-    const Value *scales = acquire_array(&list, scale_object, "scales", 4 * count, 0);
-    PyObject *result = PyErr_Occurred() ? NULL : PyBytes_FromStringAndSize(NULL, 4 * count);
-    if (result && !selected_table->quantize_values(values, scales, count,
-                                                   (Integer *)PyBytes_AsString(result))) {
-        Py_DECREF(result);
-        result = Py_NewRef(Py_None);
-    }
-    release_buffers(list);
-    return result;
-}
-
-static PyObject *compute_checksum(PyObject *module, PyObject *arguments) {
-    PyObject *value_object, *coefficient_object;
-    if (!PyArg_ParseTuple(arguments, "OO", &value_object, &coefficient_object))
-        return NULL;
-    Acquisition *list = NULL;
-    const Integer *values = NULL;
-    Index count = acquire_vector(&list, value_object, "values", 0, &values);
-    const Word *coefficients =
-        acquire_array(&list, coefficient_object, "coefficients", 8 * count, 0);
-    PyObject *result = PyErr_Occurred() ? NULL
-                                        : PyLong_FromUnsignedLongLong(selected_table->compute_checksum(
-                                              values, coefficients, count));
-    release_buffers(list);
-    return result;
 }
 
 static PyObject *add_weighted_values(PyObject *module, PyObject *arguments) {
