@@ -66,6 +66,7 @@ read for each slot.
   every log row and version equal.
 - `faults.toml` to 32 versions, stopped by SIGINT, SIGKILL, SIGTERM and SIGKILL, on 4, 312, 16, 6 and 4 processes:
   the three history exports equal an uninterrupted run's, byte for byte.
-- `resume.py` (4 jobs, 12 kills each) and `power_loss.py` (4 jobs, 4 losses each): an uninterrupted job's history.
-  Since they now replay, they no longer exercise the cold start.
+- `resume.py` (4 jobs, 12 kills each) and `power_loss.py --replay` (4 jobs, 4 losses each): an uninterrupted job's history.
+  A replay hides damaged logs and disks, so two tests no longer met what they assert. Their campaigns now ask for
+  the cold start.
 - A test found that `--at-version` was limited by `metrics.csv`, which lags in an interrupted run.

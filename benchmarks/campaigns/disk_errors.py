@@ -1,7 +1,7 @@
 """Corrupts nodes' databases and fills the file system. Each case needs a repair or a clear error.
 
 `corrupt_live` and `corrupt_stopped` overwrite bytes on two replicas and a relay, under the running
-job or before `--resume`; the job must finish. `full` runs in a tmpfs, in a private mount
+job or before a cold start; the job must finish. `full` runs in a tmpfs, in a private mount
 namespace, that another program fills after the job's check of the free space; the job must name the
 cause, and finish once it is resumed on a larger disk.
 """
@@ -65,7 +65,9 @@ def run_corruption(campaign: Campaign, case: str, seed: int) -> None:
         if not campaign.expect(is_running, "it ended before the corruption", job):
             return
         damage = corrupt_disks(job, generator)
-        final_job = campaign.resume_job(job, settings) if case == "corrupt_stopped" else job
+        final_job = (
+            campaign.resume_job(job, settings, is_cold=True) if case == "corrupt_stopped" else job
+        )
         job.has_failure = not campaign.expect_success(final_job)
         if not job.has_failure:
             fault_count = len(job.read_summary()["unplanned_faults"])

@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 import psutil
 
 import orbitsplit
+from orbitsplit.records.layout import DIVERGENCE_FILE
 from orbitsplit.records.run import Run
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -233,7 +234,11 @@ class Campaign:
         if not job.has_failure:
             shutil.rmtree(directory, ignore_errors=True)
 
-    def resume_job(self, job: Job, settings: Sequence[str]) -> Job:
+    def resume_job(self, job: Job, settings: Sequence[str], is_cold: bool = False) -> Job:
+        """With `is_cold`, it continues from its disks and logs, as after a replay that failed."""
+        if is_cold:
+            (job.directory / DIVERGENCE_FILE).parent.mkdir(exist_ok=True)
+            (job.directory / DIVERGENCE_FILE).write_text("the campaign asked for a cold start")
         command = self.format_command(job.directory, settings, ["--resume"])
         return Job(job.directory, command, self.timeout_s)
 

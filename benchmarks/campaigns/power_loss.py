@@ -1,7 +1,8 @@
 """Kills a job at random progress, damages what it had not synced, and resumes it.
 
 This imitates a power loss: each log keeps its synced bytes, and the rest is kept, cut, zeroed to its
-end or zeroed in the middle. The record is verified before and after each resume.
+end or zeroed in the middle. The record is verified before and after each resume. Each
+is a cold start or, with `--replay`, must lead to an uninterrupted job's history.
 """
 
 import random
@@ -61,8 +62,11 @@ def damage_unsynced_files(job: Job, generator: random.Random) -> None:
             damage_file(path, byte_count, generator)
 
 
-def run_job(campaign: Campaign, loss_count: int, version_count: int, seed: int) -> None:
-    settings, generator = list_checkpoint_settings(seed), random.Random(seed)
+def run_job(
+    campaign: Campaign, loss_count: int, version_count: int, is_replayed: bool, seed: int
+) -> None:
+    settings = list_checkpoint_settings(seed) if is_replayed else [f"seed={seed}"]
+    generator = random.Random(seed)
     with campaign.start_job(f"power-loss-{seed}", settings) as first_job:
         job, seen_digests = first_job, []
         for version in sorted(generator.sample(range(1, version_count * 2 // 3), loss_count)):
@@ -75,7 +79,7 @@ def run_job(campaign: Campaign, loss_count: int, version_count: int, seed: int) 
             verdict = orbitsplit.verify_run(job.directory)
             campaign.expect(verdict.passed, verdict.format_text(), first_job)
             orbitsplit.read_status(job.directory)
-            job = campaign.resume_job(job, settings)
+            job = campaign.resume_job(job, settings, is_cold=not is_replayed)
         if not campaign.expect(job.wait_for_exit() == 0, job.read_log_tail(), first_job):
             return
         digest_count = len(job.read_digests())
@@ -84,7 +88,8 @@ def run_job(campaign: Campaign, loss_count: int, version_count: int, seed: int) 
             "a version or a row of metrics.csv was lost",
             first_job,
         )
-        first_job.has_failure |= not campaign.expect_uninterrupted_result(job, settings)
+        if is_replayed:
+            first_job.has_failure |= not campaign.expect_uninterrupted_result(job, settings)
         print_result(
             seed=seed,
             loss_count=len(seen_digests),
@@ -98,10 +103,13 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=10)
     parser.add_argument("--versions", type=int, default=30, help="of each job")
     parser.add_argument("--losses", type=int, default=4, help="for each job")
+    parser.add_argument("--replay", action="store_true", help="resume exactly, not by a cold start")
     arguments = parser.parse_args()
     arguments.set += ["stop.target_macro_recall=0", f"stop.max_versions={arguments.versions}"]
     with open_campaign(arguments) as campaign:
-        run_seed = partial(run_job, campaign, arguments.losses, arguments.versions)
+        run_seed = partial(
+            run_job, campaign, arguments.losses, arguments.versions, arguments.replay
+        )
         campaign.map_jobs(run_seed, range(1, arguments.seeds + 1))
 
 

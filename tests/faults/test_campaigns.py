@@ -100,3 +100,8 @@ def test_job_resumes_without_a_violation_after_its_unsynced_bytes_are_cut_or_zer
     assert [job["loss_count"] for job in jobs] == [2, 2]
     assert [job["version_count"] >= 20 for job in jobs] == [True, True]
     assert sum(job["unconfirmed_count"] for job in jobs) > 0
+
+
+def test_replay_after_a_power_loss_gives_an_uninterrupted_history(run_campaign):
+    jobs = run_campaign("power_loss", "--replay", "--seeds=2", "--versions=20", "--losses=2")
+    assert [(job["loss_count"], job["unconfirmed_count"]) for job in jobs] == [(2, 0), (2, 0)]
