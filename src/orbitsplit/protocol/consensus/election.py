@@ -10,7 +10,7 @@ The election is control traffic alone. Blobs move only if the winner lacks some 
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from orbitsplit.protocol.consensus.record import Member, Position, Record, Term
+from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Member, Position, Record, Term
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
@@ -26,6 +26,7 @@ from orbitsplit.protocol.messages import (
 from orbitsplit.protocol.network import Network
 
 MAX_PREPARE_REPEAT_COUNT = 2
+MAX_BACKOFF_FACTOR = 8
 
 
 @dataclass
@@ -65,6 +66,7 @@ class Election:
         self._campaign: Campaign | None = None
         self._highest_term = replica.current_term
         self._retired_at: Position | None = None
+        self._backoff: tuple[Position | None, int] = (None, 1)  # valid until the record changes
 
     def restart_timeout(self) -> None:
         """End any campaign that a higher term has overtaken, and wait for the next silence."""
@@ -217,10 +219,13 @@ class Election:
         return True
 
     def _extend_campaign(self) -> None:
-        context = self._context
-        context.set_timer(
-            self._handle_timeout, context.now_us + context.timing.control_round_trip_us
-        )
+        timeout_us = self._context.timing.control_round_trip_us * self._get_backoff_factor()
+        self._context.set_timer(self._handle_timeout, self._context.now_us + timeout_us)
+
+    def _get_backoff_factor(self) -> int:
+        """Votes that cross a slow satellite arrive late, so each timeout doubles the next wait."""
+        position, factor = self._backoff
+        return factor if position == self._replica.get_position() else 1
 
     def _abandon_campaign(self) -> None:
         self._campaign = None
@@ -236,6 +241,10 @@ class Election:
         others = [member for member in record.list_voters() if member.satellite not in silent]
         member = self._replica.member
         rank = others.index(member) if member in others else len(others)
+        if record.term.satellite == member.satellite:
+            rank = (
+                2 * REPLICA_COUNT
+            )  # also after the voters of a joint record that it did not store
         self._context.set_timer(
             self._handle_timeout, time_us + rank * self._context.timing.rank_delay_us
         )
@@ -252,4 +261,7 @@ class Election:
             self._network.multicast(silent, campaign.prepare, campaign.get_traffic_kind())
             self._extend_campaign()
         else:
+            if not campaign.prepare.is_pre_vote:
+                factor = min(2 * self._get_backoff_factor(), MAX_BACKOFF_FACTOR)
+                self._backoff = (self._replica.get_position(), factor)
             self._abandon_campaign()
