@@ -95,8 +95,8 @@ MUTATIONS = {
     ),
     "outcome_ignores_payload_digest": (
         "protocol/aggregation/ledger.py",
-        "payload_digest:\n            reason = DUPLICATE",
-        "payload_digest:\n            return Outcome(header.relay, header.base_version, header.payload_digest, recorded.version, recorded.reason)",
+        "reason = STALE if recorded.reason == STALE else DUPLICATE",
+        "return Outcome(header.relay, header.base_version, header.payload_digest, recorded.version, recorded.reason)",
     ),
     "no_boot_nonce": (
         "protocol/relay.py",
@@ -118,6 +118,11 @@ MUTATIONS = {
         "protocol/aggregation/aggregator.py",
         "if self.stall_detector.detect_stall():",
         "if False:",
+    ),
+    "campaign_timeout_is_fixed": (
+        "protocol/consensus/election.py",
+        "MAX_BACKOFF_FACTOR = 8",
+        "MAX_BACKOFF_FACTOR = 1",
     ),
     "handoff_overtakes_the_record": (
         "protocol/aggregation/aggregator.py",

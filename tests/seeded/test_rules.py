@@ -6,12 +6,22 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from tests.protocol.harness import RecordingNetwork
 from tests.seeded.fakes import MemoryFiles
 from tests.seeded.trial import Trial
 
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.aggregation.ledger import Ledger
-from orbitsplit.protocol.consensus.record import Member, Term, compute_digest
+from orbitsplit.protocol.archive.outcome_lookup import OutcomeLookup
+from orbitsplit.protocol.consensus.record import (
+    Archive,
+    Holder,
+    Member,
+    Outcome,
+    Shard,
+    Term,
+    compute_digest,
+)
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.observations import CorruptionDetected
 from orbitsplit.protocol.relay import Relay
@@ -22,7 +32,7 @@ from orbitsplit.protocol.training.sensor import Sensor
 from orbitsplit.protocol.training.steps import Invitation, StepTag
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records import events
-from orbitsplit.simulation.cold_start import create_first_write
+from orbitsplit.simulation.cold_start import check_against_history, create_first_write
 from orbitsplit.units import SECOND_US
 
 FIRST_MEMBERS = tuple(Member(satellite, 0) for satellite in range(5))
@@ -326,3 +336,74 @@ def test_restarted_sensor_accepts_only_a_version_confirmed_since(world):
             {0: -1}, StepTag(relay, 0, SECOND_US, 0), b"", confirmed_us, 9 * SECOND_US
         )
         assert sensor.accept_invitation(SECOND_US, invitation) == is_accepted
+
+
+def test_two_invitations_in_one_slot_give_two_attachments(world):
+    effects = TrainingEffects()
+    sensor, relay = Sensor(world, 0, 0, effects), world.mobility.get_attachment(0, 0)[0]
+    for invited_us in range(3):
+        invitation = Invitation({0: -1}, StepTag(relay, 0, invited_us, 0), b"", 0, 9 * SECOND_US)
+        assert sensor.accept_invitation(SECOND_US, invitation)
+    assert len({row.attachment for row in effects.history if type(row) is events.StepSent}) == 3
+
+
+def test_second_payload_of_a_stale_id_keeps_its_reason_after_a_later_base(world):
+    first = create_first_write(world)
+    ledger = Ledger(first.record.round, first.blobs, world.learner.merger, 0)
+    ledger.apply_submission(create_submission(world, 1, 0, 1))
+    ledger.close_round(0)
+    stale, second = (create_submission(world, 0, 0, value) for value in (1, 2))
+    ledger.apply_submission(stale)
+    outcome = ledger.get_outcome(second.header)
+    record = replace(first.record, round=ledger.export_state())
+    row = events.ContributionRefused(0, 0, 0, outcome.payload_digest, outcome.reason)
+    check_against_history(record, [row])
+    ledger.apply_submission(create_submission(world, 0, 1, 3))
+    assert ledger.derive_outcome(second.header, None, False) == outcome
+
+
+@pytest.mark.parametrize("has_copy", [False, True])
+def test_every_satellite_is_asked_before_a_manifest_counts_as_lost(world, has_copy):
+    first, network = create_first_write(world), RecordingNetwork()
+    state = first.record.round
+    state = replace(state, versions=(replace(state.versions[0], number=2),))
+    context = create_context(world, MemoryFiles(None), 0, 0)
+    archive = Archive(32, 1, (Shard((Holder(1, 0, 0),), ()),))
+    ledger = Ledger(state, first.blobs, world.learner.merger, 0)
+    lookup = OutcomeLookup(context, network, ledger, SimpleNamespace(archive=archive))
+    header = create_submission(world, 0, 0, 1).header
+    assert lookup.find_outcome(6, header) is None
+    assert [node for node, _ in network.take_sent()] == [1]
+    assert lookup.handle_reply(1, m.ManifestReply(0, 0, (), None))
+    assert lookup.find_outcome(6, header) is None
+    assert len(network.take_sent()) == world.names.satellite_count
+    if has_copy:
+        merged = Outcome(0, 0, header.payload_digest, 1, None)
+        assert lookup.handle_reply(5, m.ManifestReply(0, 0, (1,), merged))
+    else:
+        context.now_us = world.timing.outcome_timeout_us
+    assert lookup.find_outcome(6, header).reason == (None if has_copy else "superseded")
+
+
+def test_candidate_waits_longer_for_votes_after_each_timeout(world):
+    constellation = Constellation(world)
+    constellation.run_for(2)
+    aggregator, held = constellation.get_aggregator(), []
+    delay_us = 5 * world.timing.control_round_trip_us
+
+    def is_blocked(source, destination, body):
+        if isinstance(body, m.Vote) and not body.is_pre_vote and source != destination:
+            is_new = all(body is not entry[2] for _, entry in held)
+            if is_new:
+                held.append((constellation.now_us + delay_us, (source, destination, body)))
+            return is_new or aggregator in (source, destination)
+        return aggregator in (source, destination)
+
+    constellation.is_blocked = is_blocked
+    for _ in range(300):
+        start_us = constellation.now_us
+        constellation.queue += [
+            entry for time_us, entry in held if start_us <= time_us < start_us + SECOND_US
+        ]
+        constellation.run_for(1)
+    assert constellation.get_aggregator() != aggregator

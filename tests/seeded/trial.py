@@ -44,6 +44,7 @@ class Trial:
         self._restart_us = specification.resume_s * SECOND_US
         self._victims, self._loss_times_us = [], []
         self._reserved_us = 0
+        self._was_version_destroyed = False
         self._max_transmission_count = None
         self.events, self.versions = [], []
 
@@ -169,6 +170,9 @@ class Trial:
                     else ["intact", "empty", "old"]
                 )
                 self._simulation.crash_unplanned([node], self._generator.choice(disks))
+                # A later rollback can bring a version back, so each loss is examined.
+                if self.profile == "disks_lost" and node in self._satellites:
+                    self._was_version_destroyed |= self._has_destroyed_version()
             if self._simulation.now_us > self._restart_us:
                 self._restart_us = float("inf")
                 self.world.branch_counts["resume"] += 1
@@ -236,7 +240,9 @@ class Trial:
     def _find_violations(self, run_directory, is_finished):
         specification, history, rows = self.specification, self.read_history(), self.events
         violations = promises.find_promise_violations(run_directory, specification.has_time_bounds)
-        if self.profile == "disks_lost" and self._has_destroyed_version():
+        if self.profile == "disks_lost" and (
+            self._was_version_destroyed or self._has_destroyed_version()
+        ):
             # Three losses destroyed a version, and with it the record of what it had merged.
             self.world.branch_counts["version_destroyed"] += 1
             violations = filterfalse(promises.follows_from_destroyed_version, violations)

@@ -224,3 +224,15 @@ def test_superseded_work_may_be_refused_later_only_if_it_was_lost_undecided(buil
     builder.add_fault("crash", [6], 614, 615)
     violations = builder.verify_files().get_check("P5").violations
     assert any("two different outcomes" in text for text in violations) != was_lost
+
+
+@pytest.mark.parametrize("is_sent_again", [False, True])
+def test_lost_work_has_a_new_outcome_only_if_it_is_sent_again(builder, is_sent_again):
+    key = (0, 0, OTHER_DIGEST)
+    add_refusal(builder, 0, "duplicate")
+    builder.history.append(events.ContributionLost(614 * SECOND_US, *key, "crash"))
+    if is_sent_again:
+        builder.history.append(events.ContributionSent(616 * SECOND_US, *key, 16, 1, (1, 2)))
+    builder.add_fault("crash", [6], 612, 613)
+    violations = builder.verify_files().get_check("P5").violations
+    assert any("two outcomes without a crash" in text for text in violations) != is_sent_again

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from msgspec.structs import replace
 
 from orbitsplit.errors import JobError
-from orbitsplit.protocol.aggregation.ledger import DUPLICATE, create_first_round
+from orbitsplit.protocol.aggregation.ledger import DUPLICATE, STALE, create_first_round
 from orbitsplit.protocol.consensus.record import (
     NO_ARCHIVE,
     NO_TERM,
@@ -94,6 +94,11 @@ def check_against_history(record: Record, history: Iterable[Row]) -> None:
             if outcome and (
                 outcome.base_version > row.base_version
                 or (outcome.base_version, outcome.payload_digest, outcome.version) == seen
+                # Another payload under a stale id is stale too, and has no entry of its own.
+                or (
+                    outcome.base_version == row.base_version
+                    and outcome.reason == getattr(row, "reason", None) == STALE
+                )
             ):
                 continue
             subject = f"the outcome of {format_contribution_id(row.relay, row.base_version)}"

@@ -120,6 +120,11 @@ def _check_sequence(
         (events.ContributionLost, events.ContributionSuperseded) if is_lost else ()
     )
     for first, second in itertools.pairwise(rows):
+        if isinstance(first, events.ContributionLost) and any(
+            get_payload_key(row) == key and first.time_us < row.time_us <= second.time_us
+            for row in records.get_rows(events.ContributionSent)
+        ):
+            continue  # The restarted relay trained again, with the same result.
         if not records.faults.has_crashed(node, first.time_us, second.time_us):
             check.add_violation(
                 f"{key[0]} has two outcomes without a crash of its relay between them: "

@@ -23,6 +23,7 @@ from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import BootQuery, BootReply, ContributionHeader, Submission
 
 SUPERSEDED = "superseded"
+STALE = "stale"
 DUPLICATE = "duplicate"
 UNKNOWN = "unknown"  # not an outcome: the aggregator has not received the payload
 
@@ -111,7 +112,8 @@ class Ledger:
         elif header.base_version < recorded.base_version:
             return None
         elif header.payload_digest != recorded.payload_digest:
-            reason = DUPLICATE
+            # Staleness is the reason that is found again once a later base has replaced this one.
+            reason = STALE if recorded.reason == STALE else DUPLICATE
         else:
             return recorded
         return Outcome(header.relay, header.base_version, header.payload_digest, None, reason)
@@ -202,7 +204,7 @@ class Ledger:
 
     def _find_header_refusal(self, header: ContributionHeader) -> str | None:
         is_stale = self.get_latest().number - header.base_version > self._max_staleness
-        return header.defect or ("stale" if is_stale else None)
+        return header.defect or (STALE if is_stale else None)
 
     def _save_sum(self) -> bytes:
         if self._sum_digest is None:

@@ -2,7 +2,7 @@
 
 A relay whose disk was rolled back asks for it. The record keeps only each relay's last outcome,
 but a merged contribution is in the manifest of one of the versions that followed its base. The
-holders of those versions search them.
+holders of those versions search them. Before a version counts as lost, every satellite is asked.
 """
 
 from dataclasses import dataclass, field
@@ -14,6 +14,7 @@ from orbitsplit.protocol.consensus.record import Outcome
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import ContributionHeader, ManifestQuery, ManifestReply
 from orbitsplit.protocol.network import Network
+from orbitsplit.units import NEVER_US
 
 
 @dataclass
@@ -22,7 +23,8 @@ class Search:
     header: ContributionHeader
     merged: Outcome | None  # under the contribution's id, with any payload
     unsearched: dict[int, set[int]] = field(default_factory=dict)  # with the awaited sources
-    has_lost_version: bool = False
+    missing: set[int] = field(default_factory=set)  # on none of the sources
+    expires_us: int = NEVER_US  # of the query to every satellite, once it is sent
 
     def is_finished(self) -> bool:
         return self.merged is not None or not self.unsearched
@@ -45,13 +47,22 @@ class OutcomeLookup:
             search = Search(gateway, header, ledger.find_recorded_merge(header))
             search.unsearched = {number: set() for number in ledger.list_archived_merges(header)}
             self._searches[header.relay] = search
-        if search.is_finished():
+        context, is_broadcast = self._context, search.expires_us != NEVER_US
+        if search.missing and not (search.unsearched or search.merged or is_broadcast):
+            satellites = range(context.environment.plan.satellite_count)
+            search.unsearched = {number: set(satellites) for number in sorted(search.missing)}
+            search.missing = set()
+            search.expires_us = context.now_us + context.timing.outcome_timeout_us
+        elif search.is_finished() or context.now_us >= search.expires_us:
             del self._searches[header.relay]
-            return ledger.derive_outcome(header, search.merged, search.has_lost_version)
+            has_lost_version = bool(search.missing or search.unsearched)
+            return ledger.derive_outcome(header, search.merged, has_lost_version)
+        elif not is_broadcast:
+            search.unsearched = {
+                number: set(list_sources(self._index.archive, number))
+                for number in search.unsearched
+            }
         search.gateway = gateway
-        search.unsearched = {
-            number: set(list_sources(self._index.archive, number)) for number in search.unsearched
-        }
         query = ManifestQuery(header.relay, header.base_version, tuple(search.unsearched))
         self._network.multicast(set().union(*search.unsearched.values()), query)
         return None
@@ -65,7 +76,7 @@ class OutcomeLookup:
         for number, sources in list(search.unsearched.items()):
             sources.discard(source)
             if number in reply.searched_numbers or not sources:
-                search.has_lost_version |= number not in reply.searched_numbers
+                search.missing.update({number}.difference(reply.searched_numbers))
                 del search.unsearched[number]
         if not search.is_finished():
             return None

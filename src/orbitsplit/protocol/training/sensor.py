@@ -58,7 +58,8 @@ class Sensor:
         self._relay, _, self._next_move_us = self._environment.mobility.get_attachment(
             self.index, time_us
         )
-        self.attachment, self._invited = time_us // 1000, (-1, -1)
+        self._attach(time_us)
+        self._invited = (-1, -1)
         self._effects.history.append(
             events.SensorMoved(time_us, self.index, self._relay, self.attachment)
         )
@@ -82,7 +83,7 @@ class Sensor:
             return False
         self.abandon_step(now_us, "replaced")
         if tag.base_version == last_version:  # a repeated round attaches anew, for unique tags
-            self.attachment = now_us // 1000
+            self._attach(now_us)
         self._invited = (tag.base_version, tag.invited_us)
         if tag.base_version > self._version:
             self._version = tag.base_version
@@ -121,6 +122,10 @@ class Sensor:
         self.advance_time(now_us)
         if (refusal.tag, refusal.attachments[self.index]) == (self.tag, self.attachment):
             self._fail_step(events.StepRefused, now_us, refusal.tag, refusal.reason)
+
+    def _attach(self, time_us: int) -> None:
+        """Take a new attachment number, also for a second attachment at one time."""
+        self.attachment = max(time_us // 1000, self.attachment + 1)
 
     def _send_step(self, now_us: int, tag: StepTag) -> None:
         self.tag, self._sent_us = tag, now_us
