@@ -45,7 +45,7 @@ FUNCTION bool backward_conv(const ConvCall *call) {
     const Index filter_bytes =
         count_slices(call->input_channels) * output_channels * 9 * VECTOR_BYTES;
     const Index input_gradient_factor = call->input_gradients != NULL;
-    enum { TRANSPOSED, BIAS_SUMS, FILTER_SUMS, IMAGE, CHUNKS, FILTERS, WORDS, CARRY, REGION_COUNT };
+    enum { TRANSPOSED, BIAS_SUMS, FILTER_SUMS, CARRY, IMAGE, CHUNKS, FILTERS, WORDS, REGION_COUNT };
     const Index byte_counts[REGION_COUNT] = {
         [TRANSPOSED] =
             call->channels_first_output * 4 * group_size * window_count * output_channels,
@@ -60,11 +60,20 @@ FUNCTION bool backward_conv(const ConvCall *call) {
         [FILTERS] = input_gradient_factor * filter_bytes,
         [WORDS] = input_gradient_factor * group_size * window_count *
                   divide_up(output_channels, WORD_BITS) * (Index)sizeof(PositionWords),
-        [CARRY] = input_gradient_factor * 4 * (call->width / 2 + 1) * VECTOR_BYTES,
+        [CARRY] = input_gradient_factor *
+                  (count_carry_vectors(call) * VECTOR_BYTES + 4 * get_row_length(call)),
     };
     void *regions[REGION_COUNT];
     if (!reserve_scratch(REGION_COUNT, byte_counts, regions))
         return false;
+    if (call->input_gradients)
+        prefetch_bytes((const char *)call->weight, 4 * 9 * call->input_channels * output_channels);
+    for (Index sample = 0; sample < get_minimum(group_size, call->sample_count); sample++) {
+        const Index output_count = window_count * output_channels;
+        prefetch_bytes(get_later_input(call, sample), 4 * call->height * get_row_length(call));
+        prefetch_bytes((const char *)call->mask + sample * output_count, output_count);
+        prefetch_bytes((const char *)call->output_gradients[sample], 4 * output_count);
+    }
     for (int region = BIAS_SUMS; region <= IMAGE; region++)
         memset(regions[region], 0, byte_counts[region]);
     if (call->input_gradients)

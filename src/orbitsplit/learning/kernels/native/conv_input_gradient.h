@@ -50,47 +50,51 @@ INLINE void accumulate_patch(const PositionWords *words, const Value *gradients,
         }
 }
 
-/* Compute one input slice of one sample. carry holds 4 vectors for each column of patches.
- * next_input is prefetched for the weight gradient of the next group. */
-FUNCTION void compute_input_slice(const ConvCall *call, const PositionWords *words,
-                                  const Value *gradients, const Vector *filters, Vector *carry,
-                                  Value *target, Index lane_count, const char *next_input) {
-    const size_t height = call->height, width = call->width;
+/* The carry is 4 vectors for each column of patches. A sample starts and leaves them at zero.
+ * They are followed by a row of the image, which receives the gradient of the padding. */
+INLINE Index count_carry_vectors(const ConvCall *call) { return 4 * (call->width / 2 + 1); }
+
+/* Compute one input slice of one sample. next_input is prefetched for the weight gradient of the
+ * next group. */
+INLINE void compute_input_slice(const ConvCall *call, const PositionWords *words,
+                                const Value *gradients, const Vector *filters, Vector *carry,
+                                Value *target, Index lane_count, bool has_one_word,
+                                const char *next_input) {
+    const Index height = call->height, width = call->width;
     const Index input_channels = call->input_channels, output_channels = call->output_channels;
+    const Value *padding_row = (const Value *)(carry + count_carry_vectors(call));
     /* One more row and column than there are windows completes the last patches. */
-    for (size_t top = 0; top <= height; top += 2) {
+    for (Index top = 0; top <= height; top += 2) {
+        const Index window_end = top + 1 < height ? width - 1 : 0;
+        Value *pixels[2];
+        FOR_UNROLLED(row, 2)
+            pixels[row] = (Value *)get_row(call, target, top - 1 + row, padding_row);
         Vector patch[4][4];
         FOR_UNROLLED(row, 4)
             patch[row][2] = patch[row][3] = ZERO;
         Vector *column_carry = carry;
-        for (size_t left = 0; left <= width; left += 2, column_carry += 4) {
+        for (Index left = 0; left <= width; left += 2, column_carry += 4) {
             FOR_UNROLLED(row, 4)
                 FOR_UNROLLED(column, 2) {
                     patch[row][column] = patch[row][column + 2];
                     patch[row][column + 2] = ZERO;
                 }
-            if (top + 1 < height && left + 1 < width) {
+            if (__builtin_expect(left < window_end, 1)) {
                 Index channel = 0;
                 do
                     accumulate_patch(words++, gradients + channel, filters + 9 * channel, patch);
-                while ((channel += WORD_BITS) < output_channels);
+                while (!has_one_word && (channel += WORD_BITS) < output_channels);
                 gradients += output_channels;
-                prefetch_bytes(next_input, 4 * VECTOR_BYTES);
-                next_input += 4 * VECTOR_BYTES;
+                next_input = prefetch_bytes(next_input, 4 * VECTOR_BYTES);
             }
-            FOR_UNROLLED(row, 2)
-                FOR_UNROLLED(column, 2) {
-                    /* In the padding, these wrap around or equal the size. */
-                    size_t y = top + row - 1, x = left + column - 1;
-                    Vector sum = patch[row][column];
-                    if (top > 0)
-                        sum += column_carry[2 * row + column];
-                    Value *pixel = target + (y * width + x) * input_channels;
-                    prefetch_for_store(pixel + 2 * width * input_channels);
-                    if (y < height && x < width)
-                        store_lanes(pixel, sum, lane_count);
-                    column_carry[2 * row + column] = patch[row + 2][column];
-                }
+            FOR_UNROLLED(column, 2)
+                if (__builtin_expect(column ? left < width : left > 0, 1))
+                    FOR_UNROLLED(row, 2) {
+                        store_lanes(pixels[row], patch[row][column] + column_carry[2 * row + column],
+                                    lane_count);
+                        column_carry[2 * row + column] = patch[row + 2][column];
+                        pixels[row] += input_channels;
+                    }
         }
     }
 }
@@ -109,10 +113,16 @@ FUNCTION void compute_input_gradient(const ConvCall *call, const SampleGroup *gr
         for (Index index = 0; index < group->sample_count; index++) {
             Index sample = group->first_sample + index;
             const char *next_input = get_later_input(call, sample + group->sample_count);
-            compute_input_slice(call, words + index * sample_word_count, group->gradients[index],
-                                filters + slice * output_channels * 9, carry,
-                                call->input_gradients[sample] + slice * LANE_COUNT,
-                                count_lanes(input_channels, slice),
-                                next_input + slice * window_count * 4 * VECTOR_BYTES);
+            next_input += slice * window_count * 4 * VECTOR_BYTES;
+            const PositionWords *sample_words = words + index * sample_word_count;
+            const Vector *slice_filters = filters + slice * output_channels * 9;
+            Value *target = call->input_gradients[sample] + slice * LANE_COUNT;
+            const Index lane_count = count_lanes(input_channels, slice);
+            if (lane_count == LANE_COUNT && output_channels <= WORD_BITS)
+                compute_input_slice(call, sample_words, group->gradients[index], slice_filters,
+                                    carry, target, LANE_COUNT, true, next_input);
+            else
+                compute_input_slice(call, sample_words, group->gradients[index], slice_filters,
+                                    carry, target, lane_count, false, next_input);
         }
 }

@@ -7,6 +7,7 @@ typedef struct {
     Acquisition *buffers;
     void *allocation;
     const Value *images, **batch;
+    int32_t *next_clips; /* A batch is drawn one step early, so that it can be prefetched. */
     const char *labels;
     Index label_bytes, header_bytes;
     /* The state of sessions.BatchSampler. */
@@ -31,7 +32,21 @@ static void take_front_memory(Allocator *allocator, Front *front) {
     front->chain.weights = take_region(allocator, 4 * front->chain.value_count);
     front->clips = take_region(allocator, 4 * front->clip_count);
     front->batch = take_region(allocator, front->chain.sample_count * sizeof(Value *));
+    front->next_clips = take_region(allocator, 4 * front->chain.sample_count);
     take_layer_memory(allocator, &front->chain, true);
+}
+
+/* One step of a Fisher-Yates shuffle, with the SplitMix64 generator. */
+static Index draw_clip(Front *front) {
+    uint64_t random = front->random_state += 0x9E3779B97F4A7C15;
+    random = (random ^ random >> 30) * 0xBF58476D1CE4E5B9;
+    random = (random ^ random >> 27) * 0x94D049BB133111EB;
+    const Index position = front->next_position;
+    const Index other = position + (random ^ random >> 31) % (front->clip_count - position);
+    const int32_t clip = front->clips[other];
+    front->clips[other] = front->clips[position];
+    front->next_position = position + 1 < front->clip_count ? position + 1 : 0;
+    return front->clips[position] = clip;
 }
 
 static bool initialize_front(Front *front, PyObject *arguments) {
@@ -68,6 +83,8 @@ static bool initialize_front(Front *front, PyObject *arguments) {
         return PyErr_NoMemory();
     take_front_memory(&(Allocator){(uintptr_t)front->allocation, true}, front);
     memcpy(front->clips, view->buf, 4 * front->clip_count);
+    for (Index sample = 0; sample < chain->sample_count; sample++)
+        front->next_clips[sample] = draw_clip(front);
     return true;
 }
 
@@ -83,24 +100,31 @@ static PyObject *create_front(PyObject *module, PyObject *arguments) {
     return capsule;
 }
 
-/* One step of a Fisher-Yates shuffle, with the SplitMix64 generator. */
-static Index draw_clip(Front *front) {
-    uint64_t random = front->random_state += 0x9E3779B97F4A7C15;
-    random = (random ^ random >> 30) * 0xBF58476D1CE4E5B9;
-    random = (random ^ random >> 27) * 0x94D049BB133111EB;
-    const Index position = front->next_position;
-    const Index other = position + (random ^ random >> 31) % (front->clip_count - position);
-    const int32_t clip = front->clips[other];
-    front->clips[other] = front->clips[position];
-    front->next_position = position + 1 < front->clip_count ? position + 1 : 0;
-    return front->clips[position] = clip;
+static const Value *get_next_image(const Front *front, Index sample) {
+    return front->images + front->next_clips[sample] * front->chain.layers->input_count;
 }
 
-static bool advance_front(Front *front, char *slot, bool is_last) {
+/* Make each layer's next pass prefetch the first sample that next_front will read. */
+static void set_next_inputs(const Chain *chain, const Front *next_front) {
+    for (Index index = 0; index < chain->layer_count; index++) {
+        const Value *input = NULL;
+        if (next_front && index == 0)
+            input = next_front->has_started ? next_front->batch[0] : get_next_image(next_front, 0);
+        else if (next_front && index < next_front->chain.layer_count)
+            input = next_front->chain.layers[index - 1].outputs[0];
+        chain->layers[index].conv.next_input = input;
+    }
+}
+
+/* next_front may be NULL. */
+static bool advance_front(Front *front, char *slot, bool is_last, const Front *next_front) {
     const Chain *chain = &front->chain;
     const Layer *last = get_last_layer(chain);
     Value *tensor = (Value *)(slot + front->header_bytes);
     point_to_samples(last->gradients, chain->sample_count, tensor, last->output_count);
+    set_next_inputs(chain, is_last ? next_front : NULL);
+    if (!is_last)
+        chain->layers->conv.next_input = get_next_image(front, 0);
     if (!front->has_started)
         memcpy(chain->weights, tensor, 4 * chain->value_count);
     else if (!backward_chain(chain, NULL, 1))
@@ -109,33 +133,42 @@ static bool advance_front(Front *front, char *slot, bool is_last) {
     if (is_last)
         return memcpy(tensor, chain->weights, 4 * chain->value_count);
     for (Index sample = 0; sample < chain->sample_count; sample++) {
-        const Index clip = draw_clip(front), label_bytes = front->label_bytes;
-        front->batch[sample] = front->images + clip * chain->layers->input_count;
-        memcpy(slot + sample * label_bytes, front->labels + clip * label_bytes, label_bytes);
+        const Index label_bytes = front->label_bytes;
+        front->batch[sample] = get_next_image(front, sample);
+        memcpy(slot + sample * label_bytes, front->labels + front->next_clips[sample] * label_bytes,
+               label_bytes);
+        front->next_clips[sample] = draw_clip(front);
     }
+    set_next_inputs(chain, next_front);
     return forward_chain(chain, front->batch);
 }
 
+/* Return the front of a (front, slot) pair, or NULL with an exception. */
+static Front *parse_pair(PyObject *pairs, Index index, PyObject **slot) {
+    PyObject *capsule;
+    return PyArg_Parse(PyList_GetItem(pairs, index), "(OO)", &capsule, slot)
+               ? PyCapsule_GetPointer(capsule, FRONT_CAPSULE_NAME)
+               : NULL;
+}
+
 static PyObject *advance_fronts(PyObject *module, PyObject *arguments) {
-    PyObject *pairs;
+    PyObject *pairs, *slot;
     int is_last;
     if (!PyArg_ParseTuple(arguments, "O!p", &PyList_Type, &pairs, &is_last))
         return NULL;
     Acquisition *list = NULL;
-    for (Index index = 0; index < PyList_Size(pairs); index++) {
-        PyObject *capsule, *slot;
-        Front *front;
-        const Py_buffer *view;
-        if (!PyArg_Parse(PyList_GetItem(pairs, index), "(OO)", &capsule, &slot) ||
-            !(front = PyCapsule_GetPointer(capsule, FRONT_CAPSULE_NAME)) ||
-            !(view = acquire_buffer(&list, slot, "slot", PyBUF_WRITABLE)))
+    for (Index index = 0, count = PyList_Size(pairs); index < count; index++) {
+        const Front *next_front = index + 1 < count ? parse_pair(pairs, index + 1, &slot) : NULL;
+        Front *front = PyErr_Occurred() ? NULL : parse_pair(pairs, index, &slot);
+        const Py_buffer *view = front ? acquire_buffer(&list, slot, "slot", PyBUF_WRITABLE) : NULL;
+        if (!view)
             return finish_call(list, false);
         const Chain *chain = &front->chain;
         const Index capacity = (view->len - front->header_bytes) / 4;
         if (capacity < chain->value_count ||
             capacity < chain->sample_count * get_last_layer(chain)->output_count)
             PyErr_Format(PyExc_ValueError, "slot has %zd bytes, too few for its tensor", view->len);
-        if (PyErr_Occurred() || !advance_front(front, view->buf, is_last))
+        if (PyErr_Occurred() || !advance_front(front, view->buf, is_last, next_front))
             return finish_call(list, false);
     }
     return finish_call(list, true);

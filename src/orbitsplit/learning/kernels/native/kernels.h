@@ -32,6 +32,7 @@ typedef struct {
     bool channels_first_output;
     Index sample_count;
     const Value *const *inputs; /* One pointer per sample. */
+    const Value *next_input;    /* A sample to prefetch after the last one, or NULL. */
     const Value *weight;
     uint8_t *mask; /* NULL in evaluation mode. */
     /* Forward pass only. */

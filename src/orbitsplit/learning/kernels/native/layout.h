@@ -7,7 +7,7 @@
 enum { NARROW_CHANNEL_LIMIT = 3 };
 
 /* In windows, for the narrow kernels. */
-enum { PREFETCH_DISTANCE = 32 };
+enum { PREFETCH_DISTANCE = 128 };
 
 INLINE Index get_minimum(Index a, Index b) { return a < b ? a : b; }
 INLINE Index divide_up(Index a, Index b) { return (a + b - 1) / b; }
@@ -42,8 +42,10 @@ INLINE const char *prefetch_bytes(const char *start, Index byte_count) {
 
 INLINE void prefetch_for_store(const void *address) { __builtin_prefetch(address, 1, 3); }
 
-/* Return a sample's input, or the last sample's if the index exceeds the batch. */
+/* Return a sample's input to prefetch. The index may exceed the batch. */
 INLINE const char *get_later_input(const ConvCall *call, Index sample) {
+    if (sample >= call->sample_count && call->next_input)
+        return (const char *)call->next_input;
     return (const char *)call->inputs[get_minimum(sample, call->sample_count - 1)];
 }
 

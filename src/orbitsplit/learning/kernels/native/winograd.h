@@ -194,20 +194,32 @@ INLINE void pool_tile(const ConvCall *call, const Tile *tile, const Vector *prod
     }
 }
 
+/* Prefetch one window of a tile's output and mask, and a part of its later input. */
+INLINE void prefetch_tile_part(const ConvCall *call, const Tile *tile, Index part,
+                               Index first_slice) {
+    const Index byte_count = divide_up(call->input_channels, PREFETCH_PART_COUNT) * CACHE_LINE_BYTES;
+    if (first_slice == 0)
+        prefetch_bytes(tile->later_input + part * byte_count, byte_count);
+    if (part < 4) {
+        const Index offset = tile->output_offset + first_slice * LANE_COUNT +
+                             (part / 2 * (call->width / 2) + part % 2) * call->output_channels;
+        prefetch_bytes((const char *)(call->output + offset), SLICE_GROUP_SIZE * VECTOR_BYTES);
+        if (call->mask)
+            prefetch_bytes((const char *)call->mask + offset, 1);
+    }
+}
+
 /* Compute all output channels of tile_count transformed patches. */
 FUNCTION void finish_group(const ConvCall *call, const Tile *tiles, Index tile_count,
                            const Vector *patches, const Vector *filters, Vector *products) {
     const Index input_channels = call->input_channels, output_channels = call->output_channels;
     const Index slice_count = count_slices(output_channels);
-    const Index prefetch_byte_count =
-        divide_up(input_channels, PREFETCH_PART_COUNT) * CACHE_LINE_BYTES;
     for (Index first_slice = 0; first_slice < slice_count; first_slice += SLICE_GROUP_SIZE) {
         const Index group_size = get_minimum(SLICE_GROUP_SIZE, slice_count - first_slice);
         for (Index element = 0; element < ELEMENT_COUNT; element++) {
-            if (first_slice == 0 && element / PREFETCH_PART_COUNT < tile_count)
-                prefetch_bytes(tiles[element / PREFETCH_PART_COUNT].later_input +
-                                   element % PREFETCH_PART_COUNT * prefetch_byte_count,
-                               prefetch_byte_count);
+            if (element / PREFETCH_PART_COUNT < tile_count)
+                prefetch_tile_part(call, tiles + element / PREFETCH_PART_COUNT,
+                                   element % PREFETCH_PART_COUNT, first_slice);
             const Vector *element_patches = patches + element * TILE_GROUP_SIZE;
             Vector *target = products + element * SLICE_GROUP_SIZE * TILE_GROUP_SIZE;
             if (group_size == SLICE_GROUP_SIZE)
