@@ -30,55 +30,25 @@ static bool compute_logit_offsets(const Loss *loss, Index sample_count, Index cl
     return true;
 }
 
-/* Return the sample count of one part of a batch. A part passes forward and backward while its
- * activations are in the L2 cache, but each part reads all weights again. */
-static Index choose_part_size(const Chain *chain, Index sample_count) {
-    enum { MIN_PART_BYTES = 512 << 10, SIZE_MULTIPLE = 8 };
-    Index sample_bytes = 4 * chain->layers->input_count;
-    for (const Layer *layer = chain->layers; layer <= get_last_layer(chain); layer++)
-        sample_bytes += 5 * layer->output_count; /* With the mask. */
-    const Index weight_bytes = 4 * chain->value_count;
-    const Index part_bytes = 2 * weight_bytes > MIN_PART_BYTES ? 2 * weight_bytes : MIN_PART_BYTES;
-    const Index size = (part_bytes / sample_bytes + SIZE_MULTIPLE / 2) / SIZE_MULTIPLE * SIZE_MULTIPLE;
-    const Index bounded_size = size < SIZE_MULTIPLE ? SIZE_MULTIPLE : size;
-    return bounded_size < sample_count ? bounded_size : sample_count;
-}
-
-/* chain->sample_count is initially the size of a part. */
-static bool train_back(Chain *chain, const Loss *loss, Value *const *inputs, Index sample_count,
-                       Value *gradient) {
+static bool train_back(const Chain *chain, const Loss *loss, Value *const *inputs) {
     const Layer *last = get_last_layer(chain);
-    if (!compute_logit_offsets(loss, sample_count, last->output_count))
+    if (!compute_logit_offsets(loss, chain->sample_count, last->output_count) ||
+        !forward_chain(chain, (const Value *const *)inputs))
         return false;
-    for (Index start = 0; start < sample_count; start += chain->sample_count) {
-        chain->has_earlier_part = start > 0;
-        chain->has_later_part = start + chain->sample_count < sample_count;
-        if (!chain->has_later_part)
-            chain->sample_count = sample_count - start;
-        chain->layers->conv.next_input =
-            chain->has_later_part ? inputs[start + chain->sample_count] : NULL;
-        if (!forward_chain(chain, (const Value *const *)inputs + start))
-            return false;
-        selected_table->compute_softmax((float *)last->gradients[0], loss->offsets,
-                                        chain->sample_count, last->output_count, loss->batch_size);
-        for (Index sample = 0; sample < chain->sample_count; sample++)
-            last->gradients[sample][get_label(loss, start + sample)] -= 1.0f / loss->batch_size;
-        if (!backward_chain(chain, inputs + start, gradient, (double)loss->batch_size / sample_count))
-            return false;
-    }
-    return true;
+    selected_table->compute_softmax((float *)last->gradients[0], loss->offsets, chain->sample_count,
+                                    last->output_count, loss->batch_size);
+    for (Index sample = 0; sample < chain->sample_count; sample++)
+        last->gradients[sample][get_label(loss, sample)] -= 1.0f / loss->batch_size;
+    return backward_chain(chain, inputs, (double)loss->batch_size / chain->sample_count);
 }
 
-/* Return the memory for the gradient. */
-static Value *take_back_memory(Allocator *allocator, Chain *chain, Loss *loss) {
+static void take_back_memory(Allocator *allocator, Chain *chain, Loss *loss) {
     loss->offsets = take_region(allocator, 4 * get_last_layer(chain)->output_count);
     take_layer_memory(allocator, chain, false);
-    return take_region(allocator, 4 * chain->value_count);
 }
 
 static PyObject *step_back(PyObject *module, PyObject *arguments) {
-    Chain chain = {0};
-    Index sample_count = -1;
+    Chain chain = {.sample_count = -1};
     Loss loss;
     PyObject *weights, *batch, *labels;
     Acquisition *list = NULL;
@@ -87,28 +57,26 @@ static PyObject *step_back(PyObject *module, PyObject *arguments) {
                          &loss.batch_size, &loss.adjustment, &loss.smoothing, &loss.absent_count,
                          &weights, &batch, &labels)) {
         inputs = acquire_samples(&list, batch, "inputs", 4 * chain.layers->input_count,
-                                 &sample_count, PyBUF_WRITABLE);
+                                 &chain.sample_count, PyBUF_WRITABLE);
         chain.weights =
             acquire_array(&list, weights, "weights", 4 * chain.value_count, PyBUF_WRITABLE);
         loss.labels =
-            acquire_array(&list, labels, "labels", sample_count * loss.label_bytes, 0);
+            acquire_array(&list, labels, "labels", chain.sample_count * loss.label_bytes, 0);
     }
     if (!PyErr_Occurred() && (!inputs || loss.label_bytes > 4))
         PyErr_Format(PyExc_ValueError, "unsupported batch: %zd samples with labels of %zd bytes",
-                     sample_count, loss.label_bytes);
+                     chain.sample_count, loss.label_bytes);
     bool has_succeeded = false;
     if (!PyErr_Occurred()) {
-        chain.sample_count = choose_part_size(&chain, sample_count);
         Allocator size = {0};
         take_back_memory(&size, &chain, &loss);
         void *allocation = malloc(size.next + CACHE_LINE_BYTES);
         if (allocation) {
-            Value *gradient =
-                take_back_memory(&(Allocator){(uintptr_t)allocation, true}, &chain, &loss);
-            has_succeeded = train_back(&chain, &loss, inputs, sample_count, gradient);
+            take_back_memory(&(Allocator){(uintptr_t)allocation, true}, &chain, &loss);
+            has_succeeded = train_back(&chain, &loss, inputs);
         }
         free(allocation);
     }
-    free_layers(&chain);
+    PyMem_Free(chain.layers);
     return finish_call(list, has_succeeded);
 }

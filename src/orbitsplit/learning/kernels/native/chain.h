@@ -9,7 +9,6 @@ typedef struct {
     /* One pointer per sample, to contiguous samples. A gradient overwrites its output, unless the
      * layer's backward pass reads that. */
     Value **outputs, **gradients;
-    Scratch forward_state, backward_state;
 } Layer;
 
 typedef struct {
@@ -17,7 +16,6 @@ typedef struct {
     Index layer_count, value_count, sample_count;
     Value *weights;
     float learning_rate;
-    bool has_earlier_part, has_later_part; /* Of the batch; sample_count is that of one part. */
 } Chain;
 
 /* Consecutive regions of one allocation. With a start of 0, it only adds up their sizes. */
@@ -67,18 +65,13 @@ static void take_layer_memory(Allocator *allocator, Chain *chain, bool is_output
     }
 }
 
-static BatchPart get_part(const Chain *chain, Scratch *state) {
-    return (BatchPart){chain->has_earlier_part, chain->has_later_part, state};
-}
-
 /* Leave the output in the memory of the last layer's gradients. */
 static bool forward_chain(const Chain *chain, const Value *const *inputs) {
     for (Layer *layer = chain->layers; layer <= get_last_layer(chain); layer++) {
 #define BIND_FORWARD(call)                                                                         \
     (call.sample_count = chain->sample_count, call.inputs = inputs,                                \
      call.output = layer->outputs[0], call.weight = chain->weights + layer->weight_offset,         \
-     call.bias = chain->weights + layer->bias_offset,                                              \
-     call.part = get_part(chain, &layer->forward_state), &call)
+     call.bias = chain->weights + layer->bias_offset, &call)
         if (!(layer->is_conv ? selected_table->forward_conv(BIND_FORWARD(layer->conv))
                              : selected_table->forward_linear(BIND_FORWARD(layer->linear))))
             return false;
@@ -90,40 +83,36 @@ static bool forward_chain(const Chain *chain, const Value *const *inputs) {
     return true;
 }
 
-/* Follow forward_chain, accumulate a gradient of the layout of the weights, and after the last part
- * step on it times scale. input_gradients may be NULL. */
-static bool backward_chain(const Chain *chain, Value *const *input_gradients, Value *gradient,
-                           float scale) {
-    for (Index index = chain->layer_count - 1; index >= 0; index--) {
+/* Follow forward_chain, and step on the gradient times scale. input_gradients may be NULL. */
+static bool backward_chain(const Chain *chain, Value *const *input_gradients, float scale) {
+    Index max_count = 0;
+    for (const Layer *layer = chain->layers; layer <= get_last_layer(chain); layer++)
+        if (layer->weight_count + layer->bias_count > max_count)
+            max_count = layer->weight_count + layer->bias_count;
+    void *allocation = malloc(4 * max_count + CACHE_LINE_BYTES);
+    Value *gradient = (Value *)align_to_cache_line((uintptr_t)allocation);
+    bool has_succeeded = allocation;
+    for (Index index = chain->layer_count - 1; has_succeeded && index >= 0; index--) {
         Layer *layer = chain->layers + index;
+        Value *bias_gradient = gradient + layer->weight_count;
 #define BIND_BACKWARD(call)                                                                        \
     (call.output_gradients = (const Value *const *)layer->gradients,                               \
      call.input_gradients = index ? layer[-1].gradients : input_gradients,                         \
-     call.weight_gradient = gradient + layer->weight_offset,                                       \
-     call.bias_gradient = gradient + layer->bias_offset,                                           \
-     call.part = get_part(chain, &layer->backward_state), &call)
-        if (!(layer->is_conv ? selected_table->backward_conv(BIND_BACKWARD(layer->conv))
-                             : selected_table->backward_linear(BIND_BACKWARD(layer->linear))))
-            return false;
-        const Index offsets[] = {layer->weight_offset, layer->bias_offset};
-        const Index counts[] = {layer->weight_count, layer->bias_count};
-        for (int tensor = 0; tensor < 2 && !chain->has_later_part; tensor++)
-            selected_table->apply_sgd(chain->weights + offsets[tensor], gradient + offsets[tensor],
-                                      counts[tensor], scale, chain->learning_rate);
+     call.weight_gradient = gradient, call.bias_gradient = bias_gradient, &call)
+        has_succeeded = layer->is_conv
+                            ? selected_table->backward_conv(BIND_BACKWARD(layer->conv))
+                            : selected_table->backward_linear(BIND_BACKWARD(layer->linear));
+        selected_table->apply_sgd(chain->weights + layer->weight_offset, gradient,
+                                  layer->weight_count, scale, chain->learning_rate);
+        selected_table->apply_sgd(chain->weights + layer->bias_offset, bias_gradient,
+                                  layer->bias_count, scale, chain->learning_rate);
     }
-    return true;
-}
-
-static void free_layers(Chain *chain) {
-    for (Index index = 0; chain->layers && index < chain->layer_count; index++) {
-        free(chain->layers[index].forward_state.allocation);
-        free(chain->layers[index].backward_state.allocation);
-    }
-    PyMem_Free(chain->layers);
+    free(allocation);
+    return has_succeeded;
 }
 
 /* A converter for PyArg_ParseTuple: (layers, value count, learning rate), where a layer is
- * (is_conv, shape, weight offset, bias offset). The caller must call free_layers. */
+ * (is_conv, shape, weight offset, bias offset). The caller frees chain->layers. */
 static int parse_chain(PyObject *description, void *address) {
     Chain *chain = address;
     PyObject *layers;

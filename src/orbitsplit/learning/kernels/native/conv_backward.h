@@ -37,19 +37,6 @@ INLINE void gather_output_gradients(const ConvCall *call, Index first_sample, In
     }
 }
 
-/* A sensor's weight, inputs and masks have usually left the cache since its forward pass. */
-INLINE void prefetch_first_group(const ConvCall *call, Index sample_count) {
-    const Index output_count = count_windows(call) * call->output_channels;
-    if (call->input_gradients)
-        prefetch_bytes((const char *)call->weight,
-                       4 * 9 * call->input_channels * call->output_channels);
-    for (Index sample = 0; sample < sample_count; sample++) {
-        prefetch_bytes(get_later_input(call, sample), 4 * call->height * get_row_length(call));
-        prefetch_bytes((const char *)call->mask + sample * output_count, output_count);
-        prefetch_bytes((const char *)call->output_gradients[sample], 4 * output_count);
-    }
-}
-
 FUNCTION bool backward_conv(const ConvCall *call) {
     const Index window_count = count_windows(call), output_channels = call->output_channels;
     const Index group_size = window_count < WORD_BITS ? WORD_BITS / window_count : 1;
@@ -58,8 +45,7 @@ FUNCTION bool backward_conv(const ConvCall *call) {
     const Index filter_bytes =
         count_slices(call->input_channels) * output_channels * 9 * VECTOR_BYTES;
     const Index input_gradient_factor = call->input_gradients != NULL;
-    /* The regions from FILTERS on outlast a part of the batch. */
-    enum { TRANSPOSED, CARRY, IMAGE, CHUNKS, WORDS, FILTERS, BIAS_SUMS, FILTER_SUMS, REGION_COUNT };
+    enum { TRANSPOSED, BIAS_SUMS, FILTER_SUMS, CARRY, IMAGE, CHUNKS, FILTERS, WORDS, REGION_COUNT };
     const Index byte_counts[REGION_COUNT] = {
         [TRANSPOSED] =
             call->channels_first_output * 4 * group_size * window_count * output_channels,
@@ -78,18 +64,20 @@ FUNCTION bool backward_conv(const ConvCall *call) {
                   (count_carry_vectors(call) * VECTOR_BYTES + 4 * get_row_length(call)),
     };
     void *regions[REGION_COUNT];
-    if (!reserve_scratch(FILTERS, byte_counts, regions) ||
-        !reserve_state(&call->part, REGION_COUNT - FILTERS, byte_counts + FILTERS, regions + FILTERS))
+    if (!reserve_scratch(REGION_COUNT, byte_counts, regions))
         return false;
-    if (!call->part.has_earlier_part) {
-        prefetch_first_group(call, get_minimum(group_size, call->sample_count));
-        for (int region = BIAS_SUMS; region <= FILTER_SUMS; region++)
-            memset(regions[region], 0, byte_counts[region]);
-        if (call->input_gradients)
-            pack_input_slices(call, regions[FILTERS]);
+    if (call->input_gradients)
+        prefetch_bytes((const char *)call->weight, 4 * 9 * call->input_channels * output_channels);
+    for (Index sample = 0; sample < get_minimum(group_size, call->sample_count); sample++) {
+        const Index output_count = window_count * output_channels;
+        prefetch_bytes(get_later_input(call, sample), 4 * call->height * get_row_length(call));
+        prefetch_bytes((const char *)call->mask + sample * output_count, output_count);
+        prefetch_bytes((const char *)call->output_gradients[sample], 4 * output_count);
     }
-    for (int region = CARRY; region <= IMAGE; region++)
+    for (int region = BIAS_SUMS; region <= IMAGE; region++)
         memset(regions[region], 0, byte_counts[region]);
+    if (call->input_gradients)
+        pack_input_slices(call, regions[FILTERS]);
 
     const Value *gradients[WORD_BITS];
     for (Index first_sample = 0; first_sample < call->sample_count; first_sample += group_size) {
@@ -111,8 +99,6 @@ FUNCTION bool backward_conv(const ConvCall *call) {
             compute_input_gradient(call, &group, regions[FILTERS], regions[WORDS], regions[CARRY]);
     }
 
-    if (call->part.has_later_part)
-        return true;
     if (is_narrow)
         store_narrow_gradient(call, regions[FILTER_SUMS]);
     else

@@ -19,7 +19,7 @@ typedef struct {
 
 static void free_front(Front *front) {
     release_buffers(front->buffers);
-    free_layers(&front->chain);
+    PyMem_Free(front->chain.layers);
     free(front->allocation);
     PyMem_Free(front);
 }
@@ -116,14 +116,6 @@ static void set_next_inputs(const Chain *chain, const Front *next_front) {
     }
 }
 
-static bool backward_front(const Chain *chain) {
-    void *allocation = malloc(4 * chain->value_count + CACHE_LINE_BYTES);
-    Value *gradient = (Value *)align_to_cache_line((uintptr_t)allocation);
-    const bool has_succeeded = allocation && backward_chain(chain, NULL, gradient, 1);
-    free(allocation);
-    return has_succeeded;
-}
-
 /* next_front may be NULL. */
 static bool advance_front(Front *front, char *slot, bool is_last, const Front *next_front) {
     const Chain *chain = &front->chain;
@@ -135,7 +127,7 @@ static bool advance_front(Front *front, char *slot, bool is_last, const Front *n
         chain->layers->conv.next_input = get_next_image(front, 0);
     if (!front->has_started)
         memcpy(chain->weights, tensor, 4 * chain->value_count);
-    else if (!backward_front(chain))
+    else if (!backward_chain(chain, NULL, 1))
         return false;
     front->has_started = true;
     if (is_last)

@@ -27,23 +27,9 @@ static inline uintptr_t align_to_cache_line(uintptr_t value) {
     return (value + CACHE_LINE_BYTES - 1) / CACHE_LINE_BYTES * CACHE_LINE_BYTES;
 }
 
-/* An allocation that grows on demand. Its owner frees it. */
-typedef struct {
-    char *allocation;
-    size_t capacity;
-} Scratch;
-
-/* A batch may pass through a layer in consecutive parts, each forward and then backward. The
- * parameters' gradients are complete after the last part. All zeros denote a whole batch. */
-typedef struct {
-    bool has_earlier_part, has_later_part;
-    Scratch *state; /* What this pass keeps between parts. */
-} BatchPart;
-
 typedef struct {
     Index height, width, input_channels, output_channels;
     bool channels_first_output;
-    BatchPart part;
     Index sample_count;
     const Value *const *inputs; /* One pointer per sample. */
     const Value *next_input;    /* A sample to prefetch after the last one, or NULL. */
@@ -62,7 +48,6 @@ typedef struct {
 typedef struct {
     Index input_features, output_features;
     bool has_relu;
-    BatchPart part;
     Index sample_count;
     const Value *const *inputs; /* One pointer per sample. */
     const Value *weight;
@@ -116,9 +101,5 @@ extern const KernelTable avx2_kernels, avx512_kernels;
 /* Divide the process's scratch memory into region_count uninitialised regions, each aligned to a
  * cache line and valid until the next call. The caller holds the GIL. */
 bool reserve_scratch(int region_count, const Index *byte_counts, void **regions);
-
-/* Like reserve_scratch, but the regions keep their contents between the parts of a batch. */
-bool reserve_state(const BatchPart *part, int region_count, const Index *byte_counts,
-                   void **regions);
 
 #endif

@@ -78,14 +78,12 @@ typedef struct {
     const Value *const *terms;
     Index term_count, row_count, length;
     Value *const *results;
-    bool adds_to_results;
 } Combination;
 
 /* Compute slice_count (a constant) slices of every row, from offset on. */
 INLINE void combine_slices(const Combination *combination, Index offset, int slice_count,
                            Index lane_count) {
     const Combination local = *combination;
-    const Index next_offset = offset + slice_count * LANE_COUNT;
     for (Index first_row = 0; first_row < local.row_count; first_row += BLOCK_ROW_COUNT) {
         const float *coefficients[BLOCK_ROW_COUNT];
         Vector sums[BLOCK_ROW_COUNT][BLOCK_COLUMN_COUNT];
@@ -93,18 +91,11 @@ INLINE void combine_slices(const Combination *combination, Index offset, int sli
             coefficients[row] =
                 local.coefficients +
                 get_minimum(first_row + row, local.row_count - 1) * local.row_stride;
-            const Value *result = local.results[get_minimum(first_row + row, local.row_count - 1)];
-            prefetch_bytes((const char *)(result + next_offset), slice_count * VECTOR_BYTES);
             FOR_UNROLLED(slice, slice_count)
-                sums[row][slice] = local.adds_to_results
-                                       ? load_lanes(result + offset + slice * LANE_COUNT, lane_count)
-                                       : ZERO;
+                sums[row][slice] = ZERO;
         }
         for (Index term = 0; term < local.term_count; term++) {
             Vector values[BLOCK_COLUMN_COUNT];
-            if (first_row == 0)
-                prefetch_bytes((const char *)(local.terms[term] + next_offset),
-                               slice_count * VECTOR_BYTES);
             FOR_UNROLLED(slice, slice_count)
                 values[slice] =
                     load_lanes(local.terms[term] + offset + slice * LANE_COUNT, lane_count);
@@ -140,9 +131,7 @@ FUNCTION bool backward_linear(const LinearCall *call) {
     if (!reserve_scratch(2, byte_counts, regions))
         return false;
     float *gradients = regions[0];
-    Value *bias_gradient = call->bias_gradient;
-    if (!call->part.has_earlier_part)
-        memset(bias_gradient, 0, 4 * output_features);
+    Value *bias_gradient = memset(call->bias_gradient, 0, 4 * output_features);
     for (Index sample = 0; sample < sample_count; sample++) {
         float *gradient = gradients + sample * output_features;
         if (call->has_relu)
@@ -157,13 +146,13 @@ FUNCTION bool backward_linear(const LinearCall *call) {
     for (Index feature = 0; feature < output_features; feature++)
         rows[feature] = call->weight_gradient + feature * input_features;
     combine_terms(&(Combination){gradients, 1, output_features, call->inputs, sample_count,
-                                 output_features, input_features, rows, call->part.has_earlier_part});
+                                 output_features, input_features, rows});
     if (call->input_gradients) {
         for (Index feature = 0; feature < output_features; feature++)
             rows[feature] = (Value *)call->weight + feature * input_features;
         combine_terms(&(Combination){gradients, output_features, 1, (const Value *const *)rows,
                                      output_features, sample_count, input_features,
-                                     call->input_gradients, false});
+                                     call->input_gradients});
     }
     return true;
 }

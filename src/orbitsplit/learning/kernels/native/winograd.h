@@ -244,7 +244,7 @@ FUNCTION void finish_group(const ConvCall *call, const Tile *tiles, Index tile_c
 FUNCTION bool forward_winograd(const ConvCall *call) {
     const Index input_channels = call->input_channels, height = call->height, width = call->width;
     const Index group_bytes = ELEMENT_COUNT * TILE_GROUP_SIZE * VECTOR_BYTES;
-    enum { ZERO_ROW, PATCHES, PRODUCTS, PACKED_FILTERS, FILTERS, REGION_COUNT };
+    enum { ZERO_ROW, PATCHES, PRODUCTS, FILTERS, PACKED_FILTERS, REGION_COUNT };
     const Index byte_counts[REGION_COUNT] = {
         [ZERO_ROW] = 4 * get_row_length(call),
         [PATCHES] = count_slices(input_channels) * group_bytes,
@@ -254,13 +254,11 @@ FUNCTION bool forward_winograd(const ConvCall *call) {
         [PACKED_FILTERS] = 9 * input_channels * VECTOR_BYTES,
     };
     void *regions[REGION_COUNT];
-    if (!reserve_scratch(FILTERS, byte_counts, regions) ||
-        !reserve_state(&call->part, 1, byte_counts + FILTERS, regions + FILTERS))
+    if (!reserve_scratch(REGION_COUNT, byte_counts, regions))
         return false;
     const Value *zero_row = memset(regions[ZERO_ROW], 0, byte_counts[ZERO_ROW]);
     Vector *patches = memset(regions[PATCHES], 0, byte_counts[PATCHES]);
-    if (!call->part.has_earlier_part)
-        transform_filters(call, regions[PACKED_FILTERS], regions[FILTERS]);
+    transform_filters(call, regions[PACKED_FILTERS], regions[FILTERS]);
 
     /* Groups span samples, so only the last group of the batch is partial. */
     Tile tiles[TILE_GROUP_SIZE];
