@@ -155,9 +155,9 @@ def run_disk_faults(case: Case) -> list[Path]:
     case.start_job()
     status, snapshots = case.wait_for_version(1), case.directory / "old"
     case.signal_nodes(status, list_node_names(status), signal.SIGSTOP)
-    for path in case.output.glob("nodes/*/node.sqlite"):
+    for path in case.output.glob("nodes/*/node.store"):
         copy = snapshots / path.parent.name
-        shutil.copytree(path.parent, copy, ignore=shutil.ignore_patterns("*-shm"))
+        shutil.copytree(path.parent, copy)
     case.signal_nodes(status, list_node_names(status), signal.SIGCONT)
     for action in case.generator.sample(["delete", "roll back", "corrupt"], 3):
         status = case.wait_for_version(status["version"] + REPAIR_VERSION_COUNT)

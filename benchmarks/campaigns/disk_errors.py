@@ -41,9 +41,7 @@ def corrupt_disks(job: Job, generator: random.Random) -> str:
     damage = generator.choice(("header", "scattered_bytes", "truncation", "random_content"))
     replicas = (job.run.status or {}).get("replicas") or ["satellite-0", "satellite-1"]
     for name in (*generator.sample(replicas, 2), "relay-0"):
-        for path in job.directory.glob(f"nodes/{name}/node.sqlite*"):
-            if path.name.endswith("-shm"):  # shared memory, not a disk's content
-                continue
+        for path in job.directory.glob(f"nodes/{name}/node.store"):
             with contextlib.suppress(FileNotFoundError), path.open("r+b") as stream:
                 byte_count = path.stat().st_size
                 if damage == "truncation":
@@ -84,7 +82,7 @@ def run_full_disk(campaign: Campaign, seed: int) -> None:
     command += campaign.format_command(mount_point / "run", settings)
     job = Job(directory, command, campaign.timeout_s)
     exit_status, log = job.wait_for_exit(), job.log_path.read_text()
-    is_clear = re.search("No space left on device|disk is full", log) and "Traceback" not in log
+    is_clear = re.search("No space left on device", log) and "Traceback" not in log
     campaign.expect(
         exit_status == 1 and bool(is_clear),
         f"exit status {exit_status} in {size_kib} KiB\n{job.read_log_tail()}",

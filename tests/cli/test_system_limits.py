@@ -1,4 +1,4 @@
-"""Jobs at the limits of the kernel, SQLite and PyTorch."""
+"""Jobs at the limits of the kernel and PyTorch."""
 
 import json
 import os
@@ -42,10 +42,11 @@ def test_output_directory_longer_than_a_socket_path(start_command, tiny_scenario
     ).expect_exit(0)
 
 
-def test_output_directory_too_long_for_sqlite(start_command, tiny_scenario_path, tmp_path):
+def test_output_directory_of_over_500_bytes(start_command, tiny_scenario_path, tmp_path):
     directory = tmp_path / ("a" * 250) / ("b" * 250)
-    command = start_command("run", tiny_scenario_path, "--output", directory).expect_exit(2)
-    assert "use a shorter output directory" in " ".join(command.stderr.split())
+    start_command(
+        "run", tiny_scenario_path, "--output", directory, "--processes=3", "--no-report"
+    ).expect_exit(0)
 
 
 def test_too_few_descriptors(start_command, tiny_scenario_path, tmp_path):

@@ -4,10 +4,11 @@ import msgspec
 import numpy as np
 import pytest
 
-from orbitsplit.backends.cluster.packing import FramePacker, pack_words, unpack_words
+from orbitsplit.backends.cluster.packing import FramePacker
 from orbitsplit.backends.frames import EnvelopeBatch
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.messages import VersionPart
+from orbitsplit.records.packing import pack_words, unpack_words
 from orbitsplit.simulation.control import Delivery
 
 GENERATOR = np.random.default_rng(0)

@@ -1,27 +1,32 @@
+import os
+import random
 import shutil
+import sqlite3
+from contextlib import closing
 
+import numpy as np
 import pytest
 
-from orbitsplit.backends.storage import (
-    DATABASE_NAME,
-    MAX_PATH_BYTE_COUNT,
-    Database,
-    DiskLostError,
-    check_path_length,
-    list_stored_keys,
-    open_for_reading,
-)
-from orbitsplit.errors import InputError, JobError
+from orbitsplit.backends.storage import Database, DiskLostError, read_snapshot
+from orbitsplit.errors import JobError
+from orbitsplit.records.disk_format import BLOCK_BYTES
+from orbitsplit.records.disk_reader import DISK_FILE, SQLITE_DISK_FILE, open_disk
+
+SECTOR_BYTES = 512
+
+
+def read_disk(directory):
+    with open_disk(directory) as disk:
+        return disk.read_all()
 
 
 def test_commit_is_visible_after_reopening(tmp_path):
     database = Database(tmp_path)
-    database.commit({"kept": b"1", "deleted": b"2"}, needs_sync=True)
+    database.commit({"kept": b"1", "deleted": b"2", "empty": b""}, needs_sync=True)
     database.commit({"deleted": None}, needs_sync=False)
     database.release_descriptors()
     assert (database.read("kept"), database.read("deleted")) == (b"1", None)
-    with open_for_reading(tmp_path) as read:
-        assert (read("kept"), read("deleted")) == (b"1", None)
+    assert read_disk(tmp_path) == {"kept": b"1", "empty": b""}
 
 
 def test_write_to_a_deleted_disk_is_not_acknowledged(tmp_path):
@@ -43,50 +48,140 @@ def test_disk_replaced_by_an_old_copy_is_noticed(tmp_path):
         database.read("record")
 
 
-def test_corrupt_file_boots_as_an_empty_disk(tmp_path):
-    (tmp_path / DATABASE_NAME).write_bytes(b"not a database" * 1000)
+@pytest.mark.parametrize("name", [DISK_FILE, SQLITE_DISK_FILE])
+def test_corrupt_file_boots_as_an_empty_disk(tmp_path, name):
+    (tmp_path / name).write_bytes(b"not a database" * 1000)
     database = Database(tmp_path)
     assert database.read("record") is None
     database.commit({"record": b"1"}, needs_sync=True)
-    assert database.read("record") == b"1"
+    assert read_disk(tmp_path) == {"record": b"1"}
 
 
-@pytest.mark.parametrize(("value", "error_type"), [(object(), JobError), (2**64, OverflowError)])
-def test_failed_commit_is_rolled_back_and_erases_nothing(tmp_path, value, error_type):
+def test_corrupt_value_is_missing_and_hides_no_other_value(tmp_path):
+    database = Database(tmp_path)
+    database.commit({"first": b"original", "second": b"2"}, needs_sync=True)
+    database.commit({"third": b"3"}, needs_sync=True)
+    path = tmp_path / DISK_FILE
+    path.write_bytes(path.read_bytes().replace(b"original", b"origin4l"))
+    assert Database(tmp_path).read("first") is None
+    with open_disk(tmp_path) as disk:
+        assert disk.read_all() == {"second": b"2", "third": b"3"}
+        assert disk.is_damaged
+
+
+def test_failed_commit_is_rolled_back_and_erases_nothing(tmp_path, monkeypatch):
     database = Database(tmp_path)
     database.commit({"record": b"1"}, needs_sync=True)
-    with pytest.raises(error_type):
-        database.commit({"record": b"2", "unbindable": value}, needs_sync=True)
+    write_at_offset = os.pwrite
+
+    def write_until_full(descriptor, data, offset):
+        if offset >= 5 * BLOCK_BYTES:
+            raise OSError(28, os.strerror(28))
+        return write_at_offset(descriptor, data[:BLOCK_BYTES], offset)
+
+    monkeypatch.setattr(os, "pwrite", write_until_full)
+    with pytest.raises(JobError, match="No space left on device"):
+        database.commit({"record": b"2", "large": b"x" * 99999}, needs_sync=True)
     database.compact()
     assert database.read("record") == b"1"
+    assert read_disk(tmp_path) == {"record": b"1"}
 
 
-def test_longest_accepted_directory_can_hold_a_database(tmp_path):
-    parent = tmp_path.resolve() / ("a" * 200)
-    padding_length = MAX_PATH_BYTE_COUNT - len(bytes(parent / "b" / DATABASE_NAME)) + 1
-    check_path_length(parent / ("b" * padding_length))
-    Database(parent / ("b" * padding_length)).commit({"record": b"1"}, needs_sync=True)
-    with pytest.raises(InputError, match="SQLite accepts at most 504"):
-        check_path_length(parent / ("b" * (padding_length + 1)))
+@pytest.mark.parametrize("seed", range(6))
+def test_power_loss_leaves_a_whole_commit_since_the_last_synced_one(tmp_path, monkeypatch, seed):
+    """Before each sync and after each commit, every sector reverts to any unsynced content."""
+    generator, path = random.Random(seed), tmp_path / "node" / DISK_FILE
+    images, states = [b""], [{}]
+    (tmp_path / "crashed").mkdir()
+
+    def check_power_loss():
+        images.append(path.read_bytes())
+        for loss_probability in (0.02, 0.2, 1):
+            (tmp_path / "crashed" / DISK_FILE).write_bytes(
+                b"".join(
+                    generator.choice(
+                        images if generator.random() < loss_probability else images[-1:]
+                    )[offset : offset + SECTOR_BYTES].ljust(SECTOR_BYTES, b"\0")
+                    for offset in range(0, len(images[-1]), SECTOR_BYTES)
+                )
+            )
+            assert read_disk(tmp_path / "crashed") in states
+
+    def record_sync(descriptor):
+        check_power_loss()
+        del images[:-1]
+
+    monkeypatch.setattr(os, "fdatasync", record_sync)
+    database = Database(path.parent)
+    for _ in range(80):
+        if generator.random() < 0.1:
+            database.release_descriptors()
+            database = Database(path.parent)
+        stores = {  # The long keys overflow the root.
+            f"{generator.randrange(12):0500d}": generator.choice(
+                (None, generator.randbytes(generator.randrange(10000)))
+            )
+            for _ in range(3)
+        }
+        states.append({k: v for k, v in (states[-1] | stores).items() if v is not None})
+        database.commit(stores, needs_sync := generator.random() < 0.5)
+        if needs_sync:
+            del states[:-1]
+        check_power_loss()
+        assert read_disk(path.parent) == states[-1]
+        assert {key: database.read(key) for key in database.list_keys()} == states[-1]
 
 
-def write_damaged_disk(directory, original, replacement):
-    database = Database(directory)
-    database.commit({"first": b"1", "second": b"2"}, needs_sync=True)
-    database.release_descriptors()
-    path = directory / "node.sqlite"
+def test_payloads_are_packed_and_reuse_their_blocks(tmp_path):
+    payload = np.random.default_rng(0).integers(-1, 2, 50000, dtype="<i4").tobytes()
+    database = Database(tmp_path)
+    for _ in range(20):
+        database.commit({"payload": payload}, needs_sync=True)
+        assert database.read("payload") == payload
+        database.commit({"payload": None}, needs_sync=False)
+    assert (tmp_path / DISK_FILE).stat().st_size < len(payload)
+
+
+@pytest.mark.parametrize(("values", "block_count"), [({}, 0), ({"kept": b"1"}, 4)])
+def test_compaction_frees_deleted_values(tmp_path, values, block_count):
+    database = Database(tmp_path)
+    database.commit({"deleted": b"x" * 99999, **values}, needs_sync=True)
+    database.commit({"deleted": None}, needs_sync=False)
+    database.compact()
+    assert (tmp_path / DISK_FILE).stat().st_size == block_count * BLOCK_BYTES
+    database.commit({"later": b"2"}, needs_sync=True)
+    assert read_disk(tmp_path) == {"later": b"2", **values}
+
+
+def write_sqlite_disk(directory, original=b"", replacement=b""):
+    path = directory / SQLITE_DISK_FILE
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("CREATE TABLE entries (key TEXT PRIMARY KEY, value BLOB)")
+        connection.execute("INSERT INTO entries VALUES ('first', x'31'), ('second', x'32')")
     path.write_bytes(path.read_bytes().replace(original, replacement))
 
 
-def test_key_that_is_not_utf8_hides_no_other_key(tmp_path):
-    write_damaged_disk(tmp_path, b"first", b"f\xffrst")
-    assert "second" in list_stored_keys(tmp_path)
+def test_sqlite_disk_is_migrated_with_its_write_ahead_log(tmp_path):
+    (tmp_path / "live").mkdir()
+    write_sqlite_disk(tmp_path / "live")
+    shutil.copyfile(tmp_path / "live" / SQLITE_DISK_FILE, tmp_path / "snapshot")
+    with closing(sqlite3.connect(tmp_path / "live" / SQLITE_DISK_FILE)) as connection:
+        connection.executescript("PRAGMA journal_mode = WAL; DELETE FROM entries WHERE key < 's'")
+        shutil.copytree(tmp_path / "live", tmp_path / "killed")
+    assert read_disk(tmp_path / "killed") == {"second": b"2"}
+    Database(tmp_path / "killed").commit({"third": b"3"}, needs_sync=True)
+    assert os.listdir(tmp_path / "killed") == [DISK_FILE]
+    assert read_disk(tmp_path / "killed") == {"second": b"2", "third": b"3"}
+    assert read_snapshot(tmp_path / "snapshot") == {"first": b"1", "second": b"2"}
+
+
+def test_sqlite_key_that_is_not_utf8_hides_no_other_key(tmp_path):
+    write_sqlite_disk(tmp_path, b"first", b"f\xffrst")
+    assert "second" in read_disk(tmp_path)
     assert "second" in Database(tmp_path).list_keys()
 
 
-def test_schema_that_is_not_utf8_boots_as_an_empty_disk(tmp_path):
-    write_damaged_disk(tmp_path, b"CREATE TABLE", b"CREATE T\xffBLE")
-    assert list_stored_keys(tmp_path) == []
-    with open_for_reading(tmp_path) as read:
-        assert read("second") is None
+def test_sqlite_schema_that_is_not_utf8_boots_as_an_empty_disk(tmp_path):
+    write_sqlite_disk(tmp_path, b"CREATE TABLE", b"CREATE T\xffBLE")
+    assert read_disk(tmp_path) == {}
     assert Database(tmp_path).list_keys() == []

@@ -11,8 +11,6 @@ import hashlib
 import itertools
 import json
 import math
-import sqlite3
-from contextlib import closing
 from types import SimpleNamespace
 
 import msgspec
@@ -22,6 +20,7 @@ import safetensors.numpy
 
 from orbitsplit.learning.merge import build_merger
 from orbitsplit.records import events
+from orbitsplit.records.disk_format import encode_disk
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.log import encode_frame
 from orbitsplit.scenario import Scenario, format_scenario
@@ -146,23 +145,13 @@ class RunBuilder:
             header = "source,destination,start_s,end_s,kbit_s\n"
             (directory / "contacts.csv").write_text(header + "".join(lines))
         for satellite, files in self.blobs.items():
-            with closing(self.open_disk(satellite)) as connection:
-                self.store_blobs(connection, files)
+            self.write_disk(satellite, {f"blob/{compute_digest(x).hex()}": x for x in files})
         return directory
 
-    def open_disk(self, satellite):
-        path = self.directory / f"nodes/satellite-{satellite}/node.sqlite"
+    def write_disk(self, satellite, values):
+        path = self.directory / f"nodes/satellite-{satellite}/node.store"
         path.parent.mkdir(parents=True, exist_ok=True)
-        connection = sqlite3.connect(path, isolation_level=None)
-        connection.executescript(
-            "PRAGMA synchronous = OFF; PRAGMA journal_mode = WAL;"
-            "CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB);"
-        )
-        return connection
-
-    def store_blobs(self, connection, files):
-        rows = [(f"blob/{compute_digest(file).hex()}", file) for file in files]
-        connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?)", rows)
+        path.write_bytes(encode_disk(values))
 
     def verify_files(self):
         return verify_run(self.write_files())

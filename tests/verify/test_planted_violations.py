@@ -150,7 +150,7 @@ def test_step_without_outcome(run):
 
 
 def test_missing_copies(run):
-    for path in list(run.glob("nodes/satellite-*/node.sqlite"))[2:]:
+    for path in list(run.glob("nodes/satellite-*/node.store"))[2:]:
         path.unlink()
     assert "P3" in list_violated(run)
 

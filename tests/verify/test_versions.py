@@ -1,6 +1,7 @@
 """P1, P2 and P3 on a constructed run."""
 
 import hashlib
+import sqlite3
 from contextlib import closing
 
 import pytest
@@ -213,27 +214,30 @@ def test_p3_crashed_holder_counts_as_lost_until_it_returns(builder):
 
 def test_p3_blob_with_wrong_hash(builder):
     builder.write_files()
-    with closing(builder.open_disk(2)) as connection:
-        connection.execute("UPDATE entries SET value = x'00'")
+    keys = [f"blob/{hashlib.sha256(file).hexdigest()}" for file in builder.blobs[2]]
+    builder.write_disk(2, dict.fromkeys(keys, b"\0"))
     assert verify_run(builder.directory).get_check("P3").violation_count == 4
 
 
 def test_p3_corrupt_database(builder):
-    (builder.write_files() / "nodes/satellite-2/node.sqlite").write_bytes(b"garbage" * 1000)
+    (builder.write_files() / "nodes/satellite-2/node.store").write_bytes(b"garbage" * 1000)
     check = verify_run(builder.directory).get_check("P3")
     assert check.violation_count == 4
     assert "1 disks are damaged" in check.detail
 
 
-def test_p3_reads_write_ahead_log_and_changes_no_file(builder):
+def test_p3_reads_write_ahead_log_of_format_1_and_changes_no_file(builder):
     def hash_files():
         paths = (path for path in builder.directory.rglob("*") if path.is_file())
         return {path: hashlib.sha256(path.read_bytes()).digest() for path in paths}
 
     files = builder.blobs.pop(3)
     builder.write_files()
-    with closing(builder.open_disk(3)) as connection:
-        builder.store_blobs(connection, files)
+    (directory := builder.directory / "nodes/satellite-3").mkdir()
+    with closing(sqlite3.connect(directory / "node.sqlite", isolation_level=None)) as connection:
+        connection.executescript("PRAGMA journal_mode = WAL; CREATE TABLE entries (key, value)")
+        rows = [(f"blob/{hashlib.sha256(file).hexdigest()}", file) for file in files]
+        connection.executemany("INSERT INTO entries VALUES (?, ?)", rows)
         digests = hash_files()
         assert builder.directory / "nodes/satellite-3/node.sqlite-wal" in digests
         assert verify_run(builder.directory).passed

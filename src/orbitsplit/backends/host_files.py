@@ -6,20 +6,21 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 from orbitsplit.backends.storage import (
-    DATABASE_NAME,
     Database,
     DiskLostError,
     erase_disk,
     read_snapshot,
 )
 from orbitsplit.errors import JobError
+from orbitsplit.records.disk_format import encode_disk
+from orbitsplit.records.disk_reader import DISK_FILE
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import NODE_DIRECTORY, SNAPSHOT_DIRECTORY
 from orbitsplit.records.log import LogWriter, decode_rows
 from orbitsplit.simulation.world import World
 
-DESCRIPTORS_PER_DATABASE = 3
+DESCRIPTORS_PER_DATABASE = 1
 
 
 class LogFiles:
@@ -105,10 +106,10 @@ class RunFiles:
             ]
             if snapshot := next((path for path in paths if path.exists()), None):
                 erase_disk(directory)
-                shutil.copyfile(snapshot, directory / DATABASE_NAME)
+                write_atomically(directory / DISK_FILE, encode_disk(read_snapshot(snapshot)))
 
     def read_snapshots(self, node: int) -> dict[int, dict[str, bytes]]:
-        paths = self._get_directory(SNAPSHOT_DIRECTORY, node).glob("*")
+        paths = self._get_directory(SNAPSHOT_DIRECTORY, node).glob("[0-9]*")
         return {int(path.name): read_snapshot(path) for path in paths}
 
     def replace_disk(
@@ -163,7 +164,7 @@ class RunFiles:
         self._snapshot_periods[node] = period
         directory = self._get_directory(SNAPSHOT_DIRECTORY, node)
         directory.mkdir(parents=True, exist_ok=True)
-        for path in directory.iterdir():
+        for path in directory.glob("[0-9]*"):
             if int(path.name) < period - 1:
                 path.unlink()
         if not (directory / str(period)).exists():

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import msgspec
 
-from orbitsplit.backends.storage import DATABASE_NAME, list_stored_keys, open_for_reading
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.protocol.consensus.record import decode_manifest
 from orbitsplit.protocol.messages import Write
@@ -19,6 +18,7 @@ from orbitsplit.protocol.stored import (
     read_record,
     read_version,
 )
+from orbitsplit.records.disk_reader import find_disk_file, open_disk
 from orbitsplit.records.files import format_version_stem, write_atomically
 from orbitsplit.records.layout import NODE_DIRECTORY, find_record_root
 from orbitsplit.records.names import format_contribution_id
@@ -130,21 +130,18 @@ def _find_archived(disks: list[Reader], number: int) -> StoredVersion | None:
 
 
 def _list_directories(run_directory: Path) -> list[Path]:
-    return [
-        path.parent
-        for path in sorted(run_directory.glob(f"{NODE_DIRECTORY}/satellite-*/{DATABASE_NAME}"))
-    ]
+    return list(filter(find_disk_file, sorted(run_directory.glob(f"{NODE_DIRECTORY}/satellite-*"))))
 
 
 def _read_value(directory: Path, key: str) -> bytes | None:
-    with open_for_reading(directory) as read:
-        return read(key)
+    with open_disk(directory) as disk:
+        return disk.read(key)
 
 
 def _find_last_archived(directory: Path) -> int:
     """Return the highest version whose entry on the disk is intact, or 0."""
-    with open_for_reading(directory) as read:
-        for number in sorted(parse_version_keys(list_stored_keys(directory)), reverse=True):
-            if info := read_archived_info(read, number):
+    with open_disk(directory) as disk:
+        for number in sorted(parse_version_keys(disk.keys), reverse=True):
+            if info := read_archived_info(disk.read, number):
                 return info.number
     return 0

@@ -1,149 +1,222 @@
-"""A node's disk: one SQLite table of keys and values, in the node's own directory."""
+"""A node's disk: one copy-on-write file of keys and values, in the node's own directory.
+
+`records/disk_format.py` has the layout. A commit never overwrites a block of the last synced commit
+or of the current one. It reuses all other blocks, so the file stops growing, and `fdatasync` then
+has no metadata to write.
+"""
 
 import contextlib
 import os
 import shutil
-import sqlite3
-from collections.abc import Iterator, Mapping
+import sys
+import zlib
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
-from orbitsplit.errors import InputError, JobError
-from orbitsplit.protocol.stored import Reader
-from orbitsplit.records.files import FORMAT_VERSION, sync_directory
+import msgspec
 
-DATABASE_NAME = "node.sqlite"
-CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
-# An error message that quotes a corrupt schema is not always UTF-8.
-READ_ERRORS = (sqlite3.Error, UnicodeDecodeError)
-MAX_PATH_BYTE_COUNT = 504  # SQLite's MAX_PATHNAME, less the suffix "-journal"
-PAGE_BYTES = 16384
-CHECKPOINT_PAGE_COUNT = 128
+from orbitsplit.errors import JobError
+from orbitsplit.records.disk_format import (
+    BLOCK_BYTES,
+    EMPTY_ROOT,
+    ROOT_COUNT,
+    Extent,
+    Root,
+    apply_changes,
+    count_blocks,
+    encode_disk,
+    encode_root,
+    load_state,
+    pad_to_blocks,
+    read_value,
+)
+from orbitsplit.records.disk_reader import DISK_FILE, SQLITE_DISK_FILE, open_disk_file
+from orbitsplit.records.files import sync_directory, write_atomically
+from orbitsplit.records.packing import pack_words
+
+MIN_RECLAIMED_BYTES = 64 * 1024  # A smaller gain is not worth the syncs of a compaction.
 
 
 class DiskLostError(RuntimeError):
     """The disk was deleted, replaced or corrupted under a running node, which must now crash."""
 
 
+class FreeBlocks:
+    """A first-fit allocator of the blocks of a file that can grow."""
+
+    def __init__(self, used: Iterable[Extent]) -> None:
+        bounds = sorted(bound for extent in used for bound in (extent.block, extent.end_block))
+        ranges = zip([ROOT_COUNT, *bounds[1::2]], [*bounds[::2], sys.maxsize], strict=True)
+        self._ranges = [(start, end) for start, end in ranges if start < end]
+
+    def allocate_blocks(self, block_count: int) -> int:
+        index, start, end = next(
+            (index, start, end)
+            for index, (start, end) in enumerate(self._ranges)
+            if end - start >= block_count
+        )
+        self._ranges[index] = (start + block_count, end)
+        return start
+
+    def release_extents(self, extents: Iterable[Extent]) -> None:
+        merged: list[tuple[int, int]] = []
+        for start, end in sorted(self._ranges + [(item.block, item.end_block) for item in extents]):
+            if merged and merged[-1][1] == start:
+                merged[-1] = (merged[-1][0], end)
+            elif start < end:
+                merged.append((start, end))
+        self._ranges = merged
+
+
 class Database:
-    """An open disk. Every access fails once another process has modified its files."""
+    """An open disk. Every access fails once another process has modified its file.
+
+    A value that fails its checksum reads as None. A file without a valid root opens as empty.
+    """
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        self._path = str(directory / DATABASE_NAME)
-        self._connection: sqlite3.Connection | None = None
-        self._is_synchronous = True
-        try:
-            with self._translate_errors():
-                if os.path.exists(self._path):
-                    self._connect().execute(
-                        "SELECT count(*), sum(length(value)) FROM entries"
-                    ).fetchone()
-        except DiskLostError:
-            pass  # The node boots with an empty disk, which the protocol repairs.
-        self._fingerprint = self._read_fingerprint()
+        self._path = directory / DISK_FILE
+        self._descriptor: int | None = None
+        with self._translate_errors():
+            _migrate_sqlite_file(directory)
+        self._load_file()
 
     def read(self, key: str) -> bytes | None:
         self._check_fingerprint()
-        if self._fingerprint[0] is None:
+        if key not in self._extents:
             return None
         with self._translate_errors():
-            row = (
-                self._connect()
-                .execute("SELECT value FROM entries WHERE key = ?", (key,))
-                .fetchone()
-            )
-        self._fingerprint = self._read_fingerprint()
-        return row[0] if row and isinstance(row[0], bytes) else None
+            return read_value(self._get_descriptor(), self._extents[key])
 
     def list_keys(self) -> list[str]:
         self._check_fingerprint()
-        if self._fingerprint[0] is None:
-            return []
-        with self._translate_errors():
-            rows = self._connect().execute("SELECT key FROM entries").fetchall()
-        self._fingerprint = self._read_fingerprint()
-        return [key for (key,) in rows if isinstance(key, str)]
+        return sorted(self._extents)
 
     def commit(self, stores: Mapping[str, bytes | None], needs_sync: bool) -> None:
         """Apply `stores` atomically. With `needs_sync`, they survive a power loss on return."""
         self._check_fingerprint()
-        with self._translate_errors():
-            connection = self._connect()
-            if needs_sync != self._is_synchronous:
-                self._is_synchronous = needs_sync
-                connection.execute(f"PRAGMA synchronous = {'FULL' if needs_sync else 'NORMAL'}")
-            # An error can leave the transaction open. The next statement would then fail with
-            # SQLITE_ERROR, which counts as corruption, so `with` rolls back.
-            with connection:
-                connection.execute("BEGIN IMMEDIATE")
-                for key, value in stores.items():
-                    if value is None:
-                        connection.execute("DELETE FROM entries WHERE key = ?", (key,))
-                    else:
-                        connection.execute(
-                            "INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value)
-                        )
-        previous, self._fingerprint = self._fingerprint, self._read_fingerprint()
-        before, after = previous[0], self._fingerprint[0]
-        if after is None or (before and before[0] != after[0]):
+        previous = self._fingerprint
+        try:
+            with self._translate_errors():
+                self._write_commit(stores, needs_sync)
+        finally:
+            self._fingerprint = self._read_fingerprint()
+        if self._fingerprint is None or (previous and previous[0] != self._fingerprint[0]):
             raise DiskLostError(f"{self._directory} was replaced during a write")
 
     def copy_to(self, path: Path) -> None:
-        """Write a snapshot to `path`. An empty file is the snapshot of an empty disk."""
-        self._check_fingerprint()
-        path.write_bytes(b"")
-        if self._fingerprint[0] is not None:
-            with self._translate_errors():
-                path.write_bytes(self._connect().serialize())
-            self._fingerprint = self._read_fingerprint()
+        """Write a snapshot to `path`, for `read_snapshot`."""
+        write_atomically(path, encode_disk(self._read_all()))
 
     def compact(self) -> None:
-        """Give the pages of deleted values back to the file system."""
+        """Give the blocks of deleted values back to the file system."""
         self._check_fingerprint()
-        if self._fingerprint[0] is not None:
-            with self._translate_errors():
-                self._connect().execute("VACUUM")
-            self._fingerprint = self._read_fingerprint()
+        used_block_count = sum(item.end_block - item.block for item in self._extents.values())
+        file_bytes = self._fingerprint[1] if self._fingerprint else 0
+        if file_bytes - used_block_count * BLOCK_BYTES < MIN_RECLAIMED_BYTES:
+            return
+        with self._translate_errors():
+            if self._extents:
+                write_atomically(self._path, encode_disk(self._read_all()), sync=True)
+            else:
+                os.ftruncate(self._get_descriptor(), 0)
+        self.release_descriptors()
+        self._load_file()
 
     def release_descriptors(self) -> None:
-        """Close the files until the next access."""
-        if self._connection:
+        """Close the file until the next access."""
+        if self._descriptor is not None:
+            # A network file system can set the modification time when the file is closed.
             is_unchanged = self._fingerprint == self._read_fingerprint()
-            with contextlib.suppress(sqlite3.Error):
-                self._connection.close()
-            self._connection = None
+            with contextlib.suppress(OSError):
+                os.close(self._descriptor)
+            self._descriptor = None
             if is_unchanged:
                 self._fingerprint = self._read_fingerprint()
 
-    def _connect(self) -> sqlite3.Connection:
-        if self._connection is None:
-            _create_directory(self._directory)
-            self._connection = _open_connection(self._path)
-            self._is_synchronous = True
-            self._connection.executescript(
-                f"PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-                f"PRAGMA secure_delete = OFF; PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGE_COUNT};"
-            )
-            if self._connection.execute("PRAGMA user_version").fetchone()[0] == 0:
-                self._connection.executescript(
-                    "BEGIN; CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB);"
-                    f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
-                )
-        return self._connection
+    def _load_file(self) -> None:
+        self._fingerprint, state = self._read_fingerprint(), None
+        if self._fingerprint:
+            with self._translate_errors():
+                if (state := load_state(self._get_descriptor())) is None:
+                    # An invalid root must not become valid through a later write.
+                    os.ftruncate(self._get_descriptor(), 0)
+                    self._fingerprint = None
+        self._synced_root_block, self._root, self._extents = state or (1, EMPTY_ROOT, {})
+        self._synced_sequence = self._root.sequence
+        self._needs_initial_sync = os.path.exists(self._path)  # Its writer may not have synced.
+        self._is_directory_synced = False
+        self._free_blocks = FreeBlocks(filter(None, (self._root.index, *self._extents.values())))
+        self._pinned_extents: list[Extent] = []  # deleted, but part of the last synced commit
 
-    def _read_fingerprint(self) -> list[tuple[int, int, int] | None]:
-        fingerprint: list[tuple[int, int, int] | None] = []
-        for path in (self._path, self._path + "-wal"):
-            try:
-                status = os.stat(path)
-            except (FileNotFoundError, NotADirectoryError):
-                status = None
-            fingerprint.append(
-                (status.st_ino, status.st_size, status.st_mtime_ns)
-                if status and status.st_size
-                else None
-            )
-        return fingerprint
+    def _read_all(self) -> dict[str, bytes]:
+        return {key: value for key in self.list_keys() if (value := self.read(key)) is not None}
+
+    def _write_commit(self, stores: Mapping[str, bytes | None], needs_sync: bool) -> None:
+        if self._needs_initial_sync:
+            os.fdatasync(self._get_descriptor())
+            self._needs_initial_sync = False
+        added = {
+            key: None if value is None else self._write_extent(pack_words(value))
+            for key, value in stores.items()
+        }
+        replaced = [self._extents[key] for key in stores if key in self._extents]
+        sequence, index = self._root.sequence + 1, self._root.index
+        changes = self._root.changes | added
+        if index is None:
+            changes = {key: extent for key, extent in changes.items() if extent}
+        root = Root(sequence, self._synced_sequence, index, changes)
+        if len(block := encode_root(root)) > BLOCK_BYTES:
+            extents = dict(self._extents)
+            apply_changes(extents, added)
+            replaced += [index] if index else []
+            index = self._write_extent(msgspec.msgpack.encode(extents))
+            block = encode_root(root := Root(sequence, self._synced_sequence, index, {}))
+        self._write_blocks(1 - self._synced_root_block, block)
+        if needs_sync:
+            self._sync_file()
+            self._synced_root_block, self._synced_sequence = 1 - self._synced_root_block, sequence
+            replaced, self._pinned_extents = replaced + self._pinned_extents, []
+        else:
+            synced_sequence = self._synced_sequence
+            self._pinned_extents += [item for item in replaced if item.sequence <= synced_sequence]
+            replaced = [item for item in replaced if item.sequence > synced_sequence]
+        self._root = root
+        apply_changes(self._extents, added)
+        if replaced:
+            self._free_blocks.release_extents(replaced)
+
+    def _sync_file(self) -> None:
+        os.fdatasync(self._get_descriptor())
+        if not self._is_directory_synced:
+            sync_directory(self._directory)
+            self._is_directory_synced = True
+
+    def _write_extent(self, data: bytes) -> Extent:
+        block = self._free_blocks.allocate_blocks(count_blocks(len(data)))
+        self._write_blocks(block, pad_to_blocks(data))
+        return Extent(block, len(data), zlib.crc32(data), self._root.sequence + 1)
+
+    def _write_blocks(self, block: int, data: bytes) -> None:
+        descriptor, view, offset = self._get_descriptor(), memoryview(data), 0
+        while offset < len(data):  # After a short write on a full disk, this raises OSError.
+            offset += os.pwrite(descriptor, view[offset:], block * BLOCK_BYTES + offset)
+
+    def _get_descriptor(self) -> int:
+        if self._descriptor is None:
+            if self._fingerprint is None:
+                _create_directory(self._directory)
+            flags = os.O_RDWR if self._fingerprint else os.O_RDWR | os.O_CREAT
+            self._descriptor = os.open(self._path, flags, 0o644)
+        return self._descriptor
+
+    def _read_fingerprint(self) -> tuple[int, int, int] | None:
+        try:
+            status = os.stat(self._path)
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        return (status.st_ino, status.st_size, status.st_mtime_ns) if status.st_size else None
 
     def _check_fingerprint(self) -> None:
         if self._read_fingerprint() != self._fingerprint:
@@ -153,35 +226,16 @@ class Database:
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
-        except READ_ERRORS as error:
-            code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-            if code in CORRUPTION_CODES or isinstance(error, UnicodeDecodeError):
-                if self._connection:
-                    self._connection.close()
-                self._connection = None
-                erase_disk(self._directory)
-            elif os.path.exists(self._path) or code == sqlite3.SQLITE_FULL:
-                raise JobError(f"{self._path}: {error}") from error
-            raise DiskLostError(f"{self._path}: {error}") from error
-
-
-def check_path_length(directory: Path) -> None:
-    """Raise InputError if SQLite cannot open a disk in `directory`. It resolves symbolic links."""
-    path = directory.resolve() / DATABASE_NAME
-    if len(bytes(path)) > MAX_PATH_BYTE_COUNT:
-        raise InputError(
-            f"the path {path} has {len(bytes(path))} bytes, but SQLite accepts at most "
-            f"{MAX_PATH_BYTE_COUNT}; use a shorter output directory"
-        )
+        except FileNotFoundError as error:
+            raise DiskLostError(f"{self._path}: {error.strerror}") from error
+        except OSError as error:
+            raise JobError(f"{self._path}: {error.strerror}") from error
 
 
 def read_snapshot(path: Path) -> dict[str, bytes]:
     """Return the keys and values of a file that `Database.copy_to` wrote."""
-    if not path.stat().st_size:
-        return {}
-    address = f"{path.absolute().as_uri()}?immutable=1"
-    with contextlib.closing(_open_connection(address, is_uri=True)) as connection:
-        return dict(connection.execute("SELECT key, value FROM entries"))
+    with open_disk_file(path) as reader:
+        return reader.read_all()
 
 
 def erase_disk(directory: Path) -> None:
@@ -189,56 +243,17 @@ def erase_disk(directory: Path) -> None:
     _create_directory(directory)
 
 
-def _open_connection(address: str, is_uri: bool = False) -> sqlite3.Connection:
-    """A corrupt key that is not UTF-8 reads as an unknown key, as any other corrupt key does."""
-    connection = sqlite3.connect(address, isolation_level=None, uri=is_uri)
-    connection.text_factory = lambda data: data.decode(errors="replace")
-    return connection
+def _migrate_sqlite_file(directory: Path) -> None:
+    """Replace a disk of format 1. Its files are deleted only after the new file is synced."""
+    if not os.path.exists(sqlite_path := directory / SQLITE_DISK_FILE):
+        return
+    if not (directory / DISK_FILE).exists():
+        write_atomically(directory / DISK_FILE, encode_disk(read_snapshot(sqlite_path)), sync=True)
+    for path in sorted(directory.glob(f"{SQLITE_DISK_FILE}*"), reverse=True):
+        path.unlink()
 
 
 def _create_directory(directory: Path) -> None:
-    """SQLite syncs the directory of a database, but not that directory's entry in its parent."""
     if not directory.is_dir():
         directory.mkdir(parents=True, exist_ok=True)
         sync_directory(directory.parent)
-
-
-@contextlib.contextmanager
-def _connect_read_only(directory: Path) -> Iterator[sqlite3.Connection | None]:
-    path = directory / DATABASE_NAME
-    with contextlib.ExitStack() as stack:
-        connection = None
-        # Without a write-ahead log, `immutable` reads the file without creating one beside it.
-        mode = "mode=ro" if path.with_name(path.name + "-wal").exists() else "immutable=1"
-        with contextlib.suppress(sqlite3.Error):
-            if path.exists():
-                connection = _open_connection(f"{path.absolute().as_uri()}?{mode}", is_uri=True)
-                stack.callback(connection.close)
-        yield connection
-
-
-def list_stored_keys(directory: Path) -> list[str]:
-    """Return the keys of a disk that no node is using, as far as they are readable."""
-    keys = []
-    with _connect_read_only(directory) as connection, contextlib.suppress(*READ_ERRORS):
-        for (key,) in connection.execute("SELECT key FROM entries") if connection else ():
-            if isinstance(key, str):
-                keys.append(key)
-    return keys
-
-
-@contextlib.contextmanager
-def open_for_reading(directory: Path) -> Iterator[Reader]:
-    """Yield a reader of a disk that no node is using. What is corrupt or absent reads as None."""
-    with _connect_read_only(directory) as connection:
-
-        def read(key: str) -> bytes | None:
-            row = None
-            with contextlib.suppress(*READ_ERRORS):
-                if connection:
-                    row = connection.execute(
-                        "SELECT value FROM entries WHERE key = ?", (key,)
-                    ).fetchone()
-            return row[0] if row and isinstance(row[0], bytes) else None
-
-        yield read

@@ -1,13 +1,10 @@
 """P3: every version has intact copies on three satellites' disks, so any two can be lost."""
 
-import shutil
-import sqlite3
-import tempfile
 from collections import defaultdict
 from collections.abc import Collection
-from contextlib import closing
 from pathlib import Path
 
+from orbitsplit.records.disk_reader import open_disk
 from orbitsplit.records.layout import NODE_DIRECTORY
 from orbitsplit.verify.faults import list_third_losses
 from orbitsplit.verify.repairs import REQUIRED_COPY_COUNT, check_repairs
@@ -75,12 +72,8 @@ def _find_holders(
     """Add the satellites that hold each digest to `holders`. Return those with damaged disks."""
     damaged_satellites = []
     for satellite in satellites:
-        path = (
-            records.run.find_record_path(NODE_DIRECTORY)
-            / records.names.format(satellite)
-            / "node.sqlite"
-        )
-        intact_digests, is_damaged = _read_disk(path, digests)
+        directory = records.run.find_record_path(NODE_DIRECTORY) / records.names.format(satellite)
+        intact_digests, is_damaged = _read_disk(directory, digests)
         for digest in intact_digests:
             holders[digest].add(satellite)
         if is_damaged:
@@ -88,47 +81,17 @@ def _find_holders(
     return damaged_satellites
 
 
-def _read_disk(path: Path, digests: Collection[str]) -> tuple[list[str], bool]:
-    """Return the digests whose blobs are intact, and whether anything was unreadable.
-
-    SQLite writes beside a WAL database even to read it. So a database is opened as immutable or,
-    if it has a write-ahead log, which that mode would ignore, through a temporary copy.
-    """
-    if not path.exists():
-        return [], False
-    log_path = path.with_name(f"{path.name}-wal")
-    if not log_path.exists():
-        return _read_blobs(f"{path.absolute().as_uri()}?immutable=1", digests)
-    with tempfile.TemporaryDirectory(prefix="orbitsplit-verify-") as directory:
-        try:
-            for source in (path, log_path):
-                shutil.copyfile(source, Path(directory, source.name))
-        except FileNotFoundError:  # A live job removed the file.
-            return [], False
-        return _read_blobs(Path(directory, path.name).as_uri(), digests)
-
-
-def _read_blobs(uri: str, digests: Collection[str]) -> tuple[list[str], bool]:
+def _read_disk(directory: Path, digests: Collection[str]) -> tuple[list[str], bool]:
+    """Return the digests whose blobs are intact, and whether anything was unreadable."""
     intact_digests, is_damaged = [], False
-    try:
-        connection = sqlite3.connect(uri, uri=True)
-    except sqlite3.Error:
-        return [], True
-    with closing(connection):
-        try:
-            keys = {key for (key,) in connection.execute("SELECT key FROM entries")}
-            digests = [digest for digest in digests if f"blob/{digest}" in keys]
-        except (sqlite3.Error, UnicodeDecodeError):  # Single values may still be readable.
-            is_damaged = True
+    with open_disk(directory) as disk:
+        keys = set(disk.keys)
         for digest in digests:
-            try:
-                query = "SELECT value FROM entries WHERE key = ?"
-                row = connection.execute(query, (f"blob/{digest}",)).fetchone()
-            except (sqlite3.Error, UnicodeDecodeError):
-                is_damaged = True
-                continue
-            if row and isinstance(row[0], bytes) and compute_digest(row[0]) == digest:
-                intact_digests.append(digest)
-            elif row:
-                is_damaged = True
-    return intact_digests, is_damaged
+            key = f"blob/{digest}"
+            # Single values may be readable although the list of keys is not.
+            if (key in keys or disk.is_damaged) and (blob := disk.read(key)) is not None:
+                if compute_digest(blob) == digest:
+                    intact_digests.append(digest)
+                else:
+                    is_damaged = True
+        return intact_digests, is_damaged or disk.is_damaged

@@ -14,9 +14,10 @@ from pathlib import Path
 from orbitsplit.backends.cluster import frames
 from orbitsplit.backends.cluster.agent_pool import AgentPool
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
-from orbitsplit.backends.storage import erase_disk, open_for_reading
+from orbitsplit.backends.storage import erase_disk
 from orbitsplit.protocol.consensus.record import NO_POSITION, Position
 from orbitsplit.protocol.stored import read_record
+from orbitsplit.records.disk_reader import open_disk
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.layout import CLUSTER_AGENTS_FILE, NODE_DIRECTORY
 
@@ -106,6 +107,6 @@ class ClusterDisks:
 
 
 def _rank_disk(directory: Path) -> tuple[Position, bool]:
-    with open_for_reading(directory) as read:
-        record = read_record(read)
+    with open_disk(directory) as disk:
+        record = read_record(disk.read)
     return record.get_position() if record else NO_POSITION, bool(os.listdir(directory))

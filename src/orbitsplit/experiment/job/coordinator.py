@@ -20,7 +20,6 @@ from orbitsplit.backends.process_backend import ProcessBackend
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.backends.spawner import ForkSpawner
 from orbitsplit.backends.standing_hosts import StandingSpawner
-from orbitsplit.backends.storage import check_path_length
 from orbitsplit.errors import InputError, JobError, RestartError
 from orbitsplit.experiment.job.central import train_centrally
 from orbitsplit.experiment.job.checkpointer import Checkpointer
@@ -312,7 +311,6 @@ def _create_directories(world: World, run_directory: Path) -> None:
         f"{NODE_DIRECTORY}/{names.format(node)}"
         for node in range(names.satellite_count + names.relay_count)
     ]
-    check_path_length(run_directory / max(nodes, key=len))
     payloads = [PAYLOAD_DIGEST_DIRECTORY] if world.scenario.record.payloads else []
     for name in (
         VERSION_DIRECTORY,

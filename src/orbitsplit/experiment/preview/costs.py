@@ -9,7 +9,6 @@ from typing import Any
 
 import numpy as np
 
-from orbitsplit.backends.storage import CHECKPOINT_PAGE_COUNT, PAGE_BYTES
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import (
     Resources,
@@ -21,6 +20,7 @@ from orbitsplit.experiment.capacity import (
 )
 from orbitsplit.experiment.executor import JobSize
 from orbitsplit.protocol.timing import LABEL_BYTES, STEP_HEADER_BYTES
+from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.simulation.placement import count_default_processes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import format_bytes, to_seconds
@@ -39,9 +39,8 @@ LOG_BYTES_PER_STEP = 60
 LOG_BYTES_PER_CONTRIBUTION = 3000
 STORED_COPIES_PER_VERSION = 7  # versions/, the int64 sum in audit/, and the archives
 STORED_COPIES_PER_JOB = 40  # the replicas' records
-DATABASE_BYTES = 40 * 1024
-# Until the end of the job compacts it, a node's database also has a write-ahead log and free pages.
-WRITE_AHEAD_LOG_BYTES = PAGE_BYTES * CHECKPOINT_PAGE_COUNT
+DATABASE_BYTES = 6 * BLOCK_BYTES  # the directory, two roots and small values
+# Until the end of the job compacts it, a node's file also has the blocks of deleted values.
 WORKING_COPIES_PER_NODE = 4
 
 
@@ -174,10 +173,7 @@ def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tupl
     )
     final_bytes = version_count * version_bytes + STORED_COPIES_PER_JOB * model_bytes
     final_bytes += node_count * DATABASE_BYTES
-    working_bytes = min(
-        version_count * (model_bytes + PAGE_BYTES),
-        WRITE_AHEAD_LOG_BYTES + WORKING_COPIES_PER_NODE * model_bytes,
-    )
+    working_bytes = min(version_count, WORKING_COPIES_PER_NODE) * (model_bytes + 2 * BLOCK_BYTES)
     return final_bytes, final_bytes + node_count * working_bytes
 
 

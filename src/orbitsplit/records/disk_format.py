@@ -1,0 +1,131 @@
+"""The file that holds a node's keys and values, and its reader.
+
+The file is a sequence of blocks. Blocks 0 and 1 each hold a root: a length and a CRC-32
+(little-endian uint32 each), then `Root` in MessagePack. Every other extent holds a packed value or
+an index. A commit writes its extents and its root without a barrier between them, so the newer root
+is valid only if the extents that it added are intact. The other root was synced before.
+"""
+
+import os
+import struct
+import zlib
+from collections.abc import Iterable, Mapping
+
+import msgspec
+
+from orbitsplit.records.packing import pack_words, unpack_words
+
+BLOCK_BYTES = 4096
+ROOT_COUNT = 2
+_HEADER = struct.Struct("<II")
+
+
+class Extent(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    block: int
+    byte_count: int
+    checksum: int
+    sequence: int  # of the commit that wrote it
+
+    @property
+    def end_block(self) -> int:
+        return self.block + count_blocks(self.byte_count)
+
+
+class Root(msgspec.Struct, array_like=True, frozen=True):
+    sequence: int
+    synced_sequence: int  # Extents up to this commit were synced before this root was written.
+    index: Extent | None  # a map of keys to extents
+    changes: dict[str, Extent | None]  # since `index` was written; None is a deletion
+
+
+EMPTY_ROOT = Root(0, 0, None, {})
+_decode_root = msgspec.msgpack.Decoder(Root).decode
+_decode_index = msgspec.msgpack.Decoder(dict[str, Extent]).decode
+
+
+def count_blocks(byte_count: int) -> int:
+    return -(-byte_count // BLOCK_BYTES)
+
+
+def pad_to_blocks(data: bytes) -> bytes:
+    """A write of a partial block would read that block from the device first."""
+    return data.ljust(count_blocks(len(data)) * BLOCK_BYTES, b"\0")
+
+
+def encode_root(root: Root) -> bytes:
+    """Return whole blocks. More than one means that `root.changes` must move to an index."""
+    payload = msgspec.msgpack.encode(root)
+    return pad_to_blocks(_HEADER.pack(len(payload), zlib.crc32(payload)) + payload)
+
+
+def encode_disk(values: Mapping[str, bytes]) -> bytes:
+    """Return a file without free blocks. It must be written atomically."""
+    content = bytearray(ROOT_COUNT * BLOCK_BYTES)
+
+    def append_extent(data: bytes) -> Extent:
+        block = len(content) // BLOCK_BYTES
+        content.extend(pad_to_blocks(data))
+        return Extent(block, len(data), zlib.crc32(data), 1)
+
+    extents = {key: append_extent(pack_words(value)) for key, value in values.items()}
+    index = append_extent(msgspec.msgpack.encode(extents))
+    content[: ROOT_COUNT * BLOCK_BYTES] = encode_root(Root(1, 1, index, {})) * ROOT_COUNT
+    return bytes(content)
+
+
+def read_extent(descriptor: int, extent: Extent) -> bytes | None:
+    data = os.pread(descriptor, extent.byte_count, extent.block * BLOCK_BYTES)
+    return data if len(data) == extent.byte_count and zlib.crc32(data) == extent.checksum else None
+
+
+def read_value(descriptor: int, extent: Extent | None) -> bytes | None:
+    """Return None if `extent` is None or fails its CRC-32 check."""
+    data = None if extent is None else read_extent(descriptor, extent)
+    return None if data is None else unpack_words(data)
+
+
+def load_state(descriptor: int) -> tuple[int, Root, dict[str, Extent]] | None:
+    """Return the block, root and extents of the last complete commit, or None if there is none."""
+    roots = [
+        (root, block) for block in range(ROOT_COUNT) if (root := _read_root(descriptor, block))
+    ]
+    roots.sort(key=lambda entry: entry[0].sequence, reverse=True)
+    for rank, (root, block) in enumerate(roots):
+        extents = _read_index(descriptor, root)
+        if extents is not None and (rank or _is_complete(descriptor, root, extents.values())):
+            return block, root, extents
+    return None
+
+
+def apply_changes(extents: dict[str, Extent], changes: Mapping[str, Extent | None]) -> None:
+    for key, extent in changes.items():
+        if extent is None:
+            extents.pop(key, None)
+        else:
+            extents[key] = extent
+
+
+def _read_root(descriptor: int, block: int) -> Root | None:
+    data = os.pread(descriptor, BLOCK_BYTES, block * BLOCK_BYTES).ljust(_HEADER.size, b"\0")
+    length, checksum = _HEADER.unpack_from(data)
+    payload = data[_HEADER.size : _HEADER.size + length]
+    is_intact = 0 < length == len(payload) and zlib.crc32(payload) == checksum
+    return _decode_root(payload) if is_intact else None
+
+
+def _read_index(descriptor: int, root: Root) -> dict[str, Extent] | None:
+    extents: dict[str, Extent] = {}
+    if root.index:
+        if (data := read_extent(descriptor, root.index)) is None:
+            return None
+        extents = _decode_index(data)
+    apply_changes(extents, root.changes)
+    return extents
+
+
+def _is_complete(descriptor: int, root: Root, extents: Iterable[Extent]) -> bool:
+    return all(
+        read_extent(descriptor, extent) is not None
+        for extent in extents
+        if extent.sequence > root.synced_sequence
+    )
