@@ -78,6 +78,7 @@ class Database:
         self._directory = directory
         self._path = directory / DISK_FILE
         self._descriptor: int | None = None
+        self._fingerprint: tuple[int, int, int] | None = None  # inode, size, modification time
         with self._translate_errors():
             _migrate_sqlite_file(directory)
         self._load_file()
