@@ -62,7 +62,9 @@ def test_failed_write_in_one_process_is_reported(start_command, tiny_scenario_pa
         *("run", tiny_scenario_path, "--output", tmp_path / "run", "--processes=1", "--no-report"),
         shell_prefix="ulimit -f 60 && exec",
     ).expect_exit(1)
-    assert "node.store: File too large" in (tmp_path / "run/summary.json").read_text(), command.stderr
+    assert "node.store: File too large" in (tmp_path / "run/summary.json").read_text(), (
+        command.stderr
+    )
 
 
 @pytest.fixture
