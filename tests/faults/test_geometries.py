@@ -47,6 +47,11 @@ def test_contact_plan_that_ends_during_the_job_fails_without_a_violation(tmp_pat
         pytest.param(78, id="long_round"),
         pytest.param(256, id="acknowledgement_just_before_the_close"),
         pytest.param(90, id="gap_after_version_0"),
+        pytest.param(210, id="download_restarted_by_the_next_version"),
+        pytest.param(495, id="stale_work_at_the_start_of_a_pass"),
+        pytest.param(552, id="outcome_after_the_assembler_has_set"),
+        pytest.param(623, id="close_without_a_handoff"),
+        pytest.param(759, id="upload_longer_than_a_pass"),
         *(pytest.param(seed, id=f"little_slack_{seed}") for seed in (45, 55, 59, 69, 81, 83, 116)),
     ],
 )

@@ -16,7 +16,7 @@ from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.access.gateway import Gateway
 from orbitsplit.protocol.access.gateway_selection import GatewaySelector
 from orbitsplit.protocol.access.submitter import Submitter
-from orbitsplit.protocol.consensus.record import Term, VersionInfo, compute_digest
+from orbitsplit.protocol.consensus.record import Outcome, Term, VersionInfo, compute_digest
 from orbitsplit.protocol.invariants import InvariantError
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import NEVER_US, SECOND_US
@@ -34,7 +34,7 @@ def world(tmp_path_factory):
 class GatewayFixture:
     def __init__(self, world):
         self.context, self.network = create_context(world, 0), RecordingNetwork()
-        submitter = Submitter(self.context, self.network)
+        self.submitter = submitter = Submitter(self.context, self.network)
         submitter.handle_announcement(m.Announcement(Term(0, 1, AGGREGATOR, 0), ()))
         self.gateway = Gateway(self.context, self.network, submitter)
 
@@ -79,6 +79,46 @@ def test_an_upload_that_outlasts_the_pass_is_granted_in_part(fixture):
     ((_, grant),) = fixture.collect_replies()
     assert 0.8 * WINDOW_S < grant.byte_count / BYTES_PER_S < WINDOW_S
     assert grant.finish_us <= WINDOW_S * SECOND_US
+
+
+@pytest.mark.parametrize(("pass_fraction", "is_complete"), [(0.98, True), (5, False)])
+def test_an_upload_uses_the_rate_margin_in_a_tail(fixture, pass_fraction, is_complete):
+    byte_count = round(pass_fraction * WINDOW_S * BYTES_PER_S)
+    fixture.request_upload(0, byte_count)
+    ((_, grant),) = fixture.collect_replies()
+    granted_count = grant.byte_count + grant.tail_byte_count
+    assert grant.byte_count < 0.9 * WINDOW_S * BYTES_PER_S < granted_count
+    assert (granted_count == byte_count) == is_complete
+    assert grant.finish_us < WINDOW_S * SECOND_US
+
+
+@pytest.mark.parametrize(("byte_count", "grant_count"), [(100, 1), (60 * BYTES_PER_S, 0)])
+def test_only_a_long_upload_waits_for_the_staleness_query(fixture, byte_count, grant_count):
+    fixture.request_upload(0, byte_count, fresh_until_us=0)
+    assert len(fixture.collect_replies()) == grant_count
+
+
+def test_each_relay_with_stale_work_gets_its_prefetch(fixture, world):
+    latest = world.scenario.round.max_staleness_versions + 2
+    fixture.announce_version(latest)
+    for relay, minimum_version in enumerate((3, 3, 2)):
+        fixture.request_download(relay, minimum_version, is_prefetch=True)
+    assert [relay for relay, _ in fixture.collect_replies(5)] == [0, 2]
+
+
+def test_an_outcome_returns_through_the_gateway_of_the_last_part(world):
+    assembler, gateway, payload = GatewayFixture(world), GatewayFixture(world), bytes(10)
+    header = create_header(0, payload)
+    part = m.UploadPart(header, 11, 0, payload)
+    gateway.gateway.handle_message(FIRST_RELAY, part)
+    assembler.submitter.assemble_part(7, part)
+    assembler.network.take_sent()
+    outcome = Outcome(0, header.base_version, header.payload_digest, 1, None)
+    replies = m.Replies((m.OutcomeReply(outcome, 0, 0),))
+    assembler.gateway.handle_replies(replies)
+    assert assembler.network.take_sent() == [(7, replies)]
+    gateway.gateway.handle_replies(replies)
+    assert gateway.collect_replies() == [(0, replies.replies[0])]
 
 
 @pytest.mark.parametrize(("upload_s", "granted_s"), [(4.5, 4.5), (5.5, 2.7)])

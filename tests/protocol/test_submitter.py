@@ -49,29 +49,29 @@ def test_overlapping_parts_in_any_order_are_submitted_only_when_complete(world, 
     submitter, _, network = create_submitter(world)
     for start, end in ranges:
         assert not network.take_sent()
-        submitter.assemble_part(create_part(start, end))
+        submitter.assemble_part(0, create_part(start, end))
     assert network.take_sent() == [(AGGREGATOR, SUBMISSION)]
 
 
 def test_parts_of_different_payloads_are_not_joined(world):
     submitter, _, network = create_submitter(world)
-    submitter.assemble_part(create_part(0, 40, PAYLOAD[::-1]))
-    submitter.assemble_part(create_part(40, 90))
+    submitter.assemble_part(0, create_part(0, 40, PAYLOAD[::-1]))
+    submitter.assemble_part(0, create_part(40, 90))
     assert not network.take_sent()
 
 
 @pytest.mark.parametrize(("payload", "submission_count"), [(PAYLOAD, 0), (PAYLOAD[::-1], 1)])
 def test_a_cancellation_drops_only_the_parts_of_its_payload(world, payload, submission_count):
     submitter, _, network = create_submitter(world)
-    submitter.assemble_part(create_part(0, 40))
+    submitter.assemble_part(0, create_part(0, 40))
     submitter.cancel_upload(m.CancelUpload(create_header(1, payload), 0))
-    submitter.assemble_part(create_part(40, 90))
+    submitter.assemble_part(0, create_part(40, 90))
     assert len(network.take_sent()) == submission_count
 
 
 def test_a_part_beyond_its_upload_violates_an_invariant(world):
     with pytest.raises(InvariantError, match="ends after"):
-        create_submitter(world)[0].assemble_part(m.UploadPart(HEADER, 0, 1, PAYLOAD))
+        create_submitter(world)[0].assemble_part(0, m.UploadPart(HEADER, 0, 1, PAYLOAD))
 
 
 def test_an_unanswered_request_is_repeated_a_bounded_number_of_times(world):

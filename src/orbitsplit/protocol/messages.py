@@ -103,11 +103,15 @@ class VersionTail(Message, frozen=True):
     data: bytes
 
 
+GRANT_DIGEST_BYTE_COUNT = 8  # On the slowest links, a whole digest delays an upload by a slot.
+
+
 class UploadGrant(Message, frozen=True):
-    payload_digest: bytes
+    digest_prefix: bytes  # of the payload
     offset: int
     byte_count: int
     finish_us: int  # the gateway's estimate
+    tail_byte_count: int = 0  # a second part, which may not fit the pass
 
 
 class OutcomeReply(Message, frozen=True):

@@ -284,12 +284,24 @@ class Relay:
         if not isinstance(request, m.UploadRequest) or not self._is_sent_recorded:
             return
         header = request.header
-        if (grant.payload_digest, grant.offset) != (header.payload_digest, self._offset):
+        if grant.offset != self._offset or not header.payload_digest.startswith(
+            grant.digest_prefix
+        ):
             return
         if self._assembler is None or grant.offset == 0:
             self._assembler = satellite
-        self._offset += grant.byte_count
-        is_last_part = self._offset == header.byte_count
+        # A message is lost whole if the pass ends first, so the tail is a part of its own.
+        for byte_count in filter(None, (grant.byte_count, grant.tail_byte_count)):
+            data = self._payload[self._offset : self._offset + byte_count]
+            self._send_part(satellite, m.UploadPart(header, self._assembler, self._offset, data))
+        is_complete = self._offset == header.byte_count
+        self._schedule_request(
+            grant.finish_us + (context.timing.outcome_timeout_us if is_complete else 0)
+        )
+
+    def _send_part(self, satellite: int, part: m.UploadPart) -> None:
+        context, header = self._context, part.header
+        self._offset = part.offset + len(part.data)
         context.append_history(
             events.UploadSent(
                 context.now_us,
@@ -297,18 +309,12 @@ class Relay:
                 header.base_version,
                 header.payload_digest,
                 satellite,
-                grant.offset,
-                grant.byte_count,
-                is_last_part,
+                part.offset,
+                len(part.data),
+                self._offset == header.byte_count,
             )
         )
-        part = m.UploadPart(
-            header, self._assembler, grant.offset, self._payload[grant.offset : self._offset]
-        )
         context.send(satellite, part, "upload")
-        self._schedule_request(
-            grant.finish_us + (context.timing.outcome_timeout_us if is_last_part else 0)
-        )
 
     def _receive_outcome(self, satellite: int, reply: m.OutcomeReply) -> None:
         context, contribution, outcome = self._context, self.contribution, reply.outcome

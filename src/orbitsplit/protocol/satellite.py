@@ -94,7 +94,7 @@ class Satellite:
             case m.VersionReply():
                 self._gateway.handle_version(message)
             case m.UploadPart():
-                self._submitter.assemble_part(message)
+                self._submitter.assemble_part(source, message)
             case m.CancelUpload():
                 self._submitter.cancel_upload(message)
             case _ if isinstance(message, m.HolderMessage):

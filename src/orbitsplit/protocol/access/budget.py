@@ -75,6 +75,13 @@ class Budget:
         )
         return 1.0 if is_isolated and not self._is_lossy else RATE_MARGIN
 
+    def add_margin_bytes(self, relay: WaitingRelay, booked_count: int) -> int:
+        """Return `booked_count` plus what its rate margin carries, if that is worth a message."""
+        margin_count = int(booked_count * (1 / RATE_MARGIN - 1))
+        margin_us = compute_transmission_us(margin_count, min(relay.kbit_s, self.kbit_s))
+        is_worthwhile = margin_us > 2 * self._context.timing.link_timeout_us
+        return booked_count + margin_count * is_worthwhile
+
     def book_margin(
         self, relay: WaitingRelay, booked_count: int, byte_count: int, link_free_us: int
     ) -> int:

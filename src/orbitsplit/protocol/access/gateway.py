@@ -8,7 +8,8 @@ When the uplink is the bottleneck, downloads are held back until the upload that
 be taken. A relay that must wait then waits before it trains, and trains on a later version.
 
 Busy relays send prefetch requests. The gateway serves one of them if it has delivered the latest
-version to no relay, so that a commit reaches the ground even while every relay is busy.
+version to no relay, so that a commit reaches the ground even while every relay is busy. It
+also serves each relay whose work is stale, so that the download overlaps the refusal.
 """
 
 import heapq
@@ -23,7 +24,6 @@ from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.policies import AdmissionRequest, rank_option
-from orbitsplit.protocol.timing import RATE_MARGIN
 from orbitsplit.units import compute_transmission_us, to_seconds
 
 CACHED_VERSION_COUNT = 2
@@ -78,8 +78,9 @@ class Gateway:
             case m.UploadRequest():
                 self._add_request(self._uplink.waiting, node, message, previous)
             case m.UploadPart() if message.assembler == context.node:
-                self._submitter.assemble_part(message)
+                self._submitter.assemble_part(context.node, message)
             case m.UploadPart():
+                self._submitter.expect_outcome(message)
                 self._network.send(message.assembler, message, "upload")
             case m.CancelUpload():
                 self._network.send(message.assembler, message)
@@ -216,7 +217,7 @@ class Gateway:
                 request = relay.request
                 if relay.pass_end_us <= context.now_us:
                     del budget.waiting[relay.node]
-                elif not self._has_version_for(request):
+                elif not (self._has_version_for(request) or self._is_short_upload(relay)):
                     needs_version = True
                 elif isinstance(request, m.UploadRequest):
                     self._grant_upload(relay, request)
@@ -249,21 +250,21 @@ class Gateway:
         if context.now_us >= self._current_until_us:
             return bool(self._prefetches)
         byte_count = len(self._versions[self._latest_version][1])
+        max_staleness = self._environment.scenario.round.max_staleness_versions
         for relay in sorted(
             self._prefetches.values(),
             key=lambda relay: ((byte_count - relay.request.offset) / relay.kbit_s, relay.node),
         ):
             request = relay.request
-            if self._delivered_version >= self._latest_version:
-                break
+            if not isinstance(request, m.DownloadRequest) or (
+                self._delivered_version >= self._latest_version
+                and self._latest_version < request.minimum_version + max_staleness
+            ):
+                continue
             if self._downlink.is_full():
                 context.advance_timer(self._serve_relays, self._downlink.get_refill_us())
                 break
-            if (
-                isinstance(request, m.DownloadRequest)
-                and self._has_version_for(request)
-                and not self._is_next_version_better(relay, request)
-            ):
+            if self._has_version_for(request) and not self._is_next_version_better(relay, request):
                 context.count_branch("version_prefetched")
                 del self._prefetches[relay.node]
                 self._start_download(relay, request)
@@ -276,6 +277,15 @@ class Gateway:
         if isinstance(request, m.UploadRequest):
             return now_us < max(self._current_until_us, request.fresh_until_us)
         return now_us < self._current_until_us and self._latest_version >= request.minimum_version
+
+    def _is_short_upload(self, relay: WaitingRelay) -> bool:
+        """Return whether an idle uplink takes the upload faster than a query for its staleness."""
+        context, request, uplink = self._context, relay.request, self._uplink
+        if not isinstance(request, m.UploadRequest) or uplink.booked_until_us > context.now_us:
+            return False
+        rest_count = request.header.byte_count - request.offset
+        upload_us = compute_transmission_us(rest_count, min(relay.kbit_s, uplink.kbit_s))
+        return upload_us < context.timing.control_round_trip_us
 
     def _is_next_version_better(self, relay: WaitingRelay, request: m.DownloadRequest) -> bool:
         """Return whether the pass has time for the version that is due, but not for both."""
@@ -312,14 +322,18 @@ class Gateway:
             return
         rest_count = header.byte_count - request.offset
         byte_count, finish_us = self._uplink.book_transfer(relay, rest_count)
-        if not byte_count and (finish_us := self._uplink.book_margin(relay, 0, rest_count, 0)):
-            byte_count = rest_count
-        elif byte_count < rest_count:  # the relay asks again in time to use the margin too
-            finish_us -= round((finish_us - self._context.now_us) * (1 - RATE_MARGIN))
+        tail_count = 0
+        for total_count in (rest_count, self._uplink.add_margin_bytes(relay, byte_count)):
+            if byte_count < total_count <= rest_count and (
+                tail_us := self._uplink.book_margin(relay, byte_count, total_count, 0)
+            ):
+                byte_count, finish_us = byte_count or total_count, tail_us
+                tail_count = total_count - byte_count
+                break
         if byte_count:
+            digest, offset = header.payload_digest[: m.GRANT_DIGEST_BYTE_COUNT], request.offset
             self._context.send(
-                relay.node,
-                m.UploadGrant(header.payload_digest, request.offset, byte_count, finish_us),
+                relay.node, m.UploadGrant(digest, offset, byte_count, finish_us, tail_count)
             )
 
     def _is_uplink_oversubscribed(self) -> bool:

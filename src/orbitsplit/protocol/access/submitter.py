@@ -13,6 +13,7 @@ from orbitsplit.protocol.messages import (
     BootReply,
     CancelUpload,
     OutcomeReply,
+    Replies,
     Submission,
     UploadPart,
     VersionQuery,
@@ -26,6 +27,7 @@ QUERIED_NEIGHBOR_COUNT = 3
 @dataclass
 class PendingRequest:
     message: Submission | BootQuery
+    gateway: int | None = None  # another satellite, through which the upload's last part came
     timeout_us: int = 0
     attempt_count: int = 0
 
@@ -40,6 +42,7 @@ class Submitter:
         self._announcement = Announcement(NO_TERM, ())
         self._pending: dict[int, PendingRequest] = {}  # by relay
         self._assemblies: dict[int, tuple[bytes, dict[int, bytes]]] = {}  # by relay
+        self._forwarded_digests: dict[int, bytes] = {}  # by relay
         self._next_search_us = 0
         self._search_count = 0
 
@@ -88,8 +91,10 @@ class Submitter:
         }
         self._network.multicast(queried.union(self._announcement.replicas), AggregatorQuery())
 
-    def submit_request(self, relay: int, message: Submission | BootQuery) -> None:
-        request, held = PendingRequest(message), self._pending.get(relay)
+    def submit_request(
+        self, relay: int, message: Submission | BootQuery, gateway: int | None = None
+    ) -> None:
+        request, held = PendingRequest(message, gateway), self._pending.get(relay)
         if (
             held
             and isinstance(held.message, Submission)
@@ -106,7 +111,7 @@ class Submitter:
         relay = reply.relay if isinstance(reply, BootReply) else reply.outcome.relay
         request = self._pending.get(relay)
         if request is None:
-            return False
+            return isinstance(reply, OutcomeReply) and self._complete_forwarded_upload(reply)
         message = request.message
         if isinstance(reply, BootReply):
             is_answer = isinstance(message, BootQuery) and message.nonce == reply.nonce
@@ -119,11 +124,23 @@ class Submitter:
             )
         if is_answer:
             del self._pending[relay]
+            if request.gateway is not None:
+                self._network.send(request.gateway, Replies((reply,)))
             if not self._pending:
                 self._context.cancel_timers(self._repeat_requests)
         return is_answer
 
-    def assemble_part(self, part: UploadPart) -> None:
+    def expect_outcome(self, part: UploadPart) -> None:
+        """Accept the outcome from the assembler of `part`, which may have left the relay."""
+        self._forwarded_digests[part.header.relay] = part.header.payload_digest
+
+    def _complete_forwarded_upload(self, reply: OutcomeReply) -> bool:
+        outcome = reply.outcome
+        if outcome.reason == UNKNOWN:
+            return False
+        return self._forwarded_digests.pop(outcome.relay, None) == outcome.payload_digest
+
+    def assemble_part(self, gateway: int, part: UploadPart) -> None:
         """Collect the parts of an upload, which may come through several gateways."""
         header = part.header
         check_invariant(
@@ -144,7 +161,9 @@ class Submitter:
             if len(parts) > 1:
                 self._context.count_branch("upload_assembled_from_parts")
             del self._assemblies[header.relay]
-            self.submit_request(header.relay, Submission(header, b"".join(pieces)))
+            submission = Submission(header, b"".join(pieces))
+            is_forwarded = gateway != self._context.node
+            self.submit_request(header.relay, submission, gateway if is_forwarded else None)
 
     def cancel_upload(self, message: CancelUpload) -> None:
         header = message.header

@@ -101,6 +101,8 @@ class Aggregator:
         if was_empty and self._ledger.manifest:
             self._schedule.record_first_merge(self._ledger.get_latest(), self._context.now_us)
             self._advance_round()
+        elif was_empty and self._is_dirty:
+            self._advance_round()
         if not self._is_dirty and not self._is_writing:
             self.responder.reply_immediately()
 
@@ -214,6 +216,10 @@ class Aggregator:
             if self._replicator.is_stored_by(successor):
                 self._offer_handoff()
                 return
+        if self._is_dirty and not ledger.manifest and not succession.has_flushed:
+            # The round waits for a contribution, and a relay cannot train before its reply.
+            self._write_changes(record.members)
+            return
         context.set_timer(self._advance_round, self._get_close_us())
         if handoff_us > context.now_us:
             context.advance_timer(self._advance_round, handoff_us)
@@ -224,10 +230,12 @@ class Aggregator:
     def _get_close_us(self) -> int:
         if not self._ledger.manifest:
             return NEVER_US
-        context = self._context
-        close_us = self._schedule.get_close_us(self._ledger.get_latest())
+        context, parent = self._context, self._ledger.get_latest()
+        close_us = self._schedule.get_close_us(parent)
         if not context.environment.scenario.round.handoff and not self._succession.has_flushed:
-            close_us = min(close_us, self._succession.get_handoff_us())
+            handoff_us = self._succession.get_handoff_us()
+            if handoff_us < close_us:
+                return self._schedule.get_forced_close_us(parent, context.now_us, handoff_us)
         return close_us
 
     def _offer_handoff(self) -> None:

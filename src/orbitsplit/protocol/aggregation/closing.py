@@ -56,6 +56,7 @@ class RoundSchedule:
         self._environment = environment
         self._earliest_closes_us: dict[int, int] = {}
         self._late_closes_us: dict[int, int] = {}
+        self._forced_closes_us: dict[tuple[int, int], int] = {}
 
     def get_earliest_close_us(self, parent: VersionInfo) -> int:
         """Return the time before which no aggregator closes the round, if `round.handoff`."""
@@ -66,6 +67,14 @@ class RoundSchedule:
 
     def get_close_us(self, parent: VersionInfo) -> int:
         return self._late_closes_us.get(parent.number) or self.get_earliest_close_us(parent)
+
+    def get_forced_close_us(self, parent: VersionInfo, now_us: int, handoff_us: int) -> int:
+        """Return the close of a round that must close by `handoff_us`, without `round.handoff`."""
+        key = (parent.number, handoff_us)
+        if key not in self._forced_closes_us:
+            close_us = schedule_forced_close(self._get_phase(parent), now_us, handoff_us)
+            self._forced_closes_us = {key: close_us}
+        return self._forced_closes_us[key]
 
     def is_close_imminent(self, parent: VersionInfo, now_us: int) -> bool:
         """Return whether a close that the contacts determined precedes a training begun now."""
@@ -143,6 +152,21 @@ def schedule_extended_close(environment: Environment, closed_us: int, now_us: in
     return choose_close(environment, forecast, now_us, close_us, deadline_us)
 
 
+def schedule_forced_close(environment: Environment, now_us: int, limit_us: int) -> int:
+    """Return the last close until `limit_us` after which the next round commits in time."""
+    timing = environment.timing
+    end_us = limit_us + timing.round_us + timing.expected_training_us
+    if now_us >= limit_us or environment.plan.is_coverage_continuous(now_us, end_us):
+        return limit_us
+    forecast = _forecast_closes(environment, now_us, limit_us + 2 * timing.pass_window_us)
+    is_candidate = forecast.close_s <= to_seconds(limit_us)
+    is_safe = np.logical_and.reduce(_list_fault_free_conditions(environment, forecast))
+    safe_closes_s = forecast.close_s[is_candidate & is_safe]
+    if is_safe[is_candidate][-1] or not len(safe_closes_s):
+        return limit_us
+    return to_microseconds(float(safe_closes_s[-1]))
+
+
 def _forecast_closes(environment: Environment, start_us: int, deadline_us: int) -> Forecast:
     return compute_forecast(environment, start_us, deadline_us + environment.timing.pass_window_us)
 
@@ -202,6 +226,12 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
     eligible_starts_s = np.append(times_s[has_cycle & (2 * covered_counts >= relay_count)], np.inf)
     deadline_s = eligible_starts_s[np.searchsorted(eligible_starts_s, times_s)] + 3 * window_s
     half_fetch_s = np.sort(ideal_fetches_s, axis=0)[(relay_count - 1) // 2]
+    # Gateways that rise later have only the next version, so a download may start again then.
+    next_close_s = times_s + to_seconds(timing.round_us)
+    next_closes = np.searchsorted(times_s, next_close_s).clip(max=len(times_s) - 1)
+    first_fetch_s = np.where(
+        first_fetch_s > next_close_s, first_fetch_s[next_closes], first_fetch_s
+    )
     is_fetch_timely = first_fetch_s <= half_fetch_s + window_s
     return Forecast(times_s, deadline_s, first_merge_s, delivery_s[:-1], is_fetch_timely)
 
@@ -224,16 +254,7 @@ def choose_close(
     is_candidate = (close_s >= to_seconds(earliest_us)) & (close_s <= to_seconds(latest_us))
     is_candidate[nearest] = True
 
-    def is_next_round_timely(delay_us: int) -> NDArray[np.bool_]:
-        merge_s = forecast.merge_s[forecast.delay_samples(delay_us)]
-        return merge_s + to_seconds(timing.write_us) <= forecast.deadline_s
-
-    is_safe = [is_next_round_timely(0), forecast.is_fetch_timely]
-    if environment.scenario.round.max_staleness_versions == 0:
-        # A relay first finishes its work on the older version, and that work is refused.
-        cycle_s = min((forecast.merge_s - close_s).min(), to_seconds(timing.pass_window_us))
-        delays_us = (timing.expected_training_us, to_microseconds(cycle_s))
-        is_safe += map(is_next_round_timely, delays_us)
+    is_safe = _list_fault_free_conditions(environment, forecast)
     is_always_safe = np.logical_and.reduce(is_safe) & is_candidate
     is_usual = close_s <= to_seconds(usual_us)
     is_usual[nearest] = True
@@ -245,8 +266,8 @@ def choose_close(
     for condition in (
         is_always_safe,
         *is_safe,
-        is_next_round_timely(timing.takeover_us),
-        is_next_round_timely(2 * timing.takeover_us),
+        _is_next_round_timely(environment, forecast, timing.takeover_us),
+        _is_next_round_timely(environment, forecast, 2 * timing.takeover_us),
         *is_delivered,
         *is_delivered[:, forecast.delay_samples(timing.takeover_us)],
     ):
@@ -255,6 +276,29 @@ def choose_close(
     if is_candidate[nearest]:
         return preferred_us
     return to_microseconds(float(close_s[is_candidate][distances_s[is_candidate].argmin()]))
+
+
+def _is_next_round_timely(
+    environment: Environment, forecast: Forecast, delay_us: int
+) -> NDArray[np.bool_]:
+    """Return, for each close, whether the next commit is in time after a delay of `delay_us`."""
+    merge_s = forecast.merge_s[forecast.delay_samples(delay_us)]
+    return merge_s + to_seconds(environment.timing.write_us) <= forecast.deadline_s
+
+
+def _list_fault_free_conditions(
+    environment: Environment, forecast: Forecast
+) -> list[NDArray[np.bool_]]:
+    """Return what each close must meet so that P4 holds without faults, by importance."""
+    timing = environment.timing
+    conditions = [_is_next_round_timely(environment, forecast, 0), forecast.is_fetch_timely]
+    if environment.scenario.round.max_staleness_versions == 0:
+        # A relay first finishes its work on the older version, and that work is refused.
+        cycle_s = (forecast.merge_s - forecast.close_s).min()
+        cycle_us = to_microseconds(min(cycle_s, to_seconds(timing.pass_window_us)))
+        for delay_us in (timing.expected_training_us, cycle_us):
+            conditions.append(_is_next_round_timely(environment, forecast, delay_us))
+    return conditions
 
 
 def _build_links(environment: Environment, contacts: Rows, horizon_us: int) -> list[GroundLinks]:
