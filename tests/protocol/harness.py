@@ -24,16 +24,13 @@ def create_ring_scenario(
     end_s=6000,
     overrides=(),
     ground_kbit_s=64,
-    overlap_s=0,
 ):
     """Satellite i is over every relay from i * WINDOW_S on, modulo `satellite_count`."""
     rows = contact_plans.format_ring(satellite_count, end_s, crosslink_kbit_s)
     for index, start_s in enumerate(range(0, end_s, WINDOW_S)):
         for relay in range(relay_count):
             names = (f"satellite-{index % satellite_count}", f"relay-{relay}")
-            rows += contact_plans.format_contact(
-                *names, start_s, start_s + WINDOW_S + overlap_s, ground_kbit_s
-            )
+            rows += contact_plans.format_contact(*names, start_s, start_s + WINDOW_S, ground_kbit_s)
     contact_plans.write_contact_plan(directory / "plan.csv", rows)
     region = {"name": "r0", "latitude_deg": 0, "longitude_deg": 0, "relay_count": relay_count}
     settings = COMMON_SETTINGS | {

@@ -147,18 +147,6 @@ def test_a_pass_with_time_for_one_download_waits_for_the_version_that_is_due(
     assert [part.info.number for _, part in replies] == [expected_version]
 
 
-def test_a_relay_leaves_a_gateway_that_does_not_answer_if_another_is_in_view(tmp_path):
-    world = build_world(create_ring_scenario(tmp_path, overlap_s=60))
-    context = create_context(world, FIRST_RELAY)
-    selector = GatewaySelector(context, 0)
-    selector.record_timeout(0)
-    assert selector.choose_gateway()[0].destination == 0
-    advance_time(context, WINDOW_S + 1)
-    for unresponsive in (0, 1):
-        selector.record_timeout(unresponsive)
-        assert selector.choose_gateway()[0].destination == 1 - unresponsive
-
-
 def test_a_relay_tries_its_only_silent_gateway_again_at_the_next_poll(world):
     context = create_context(world, FIRST_RELAY)
     selector = GatewaySelector(context, 0)

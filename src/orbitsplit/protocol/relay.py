@@ -138,8 +138,6 @@ class Relay:
         if request is None:
             self._schedule_prefetch()
             return
-        if self._gateway is not None:
-            self._selector.record_timeout(self._gateway)
         contact, retry_us = self._selector.choose_gateway()
         if contact is None:
             held = None if self._is_busy() else self._held

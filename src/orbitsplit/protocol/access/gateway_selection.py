@@ -19,7 +19,6 @@ class GatewaySelector:
         self._relay = relay
         self._silent_until_us: dict[int, int] = {}
         self._failed_gateway: int | None = None
-        self._unresponsive_gateway: int | None = None
 
     def record_reply(self, satellite: int) -> None:
         self._silent_until_us.pop(satellite, None)
@@ -32,10 +31,6 @@ class GatewaySelector:
                 context.now_us + context.timing.request_timeout_us // 2
             )
         self._failed_gateway = satellite
-
-    def record_timeout(self, satellite: int) -> None:
-        """Prefer any other satellite to one that left a request unanswered: it may be slow."""
-        self._unresponsive_gateway = satellite
 
     def choose_gateway(self) -> tuple[Contact | None, int]:
         """Return a satellite in view, or else the time at which to look again."""
@@ -54,10 +49,9 @@ class GatewaySelector:
             retry_us = round_up(now_us, timing.poll_us) if silent else NEVER_US
             return None, min(retry_us, self._plan.find_next_rise_us(self._relay, now_us))
 
-        def get_rank(contact: Contact) -> tuple[bool, bool, int]:
+        def get_rank(contact: Contact) -> tuple[bool, int]:
             # Rendezvous hashing spreads a region's relays over the satellites in view.
             key = zlib.crc32(b"%d/%d" % (self._relay, contact.destination))
-            is_responsive = contact.destination != self._unresponsive_gateway
-            return contact.end_us - now_us > timing.tick_us, is_responsive, key * 2654435761 % 2**32
+            return contact.end_us - now_us > timing.tick_us, key * 2654435761 % 2**32
 
         return max(usable, key=get_rank), NEVER_US
