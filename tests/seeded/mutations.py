@@ -71,7 +71,7 @@ MUTATIONS = {
     "incarnation_from_disk": (
         "protocol/context.py",
         "self.incarnation = boot_us // 1000",
-        "self.incarnation = int(device.read('boots') or -1) + 1\n        device._files.commit(node, boot_us, {'boots': b'%d' % self.incarnation}, True)",
+        "self.incarnation = int(device.read('boots') or -1) + 1\n        device._storage.commit(node, boot_us, {'boots': b'%d' % self.incarnation}, True)",
     ),
     "node_revives_its_record": (
         "protocol/satellite.py",

@@ -45,7 +45,7 @@ def world():
 
 def create_context(world, files, node, boot_us):
     device = SimpleNamespace(
-        read=lambda key: files.read(node, key), get_link_backlog=dict, _files=files
+        read=lambda key: files.read(node, key), get_link_backlog=dict, _storage=files
     )
     return NodeContext(world, node, boot_us, device)
 
@@ -407,3 +407,18 @@ def test_candidate_waits_longer_for_votes_after_each_timeout(world):
         ]
         constellation.run_for(1)
     assert constellation.get_aggregator() != aggregator
+
+
+def test_restarted_member_counts_in_no_quorum(world):
+    record = replace(create_first_write(world).record, members=FIRST_MEMBERS)
+    assert not record.has_quorum({Member(0, 0), Member(1, 0), Member(2, 500)})
+
+
+def test_replica_that_cannot_supply_its_record_asks_for_a_restart(world):
+    constellation = Constellation(world)
+    constellation.run_for(2)
+    context, satellite = constellation.nodes[1]
+    digest = satellite._replica.record.round.state_digest
+    constellation.files.disks[1][format_blob_key(digest)] = b"corrupt"
+    assert satellite._replica.read_blobs([digest]) == {}
+    assert [type(row) for row in context.take_effects().observations] == [CorruptionDetected]
