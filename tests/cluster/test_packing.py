@@ -21,12 +21,13 @@ WIDE_WORDS = np.array([65536, -65536, 32768, -32769, -32768, 2**31 - 1, -(2**31)
     [
         (SMALL_WORDS.tobytes(), 0.3),
         (SMALL_WORDS.tobytes() + WIDE_WORDS.tobytes(), 0.3),
+        ((SMALL_WORDS | 1).tobytes() + WIDE_WORDS.tobytes(), 0.51),
         (bytes(20000), 0.04),
         (SMALL_WORDS.tobytes()[1:], 1),
         (GENERATOR.bytes(20000), 1),
         (b"", 1),
     ],
-    ids=["small", "some wide", "zeros", "unaligned", "random", "empty"],
+    ids=["small", "some wide", "dense", "zeros", "unaligned", "random", "empty"],
 )
 def test_words_are_restored_exactly(data, max_ratio):
     packed = pack_words(data)

@@ -1,6 +1,6 @@
 """Shrinks a contribution's payload without loss, for a disk or a TCP connection.
 
-About half of its 32-bit values are zero, and nearly all fit 16 bits. Other data is left as it is.
+Nearly all of its 32-bit values fit 16 bits, and many can be zero. Other data is left as it is.
 """
 
 from typing import NamedTuple
@@ -9,13 +9,14 @@ import msgspec
 import numpy as np
 
 MIN_PACKED_BYTES = 4096
+MAX_SPARSE_DENSITY = 0.75  # With fewer zeros, omitting them saves too little for its time.
 _RAW, _PACKED = b"r", b"p"
 
 
 class PackedWords(NamedTuple):
     word_count: int
-    nonzero_mask: bytes
-    values: bytes  # int16, of the words that are not zero
+    nonzero_mask: bytes  # empty if `values` has every word
+    values: bytes  # int16, of the words in the mask
     wide_indices: bytes  # uint32, of the words that do not fit int16
     wide_values: bytes
 
@@ -29,10 +30,11 @@ def pack_words(data: bytes) -> bytes:
         narrow = words.astype("<i2")
         is_wide = narrow != words
         if np.count_nonzero(is_wide) < len(words) // 8:
-            mask, wide_indices = narrow != 0, np.flatnonzero(is_wide)
+            wide_indices, mask = np.flatnonzero(is_wide), narrow != 0
+            is_sparse = np.count_nonzero(mask) < len(words) * MAX_SPARSE_DENSITY
             parts = (
-                np.packbits(mask),
-                narrow.compress(mask),  # several times faster than narrow[mask]
+                np.packbits(mask if is_sparse else mask[:0]),
+                narrow.compress(mask) if is_sparse else narrow,  # faster than narrow[mask]
                 wide_indices.astype("<u4"),
                 words[wide_indices],
             )
@@ -45,8 +47,12 @@ def unpack_words(data: bytes) -> bytes:
     if data[:1] == _RAW:
         return data[1:]
     packed = _decode_words(memoryview(data)[1:])
-    mask = np.unpackbits(np.frombuffer(packed.nonzero_mask, np.uint8))[: packed.word_count]
-    words = np.zeros(len(mask), "<i4")
-    words[np.flatnonzero(mask.view(bool))] = np.frombuffer(packed.values, "<i2")
+    values = np.frombuffer(packed.values, "<i2")
+    if packed.nonzero_mask:
+        mask = np.unpackbits(np.frombuffer(packed.nonzero_mask, np.uint8))[: packed.word_count]
+        words = np.zeros(len(mask), "<i4")
+        words[np.flatnonzero(mask.view(bool))] = values
+    else:
+        words = values.astype("<i4")
     words[np.frombuffer(packed.wide_indices, "<u4")] = np.frombuffer(packed.wide_values, "<i4")
     return words.tobytes()
