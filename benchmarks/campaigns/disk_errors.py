@@ -22,7 +22,7 @@ from harness import (
 )
 
 CASES = ("corrupt_live", "corrupt_stopped", "full")
-TMPFS_KIB_RANGE = (200, 12000)
+MIN_TMPFS_KIB = 200
 TMPFS_SCRIPT = """
 mount_point=$1 size_kib=$2 copy=$3; shift 3
 filler_kib=65536
@@ -74,7 +74,12 @@ def run_corruption(campaign: Campaign, case: str, seed: int) -> None:
 
 def run_full_disk(campaign: Campaign, seed: int) -> None:
     settings = [f"seed={seed}"]
-    size_kib = random.Random(seed).randint(*TMPFS_KIB_RANGE)
+    with campaign.start_job(f"unlimited-{seed}", settings) as reference:
+        if not campaign.expect_success(reference):
+            return
+        paths = [path for path in reference.directory.rglob("*") if path.is_file()]
+        required_kib = sum(path.stat().st_size for path in paths) // 1024
+    size_kib = random.Random(seed).randint(MIN_TMPFS_KIB, max(required_kib, MIN_TMPFS_KIB))
     directory, mount_point = (campaign.directory / f"{name}-{seed}" for name in ("full", "tmpfs"))
     mount_point.mkdir()
     command = ["unshare", "--map-root-user", "--mount", "--pid", "--kill-child", "--mount-proc"]
