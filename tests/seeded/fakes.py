@@ -6,6 +6,10 @@ from orbitsplit.backends.in_process import InProcessBackend
 from orbitsplit.simulation.control import Delivery
 
 
+class CorruptValue(bytes):
+    """A value that changed after its commit, and so fails the disk's checksum."""
+
+
 class MemoryFiles:
     """Disks that lose their unsynced writes in a crash, and can be wiped or rolled back."""
 
@@ -16,7 +20,8 @@ class MemoryFiles:
         self.logs = defaultdict(list)
 
     def read(self, node, key):
-        return self.disks[node].get(key)
+        value = self.disks[node].get(key)
+        return None if isinstance(value, CorruptValue) else value
 
     def list_keys(self, node):
         return list(self.disks[node])
@@ -37,7 +42,7 @@ class MemoryFiles:
         states.append(self.disks[node])
 
     def corrupt_value(self, node, key):
-        self.disks[node][key] = self.disks[node][key][::-1] + b"corrupt"
+        self.disks[node][key] = CorruptValue(self.disks[node][key][::-1] + b"corrupt")
 
     def append_log(self, name, rows):
         self.logs[name] += rows

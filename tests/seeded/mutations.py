@@ -30,8 +30,8 @@ MUTATIONS = {
     ),
     "replica_trusts_stored_blobs": (
         "protocol/consensus/replica.py",
-        "read_blob(context.read, digest) is None",
-        "context.read(format_blob_key(digest)) is None",
+        "return self._context.read(format_blob_key(digest)) is not None",
+        "return True",
     ),
     "corrupt_replica_keeps_running": (
         "protocol/consensus/replica.py",

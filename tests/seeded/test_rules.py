@@ -22,6 +22,7 @@ from orbitsplit.protocol.consensus.record import (
     Term,
     compute_digest,
 )
+from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.observations import CorruptionDetected
 from orbitsplit.protocol.relay import Relay
@@ -170,11 +171,21 @@ def test_replica_acknowledges_no_record_whose_blob_is_corrupt_on_its_disk(world)
     key = format_blob_key(constellation.installed.record.round.state_digest)
     expected = constellation.files.disks[0][key]
     for node in range(len(FIRST_MEMBERS)):
-        constellation.files.disks[node][key] = b"corrupt"
+        constellation.files.corrupt_value(node, key)
     constellation.queue.append((6, constellation.get_aggregator(), m.BootQuery(0, 7)))
     constellation.run_for(15)
     assert [body for _, _, body in constellation.delivered if isinstance(body, m.Replies)]
     assert [disk.get(key) for disk in constellation.files.disks.values()].count(expected) >= 3
+
+
+def test_restarted_replica_checks_the_digest_of_a_blob_with_a_valid_checksum(world):
+    constellation = Constellation(world)
+    constellation.run_for(2)
+    context, satellite = constellation.nodes[1]
+    record = satellite._replica.record
+    constellation.files.disks[1][format_blob_key(record.round.state_digest)] = b"corrupt"
+    status = Replica(context).handle_write(m.Write(replace(record, sequence=99), {}))
+    assert list(status.missing) == [record.round.state_digest]
 
 
 def test_takeover_skips_a_replica_whose_unconfirmed_record_is_corrupt(world):

@@ -54,7 +54,7 @@ class Device(Protocol):
     """A node's read access to its own hardware."""
 
     def read(self, key: str) -> bytes | None:
-        """Return the value that the disk holds under `key`."""
+        """Return the value that the disk holds under `key`, or None if it fails its checksum."""
 
     def get_link_backlog(self) -> Mapping[int, int]:
         """Return, for each crosslink with a queue, the time at which the queue is empty."""

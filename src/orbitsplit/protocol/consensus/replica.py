@@ -133,11 +133,10 @@ class Replica:
     def _store_pending(self, record: Record) -> None:
         """Store `record` with its blobs, if all of them are here."""
         context, received = self._context, self.assembler.blobs
-        # A blob that an earlier write stored is read again, because it may be corrupt by now.
         self._absent_digests = [
             digest
             for digest in record.list_blob_digests()
-            if digest not in received and read_blob(context.read, digest) is None
+            if digest not in received and not self._has_intact_blob(digest)
         ]
         if self._absent_digests:
             return
@@ -154,6 +153,15 @@ class Replica:
         self.record = self._disk_record = record
         self._pending = self.resignation = None
         self.assembler.retain_blobs(())
+
+    def _has_intact_blob(self, digest: bytes) -> bool:
+        """Read the blob again, because it may have become corrupt since an earlier write.
+
+        Once this incarnation has checked its SHA-256, the disk's cheaper checksum suffices.
+        """
+        if self.record and digest in self.record.list_blob_digests():
+            return self._context.read(format_blob_key(digest)) is not None
+        return read_blob(self._context.read, digest) is not None
 
     def _delete_unused_blobs(self, record: Record) -> None:
         if self._disk_record is None:
