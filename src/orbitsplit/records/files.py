@@ -7,6 +7,7 @@ from pathlib import Path
 
 FORMAT_VERSION = 2
 READABLE_FORMAT_VERSIONS = (1, 2)
+SECTOR_BYTES = 512
 
 _SYNC_FILE_RANGE_WRITE = 2
 _sync_file_range = ctypes.CDLL(None).sync_file_range
@@ -38,6 +39,17 @@ def write_atomically(path: Path, data: bytes | memoryview, sync: bool = False) -
         sync_directory(path.parent)
 
 
+def overwrite_sector(path: Path, data: bytes) -> None:
+    """Replace the content of `path` with one flush. A device writes one sector atomically."""
+    if len(data) > SECTOR_BYTES or not path.exists() or path.stat().st_size != len(data):
+        write_atomically(path, data, sync=True)
+        return
+    with path.open("r+b") as stream:
+        stream.write(data)
+        stream.flush()
+        os.fdatasync(stream.fileno())
+
+
 def sync_directory(directory: Path) -> None:
     """Make the entries of `directory` survive a power loss."""
     _apply_to_descriptor(os.fsync, directory)
@@ -50,13 +62,14 @@ def sync_paths(paths: Sequence[Path]) -> None:
             _apply_to_descriptor(function, path)
 
 
-def sync_tree(directory: Path, skipped_names: Collection[str] = ()) -> None:
-    """Sync everything under `directory`, except hidden entries and its entries `skipped_names`."""
+def sync_tree(directory: Path, skipped_paths: Collection[str] = ()) -> None:
+    """Sync everything under `directory`, except hidden entries and the relative `skipped_paths`."""
     paths, pending = [], [directory]
+    skipped = {directory / path for path in skipped_paths}
     while pending:
         paths.append(parent := pending.pop())
         for entry in list(os.scandir(parent)):
-            if entry.name.startswith(".") or (parent == directory and entry.name in skipped_names):
+            if entry.name.startswith(".") or Path(entry.path) in skipped:
                 continue
             if entry.is_dir(follow_symlinks=False):
                 pending.append(Path(entry.path))

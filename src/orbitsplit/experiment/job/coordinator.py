@@ -37,7 +37,7 @@ from orbitsplit.experiment.job.summary import (
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStopped
-from orbitsplit.records.files import sync_directory, write_atomically
+from orbitsplit.records.files import overwrite_sector, sync_directory, write_atomically
 from orbitsplit.records.layout import (
     AUDIT_DIRECTORY,
     CLOCK_FILE,
@@ -216,7 +216,7 @@ class JobCoordinator:
         return self._results.has_conflicting_version(version)
 
     def reserve_time(self, until_us: int) -> None:
-        _write_json(self._directory / CLOCK_FILE, {"resume_us": until_us})
+        overwrite_sector(self._directory / CLOCK_FILE, b'{"resume_us": %20d}\n' % until_us)
         if self._simulation:  # a cell can lag behind the clock by a round of training
             timing = self._world.timing
             lag_us = timing.max_training_us + timing.slot_us

@@ -52,7 +52,8 @@ class LogSyncer:
 
     def sync_run(self) -> None:
         """Sync the whole run directory, and remove the watermark. No row may follow."""
-        sync_tree(self._directory, SYNCED_DIRECTORY_NAMES)
+        synced_logs = self.measure_logs().items() & self._watermark.byte_counts.items()
+        sync_tree(self._directory, [*SYNCED_DIRECTORY_NAMES, *(name for name, _ in synced_logs)])
         (self._directory / WATERMARK_FILE).unlink(missing_ok=True)
         sync_directory(self._directory)
 
