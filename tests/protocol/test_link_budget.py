@@ -9,6 +9,7 @@ from tests.protocol.harness import create_ring_scenario
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.launcher import plan_job, run_job
 from orbitsplit.experiment.sweep import run_sweep
+from orbitsplit.verify import verify_run
 
 SCENARIO_PATH = Path(__file__).parent / "cases" / "handoff_livelock.toml"
 
@@ -44,3 +45,10 @@ def test_rates_of_a_contact_plan_are_refused_unless_the_scenario_allows_them(tmp
     overrides = {"links.allow_insufficient_rate": True}
     result = run_job(scenario, tmp_path / "run", overrides=overrides, process_limit=1, report=False)
     assert result.summary["status"] == "finished"
+
+
+def test_three_times_the_refused_rate_keeps_the_promises(tmp_path):
+    overrides = {"links.crosslink_kbit_s": 35, "faults": [], "stop.max_versions": 6}
+    run_job(SCENARIO_PATH, tmp_path / "run", overrides=overrides, process_limit=1, report=False)
+    verdict = verify_run(tmp_path / "run")
+    assert verdict.passed, verdict.format_text()

@@ -53,6 +53,7 @@ class Relay:
         self.contribution, self._payload = load_contribution(context)
         self._is_sent_recorded = False
         self._assembler: int | None = None
+        self._upload_expiry_us = 0  # until then, the payload may be on its way to the aggregator
         # After a restart the upload may have been complete, so ask before sending it again.
         self._offset = len(self._payload)
         self._report_payload()  # the observer may have died before it saved the first report
@@ -292,10 +293,16 @@ class Relay:
         for byte_count in filter(None, (grant.byte_count, grant.tail_byte_count)):
             data = self._payload[self._offset : self._offset + byte_count]
             self._send_part(satellite, m.UploadPart(header, self._assembler, self._offset, data))
-        is_complete = self._offset == header.byte_count
-        self._schedule_request(
-            grant.finish_us + (context.timing.outcome_timeout_us if is_complete else 0)
-        )
+        if self._offset < header.byte_count:
+            self._schedule_request(grant.finish_us)
+        else:
+            self._upload_expiry_us = grant.finish_us + context.timing.outcome_timeout_us
+            self._schedule_outcome_query(grant.finish_us)
+
+    def _schedule_outcome_query(self, since_us: int) -> None:
+        """On slow crosslinks, the gateway that gets the outcome may set long before the expiry."""
+        query_us = since_us + self._context.timing.request_timeout_us
+        self._schedule_request(min(query_us, self._upload_expiry_us))
 
     def _send_part(self, satellite: int, part: m.UploadPart) -> None:
         context, header = self._context, part.header
@@ -325,7 +332,11 @@ class Relay:
         if (outcome.base_version, outcome.payload_digest) != key[2:]:
             return
         if outcome.reason == UNKNOWN:
-            if self._gateway is not None and self._offset >= header.byte_count:
+            if self._gateway is None or self._offset < header.byte_count:
+                return
+            if context.now_us < self._upload_expiry_us:
+                self._schedule_outcome_query(context.now_us)
+            else:
                 self._offset = 0
                 self._schedule_request(0)
             return

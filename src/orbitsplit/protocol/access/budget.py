@@ -10,6 +10,7 @@ from orbitsplit.units import compute_transmission_us
 
 MIN_SPARE_LINK_COUNT = 8  # for the relays that ask later
 PART_HEADER_BYTE_COUNT = 192  # at most; on the slowest links it outlasts the margin
+UPLOAD_HEADER_BYTE_COUNT = 96
 
 
 @dataclass(order=True, slots=True)
@@ -81,6 +82,13 @@ class Budget:
         margin_us = compute_transmission_us(margin_count, min(relay.kbit_s, self.kbit_s))
         is_worthwhile = margin_us > 2 * self._context.timing.link_timeout_us
         return booked_count + margin_count * is_worthwhile
+
+    def has_time_for_one_header(self, relay: WaitingRelay, finish_us: int) -> bool:
+        """Return whether an upload that ends at `finish_us` fits the pass only as a single part."""
+        timing = self._context.timing
+        header_us = compute_transmission_us(UPLOAD_HEADER_BYTE_COUNT, relay.kbit_s)
+        spare_us = relay.pass_end_us - finish_us - timing.link_timeout_us - timing.slot_us
+        return header_us <= spare_us < 2 * header_us
 
     def book_margin(
         self, relay: WaitingRelay, booked_count: int, byte_count: int, link_free_us: int

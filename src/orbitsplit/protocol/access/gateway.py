@@ -327,8 +327,9 @@ class Gateway:
             if byte_count < total_count <= rest_count and (
                 tail_us := self._uplink.book_margin(relay, byte_count, total_count, 0)
             ):
-                byte_count, finish_us = byte_count or total_count, tail_us
-                tail_count = total_count - byte_count
+                if not byte_count or self._uplink.has_time_for_one_header(relay, tail_us):
+                    byte_count = total_count
+                tail_count, finish_us = total_count - byte_count, tail_us
                 break
         if byte_count:
             digest, offset = header.payload_digest[: m.GRANT_DIGEST_BYTE_COUNT], request.offset
