@@ -91,3 +91,57 @@ def create_perceptron(input_shape: InputShape, class_count: int) -> nn.Sequentia
         nn.Dropout(0.1),
         nn.Linear(64, class_count),
     )
+
+
+def create_mixed_pooling_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return 3x3 convolutions with BatchNorm, maximum and average pooling, and dropout."""
+
+    def create_block(inputs: int, outputs: int, pooling: nn.Module) -> nn.Sequential:
+        convolution = nn.Conv2d(inputs, outputs, 3, padding=1)
+        return nn.Sequential(convolution, nn.BatchNorm2d(outputs), nn.ReLU(), pooling)
+
+    return nn.Sequential(
+        create_block(input_shape[0], 16, nn.MaxPool2d(2)),
+        create_block(16, 32, nn.AvgPool2d(2)),
+        create_block(32, 64, nn.MaxPool2d(2)),
+        nn.AdaptiveAvgPool2d(2),
+        nn.Flatten(),
+        nn.Dropout(0.2),
+        nn.Linear(256, class_count),
+    )
+
+
+class InvertedResidualBlock(nn.Module):
+    """Expands the channels, filters each on its own, and projects them."""
+
+    def __init__(self, input_count: int, output_count: int, stride: int) -> None:
+        super().__init__()
+        count = 3 * input_count
+        self.has_shortcut = stride == 1 and input_count == output_count
+        self.body = nn.Sequential(
+            nn.Conv2d(input_count, count, 1, bias=False),
+            nn.BatchNorm2d(count),
+            nn.SiLU(),
+            nn.Conv2d(count, count, 3, stride, padding=1, groups=count, bias=False),
+            nn.BatchNorm2d(count),
+            nn.SiLU(),
+            nn.Conv2d(count, output_count, 1, bias=False),
+            nn.BatchNorm2d(output_count),
+        )
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        return inputs + self.body(inputs) if self.has_shortcut else self.body(inputs)
+
+
+def create_inverted_residual_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return inverted residual blocks, with depthwise convolutions, BatchNorm and SiLU."""
+    stem = nn.Conv2d(input_shape[0], 16, 3, stride=2, padding=1, bias=False)
+    return nn.Sequential(
+        nn.Sequential(stem, nn.BatchNorm2d(16), nn.SiLU()),
+        InvertedResidualBlock(16, 24, 2),
+        InvertedResidualBlock(24, 24, 1),
+        InvertedResidualBlock(24, 40, 2),
+        nn.AdaptiveAvgPool2d(1),
+        nn.Flatten(),
+        nn.Linear(40, class_count),
+    )
