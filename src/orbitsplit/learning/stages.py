@@ -129,29 +129,6 @@ class PoolingStage:
         return self._kernel.forward(inputs)[0]
 
 
-class InputConvStage:
-    """The kernel of a model's first convolution. It cannot return its input's gradient."""
-
-    def __init__(self, prefix: str, kernel: kernels.InputConv, has_bias: bool) -> None:
-        self._weight, self._kernel = f"{prefix}.weight", kernel
-        self._bias = f"{prefix}.bias" if has_bias else None
-
-    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
-        output = self.evaluate(inputs, tensors)
-        return output, (inputs, output)
-
-    def backward(
-        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
-    ) -> None:
-        inputs, output = context
-        bias_gradient = gradients[self._bias] if self._bias else None
-        self._kernel.backward(inputs, output, gradient, gradients[self._weight], bias_gradient)
-
-    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
-        bias = tensors[self._bias] if self._bias else None
-        return self._kernel.forward(inputs, tensors[self._weight], bias)
-
-
 class ReluStage:
     """ReLU on vectors of `feature_count` values."""
 
@@ -177,9 +154,18 @@ class Chain:
     """One half of a model. Its vector holds the trained parameters first, then the buffers."""
 
     def __init__(
-        self, stages: Sequence[Stage], tensors: Tensors, buffer_names: Collection[str]
+        self,
+        stages: Sequence[Stage],
+        tensors: Tensors,
+        buffer_names: Collection[str],
+        frozen_stage_count: int | None = None,
     ) -> None:
+        """With a `frozen_stage_count`, nothing is trained before this half or in that many stages.
+
+        They take no backward pass, and the gradient of the input is zero.
+        """
         self.stages = list(stages)
+        self._frozen_stage_count = frozen_stage_count
         self._is_backward_linear = all(
             getattr(stage, "is_backward_linear", True) for stage in stages
         )
@@ -192,14 +178,16 @@ class Chain:
     def forward(
         self, inputs: Batch, tensors: Tensors, seed: int, spare: FloatArray | None = None
     ) -> tuple[FloatArray, list[Any]]:
-        """Return the output in training mode, possibly in `spare`, and each stage's context."""
-        contexts = []
-        for stage in self.stages:
+        """Return the output in training mode, possibly in `spare`, and the contexts for `backward`."""
+        value_count = sum(part.size for part in inputs) if isinstance(inputs, list) else inputs.size
+        contexts: list[Any] = [value_count]
+        for index, stage in enumerate(self.stages):
             if stage is self.stages[-1] and isinstance(stage, ConvStage):
                 inputs, context = stage.forward(inputs, tensors, seed, spare)
             else:
                 inputs, context = stage.forward(inputs, tensors, seed)
-            contexts.append(context)
+            if index >= (self._frozen_stage_count or 0):
+                contexts.append(context)
         return np.concatenate(inputs) if isinstance(inputs, list) else inputs, contexts
 
     def backward(
@@ -215,11 +203,12 @@ class Chain:
             return parameter_gradient, np.multiply(result, divisor)
         parameter_gradient, result = np.zeros(self.parameter_count, np.float32), gradient
         gradients = self.parameter_layout.view_tensors(parameter_gradient)
-        for stage in reversed(self.stages):
+        reaches_input = needs_input_gradient and self._frozen_stage_count is None
+        for stage in reversed(self.stages[self._frozen_stage_count :]):
             context = contexts.pop()
-            result = stage.backward(
-                context, result, gradients, needs_input_gradient or bool(contexts)
-            )
+            result = stage.backward(context, result, gradients, reaches_input or len(contexts) > 1)
+        if needs_input_gradient and not reaches_input:
+            result = np.zeros(contexts[0], np.float32)
         return parameter_gradient, result
 
     def evaluate(self, inputs: FloatArray, tensors: Tensors) -> FloatArray:

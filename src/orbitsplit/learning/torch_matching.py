@@ -1,62 +1,176 @@
 """Finds the runs of a user's layers that a native kernel computes exactly."""
 
+import itertools
 import math
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from torch import nn
 
 from orbitsplit.learning import kernels
-from orbitsplit.learning.stages import ConvStage, InputConvStage, LinearStage, PoolingStage, Stage
-from orbitsplit.learning.torch_stage import Layer, TorchStage, is_customized
-
-# With more input channels, PyTorch's convolution is at least as fast.
-MAX_INPUT_CONV_CHANNELS = 4
+from orbitsplit.learning.layer_stages import (
+    Activation,
+    FlattenStage,
+    GraphNode,
+    GraphStage,
+    Normalization,
+    PointwiseStage,
+)
+from orbitsplit.learning.stages import ConvStage, LinearStage, PoolingStage, Stage
+from orbitsplit.learning.torch_layers import (
+    create_convolution,
+    create_pooling,
+    describe_activation,
+    describe_normalization,
+)
+from orbitsplit.learning.torch_stage import DropoutStage, Layer, TorchStage, is_customized
+from orbitsplit.learning.torch_tracing import Sum, trace_module
 
 Match = tuple[Stage, int]  # a kernel's stage, and the number of layers that it replaces
+
+_TENSOR_NAMES = {"weight", "bias", "running_mean", "running_var", "num_batches_tracked"}
 
 
 def build_stages(
     layers: list[Layer],
     create_torch_stage: Callable[[list[Layer]], TorchStage],
-    is_front: bool,
+    needs_input_gradient: bool,
     uses_kernels: bool,
-) -> list[Stage]:
-    """Return a kernel for each run of `layers` that has one, and PyTorch stages for the rest."""
-    stages: list[Stage] = []
-    torch_stages: list[TorchStage] = []
+) -> tuple[list[Stage], int | None]:
+    """Return a kernel for each run of `layers` that has one, and PyTorch stages for the rest.
 
-    def append_torch_stage(run: list[Layer]) -> None:
-        if run:
-            stage = create_torch_stage(run)
-            stage.needs_input_gradient = bool(stages) or not is_front
-            if torch_stages:
-                stage.seeds_forward = torch_stages[-1].seeds_backward = False
-            stages.append(stage)
-            torch_stages.append(stage)
+    Unless `needs_input_gradient`, also return how many of the first stages need no backward pass.
+    """
+    stages: list[Stage] = []
+    frozen_count = None if needs_input_gradient else 0
+
+    def append_stage(stage: Stage, run: list[Layer]) -> None:
+        nonlocal needs_input_gradient, frozen_count
+        if isinstance(stage, TorchStage):
+            stage.needs_input_gradient = needs_input_gradient
+        needs_input_gradient = needs_input_gradient or has_trained_layer(run)
+        stages.append(stage)
+        if not needs_input_gradient:
+            frozen_count = len(stages)
 
     start = index = 0
     while uses_kernels and index < len(layers):
-        remaining = layers[index:]
-        match = _match_block(remaining) or _match_pooling(remaining)
-        if not match and is_front and index == 0:
-            match = _match_input_conv(remaining)
-        if not match and index == start:  # A linear kernel saves less than a split costs.
-            match = _match_linear(remaining)
+        # On vectors, a kernel saves less than dividing a PyTorch stage costs.
+        is_worthwhile = index == start or len(layers[index].input_shape) == 3
+        match = is_worthwhile and (_match_layers(layers[index:]) or _match_graph(layers[index]))
         if not match:
             index += 1
             continue
-        append_torch_stage(layers[start:index])
-        stages.append(match[0])
+        if run := layers[start:index]:
+            append_stage(create_torch_stage(run), run)
+        append_stage(match[0], layers[index : index + match[1]])
         start = index = index + match[1]
-    append_torch_stage(layers[start:])
-    return stages
+    if run := layers[start:]:
+        append_stage(create_torch_stage(run), run)
+    for random_stage in list(_iterate_random_stages(stages))[1:]:
+        random_stage.seeds_forward = False
+    for torch_stage in [stage for stage in stages if isinstance(stage, TorchStage)][:-1]:
+        torch_stage.seeds_backward = False
+    return stages, frozen_count
+
+
+def has_trained_layer(layers: Sequence[Layer]) -> bool:
+    return any(value.requires_grad for layer in layers for value in layer.module.parameters())
+
+
+def _iterate_random_stages(stages: Sequence[Stage]) -> Iterator[TorchStage | DropoutStage]:
+    for stage in stages:
+        if isinstance(stage, GraphStage):
+            yield from _iterate_random_stages([node.stage for node in stage.nodes])
+        elif isinstance(stage, TorchStage | DropoutStage):
+            yield stage
+
+
+def _match_layers(layers: Sequence[Layer]) -> Match | None:
+    layers = list(itertools.takewhile(_is_standard, layers[:4]))
+    if not layers:
+        return None
+    if match := _match_block(layers) or _match_pooling(layers) or _match_linear(layers):
+        return match
+    layer = layers[0]
+    if stage := create_convolution(layer) or create_pooling(layer):
+        return stage, 1
+    if _starts_with_flatten(layers):
+        return FlattenStage(layer.input_shape), 1
+    if type(layer.module) in (nn.Dropout, nn.Dropout2d) and layer.module.training:
+        return DropoutStage(layer), 1
+    return _match_pointwise(layers)
+
+
+def _match_pointwise(layers: Sequence[Layer]) -> Match | None:
+    normalization = describe_normalization(layers[0])
+    count = int(normalization is not None)
+    count += _starts_with(layers[count:], Sum)
+    activation = describe_activation(layers[count]) if count < len(layers) else None
+    if activation and count and _starts_with_pooling(layers[count:]):
+        activation = None  # The pooling kernel includes it.
+    count += activation is not None
+    if count == 0:
+        return None
+    shape = layers[0].input_shape
+    return PointwiseStage(shape, normalization or Normalization(), activation or Activation()), count
+
+
+def _match_graph(layer: Layer) -> Match | None:
+    """Match a module of the user's own if kernels compute all that it calls."""
+    traced = trace_module(layer) if _has_kernel_shapes(layer) else None
+    if not traced:
+        return None
+    use_counts = Counter(source for entry in traced for source in entry.sources)
+    nodes: list[GraphNode] = []
+    node_indices, start = {0: 0}, 0  # by the index of a traced value
+    while start < len(traced):
+        stop = start + 1  # One kernel may replace layers whose intermediate values have one use.
+        while stop < len(traced) and use_counts[stop] == 1 and stop in traced[stop].sources:
+            stop += 1
+        run = [entry.layer for entry in traced[start:stop]]
+        if not (match := _match_layers(run)):
+            return None
+        stage, count = match
+        sources = tuple(
+            node_indices[source]
+            for entry in traced[start : start + count]
+            for source in entry.sources
+            if source <= start
+        )
+        nodes.append(GraphNode(stage, sources, has_trained_layer(run[:count])))
+        start += count
+        node_indices[start] = len(nodes)
+    return GraphStage(nodes), 1
+
+
+def _has_kernel_shapes(layer: Layer) -> bool:
+    return {len(layer.input_shape), len(layer.output_shape)} <= {1, 3}
+
+
+def _is_standard(layer: Layer) -> bool:
+    """Return whether `layer` has no hooks, and only its class's tensors, all in the `state_dict`."""
+    module = layer.module
+    names = {name for name, _ in (*module.named_parameters(), *module.named_buffers())}
+    return (
+        _has_kernel_shapes(layer)
+        and not is_customized(module)
+        and names <= _TENSOR_NAMES - module._non_persistent_buffers_set
+        and not _TENSOR_NAMES & vars(module).keys()
+    )
 
 
 def _match_block(layers: Sequence[Layer]) -> Match | None:
-    if _get_conv_geometry(layers) != (3, 1, 1) or not _starts_with_pooling(layers[1:]):
+    if not (_starts_with(layers, nn.Conv2d) and _starts_with_pooling(layers[1:])):
         return None
-    if layers[0].module.bias is None:
+    module: Any = layers[0].module
+    if (
+        (module.kernel_size, module.stride, module.dilation) != ((3, 3), (1, 1), (1, 1))
+        or module.padding not in ("same", (1, 1))
+        or (module.groups, module.padding_mode) != (1, "zeros")
+        or module.bias is None
+    ):
         return None
     channel_count, height, width = layers[0].input_shape
     is_flattened = _starts_with_flatten(layers[3:])
@@ -73,19 +187,6 @@ def _match_pooling(layers: Sequence[Layer]) -> Match | None:
     return PoolingStage(pooling), 2 + is_flattened
 
 
-def _match_input_conv(layers: Sequence[Layer]) -> Match | None:
-    geometry = _get_conv_geometry(layers)
-    if geometry is None or layers[0].input_shape[0] > MAX_INPUT_CONV_CHANNELS:
-        return None
-    layer = layers[0]
-    channel_count, height, width = layer.input_shape
-    has_relu = _starts_with(layers[1:], nn.ReLU) and not _starts_with_pooling(layers[1:])
-    kernel = kernels.InputConv(
-        height, width, channel_count, layer.output_shape[0], *geometry, has_relu
-    )
-    return InputConvStage(layer.prefix, kernel, layer.module.bias is not None), 1 + has_relu
-
-
 def _match_linear(layers: Sequence[Layer]) -> Match | None:
     layer = layers[0]
     if not _starts_with(layers, nn.Linear) or len(layer.input_shape) != 1:
@@ -98,17 +199,10 @@ def _match_linear(layers: Sequence[Layer]) -> Match | None:
 
 
 def _starts_with(layers: Sequence[Layer], module_type: type[nn.Module]) -> bool:
-    """Return whether the first layer is an unmodified `module_type`, with nothing frozen."""
+    """Return whether the first layer is a `module_type` with nothing frozen."""
     if not layers or type(module := layers[0].module) is not module_type:
         return False
-    return (
-        not is_customized(module)
-        and not list(module.buffers())
-        and all(
-            name in ("weight", "bias") and parameter.requires_grad
-            for name, parameter in module.named_parameters()
-        )
-    )
+    return all(tensor.requires_grad for tensor in (*module.parameters(), *module.buffers()))
 
 
 def _starts_with_flatten(layers: Sequence[Layer]) -> bool:
@@ -132,19 +226,3 @@ def _starts_with_pooling(layers: Sequence[Layer]) -> bool:
         )
         and not (pooling.ceil_mode or pooling.return_indices)
     )
-
-
-def _get_conv_geometry(layers: Sequence[Layer]) -> tuple[int, int, int] | None:
-    """Return the size, stride and padding of a first layer that is a plain square convolution."""
-    if not _starts_with(layers, nn.Conv2d) or len(layers[0].input_shape) != 3:
-        return None
-    module: Any = layers[0].module
-    if (module.groups, module.padding_mode, module.dilation) != (1, "zeros", (1, 1)):
-        return None
-    size, stride = module.kernel_size[0], module.stride[0]
-    paddings = {"valid": (0, 0), "same": ((size - 1) // 2, size // 2)}.get(
-        module.padding, module.padding
-    )
-    if any(len(set(pair)) != 1 for pair in (module.kernel_size, module.stride, paddings)):
-        return None
-    return size, stride, paddings[0]

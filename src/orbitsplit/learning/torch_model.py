@@ -14,7 +14,7 @@ from orbitsplit.learning import kernels
 from orbitsplit.learning.architecture import Child, check_cut
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.stages import Chain, SplitModel
-from orbitsplit.learning.torch_matching import build_stages
+from orbitsplit.learning.torch_matching import build_stages, has_trained_layer
 from orbitsplit.learning.torch_reference import OPTIMIZED_TOLERANCE, PLAIN_TOLERANCE, Reference
 from orbitsplit.learning.torch_stage import Layer, TorchStage, is_customized, seed_generators
 from orbitsplit.scenario import load_factory
@@ -158,14 +158,17 @@ class TracedModel:
     def split(self, uses_kernels: bool, is_channels_last: bool) -> SplitModel:
         """Return the halves. They share the modules with those of any other call."""
 
+        self._model.train()
+
         def build_chain(layers: list[Layer], names: list[str]) -> Chain:
-            stages = build_stages(
+            stages, frozen_count = build_stages(
                 layers,
                 lambda run: TorchStage(self._model, run, set(names), is_channels_last),
-                layers is self._front_layers,
+                layers is self._back_layers and has_trained_layer(self._front_layers),
                 uses_kernels,
             )
-            return Chain(stages, {name: self._tensors[name] for name in names}, self._buffer_names)
+            tensors = {name: self._tensors[name] for name in names}
+            return Chain(stages, tensors, self._buffer_names, frozen_count)
 
         return SplitModel(
             front=build_chain(self._front_layers, self._front_names),

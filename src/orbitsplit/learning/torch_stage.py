@@ -159,6 +159,32 @@ class TorchStage:
         return values
 
 
+class DropoutStage:
+    """Multiplies by the mask that the module draws, without autograd."""
+
+    def __init__(self, layer: Layer) -> None:
+        self.seeds_forward = True
+        module: Any = layer.module
+        self._module, self._shape = type(module)(module.p), layer.input_shape
+
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+        if self.seeds_forward:
+            seed_generators(seed)
+        values = _convert_to_torch(inputs, self._shape)
+        mask = self._module(torch.ones_like(values))
+        return _convert_to_numpy(values * mask), mask
+
+    def backward(
+        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
+    ) -> FloatArray:
+        return _convert_to_numpy(_convert_to_torch(gradient, self._shape) * context)
+
+    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        if self.seeds_forward:
+            seed_generators(0)
+        return _convert_to_numpy(_convert_to_torch(inputs, self._shape))
+
+
 def seed_generators(seed: int) -> None:
     """Seed the global generators that a layer may draw from. orbitsplit itself uses none."""
     torch.default_generator.manual_seed(seed % 2**64)

@@ -8,8 +8,16 @@
 #include "linear.h"
 #include "pooling.h"
 
+#include "activations.h"
+#include "products.h"
+
+#include "convolution.h"
+#include "pointwise.h"
+#include "windows.h"
+
 const KernelTable KERNEL_TABLE = {
-    INSTRUCTION_SET_NAME, forward_conv,        backward_conv,    forward_linear,
+    INSTRUCTION_SET_NAME, run_convolution,     run_pointwise,    run_windows,
+    forward_conv,        backward_conv,    forward_linear,
     backward_linear,      forward_pooling,     backward_pooling, forward_input_conv,
     backward_input_conv,  compute_softmax,     apply_sgd,        add_difference,
     quantize_values,      compute_checksum,    add_weighted_values,

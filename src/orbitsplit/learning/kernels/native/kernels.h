@@ -8,6 +8,7 @@
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
+#include <stdlib.h>
 #include <string.h>
 
 typedef ptrdiff_t Index;
@@ -74,9 +75,14 @@ typedef struct {
     Value *weight_gradient, *bias_gradient; /* The bias gradient may be NULL. */
 } InputConvCall;
 
+#include "layer_calls.h"
+
 /* Each layer's kernel returns false if it cannot allocate its scratch memory. */
 typedef struct {
     const char *name;
+    bool (*run_convolution)(const ConvolutionCall *);
+    bool (*run_pointwise)(const PointwiseCall *);
+    bool (*run_windows)(const WindowCall *);
     bool (*forward_conv)(const ConvCall *);
     bool (*backward_conv)(const ConvCall *);
     bool (*forward_linear)(const LinearCall *);

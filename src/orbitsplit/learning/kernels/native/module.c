@@ -279,6 +279,7 @@ static PyObject *count_samples(PyObject *module, PyObject *arguments) {
 
 #include "back.h"
 #include "front.h"
+#include "layers.h"
 #include "payload.h"
 #include "vectors.h"
 
@@ -291,6 +292,9 @@ static PyMethodDef methods[] = {
     {"backward_pooling", backward_pooling, METH_VARARGS, NULL},
     {"forward_input_conv", forward_input_conv, METH_VARARGS, NULL},
     {"backward_input_conv", backward_input_conv, METH_VARARGS, NULL},
+    {"run_convolution", run_convolution, METH_VARARGS, NULL},
+    {"run_pointwise", run_pointwise, METH_VARARGS, NULL},
+    {"run_windows", run_windows, METH_VARARGS, NULL},
     {"apply_sgd", apply_sgd, METH_VARARGS, NULL},
     {"gather_segments", gather_segments, METH_VARARGS, NULL},
     {"encode_change", encode_change, METH_VARARGS, NULL},
