@@ -168,52 +168,13 @@ def test_pooling_equals_pytorch_including_ties(shape, sample_count, seed):
     assert_array_equal(pooling.backward(mask, output_gradient), leaf.grad)
 
 
-@property_settings
-@given(
-    st.tuples(st.integers(7, 19), st.integers(7, 19), st.integers(1, 4), channel_counts),
-    st.tuples(st.integers(1, 7), st.integers(1, 4), st.integers(0, 4)),
-    st.booleans(),
-    st.booleans(),
-    seeds,
-)
-def test_input_conv_equals_pytorch(shape, geometry, has_relu, has_bias, seed):
-    height, width, input_channels, output_channels = shape
-    kernel_size, stride, padding = geometry
-    generator = np.random.default_rng(seed)
-    inputs = draw_integers(generator, (3, height, width, input_channels))
-    weight = draw_integers(generator, (output_channels, input_channels, kernel_size, kernel_size))
-    bias = draw_integers(generator, output_channels) * has_bias
-    leaves = [
-        torch.tensor(array, dtype=torch.float64, requires_grad=True) for array in (weight, bias)
-    ]
-    images = torch.tensor(inputs, dtype=torch.float64).permute(0, 3, 1, 2)
-    expected = functional.conv2d(images, *leaves, stride, padding).permute(0, 2, 3, 1)
-    expected = functional.relu(expected) if has_relu else expected
-    output_gradient = draw_integers(generator, expected.shape)
-    expected.backward(torch.tensor(output_gradient, dtype=torch.float64))
-    kernel = kernels.InputConv(*shape, *geometry, has_relu)
-    output = kernel.forward(inputs, weight, bias if has_bias else None)
-    assert_array_equal(output, expected.detach())
-    kernel.backward(inputs, output, output_gradient, weight, bias if has_bias else None)
-    assert_array_equal(weight, leaves[0].grad)
-    assert_array_equal(bias, leaves[1].grad * has_bias)
-
-
-def test_input_conv_and_pooling_propagate_nan():
+def test_pooling_propagates_nan():
     inputs = np.zeros((1, 4, 4, 1), np.float32)
     inputs[0, 0, 1] = np.nan
-    weight = np.ones((1, 1, 1, 1), np.float32)
-    output = kernels.InputConv(4, 4, 1, 1, 1, 1, 0, has_relu=True).forward(inputs, weight, None)
-    assert_array_equal(output, inputs)
-    assert_array_equal(kernels.Pooling(4, 4, 1).forward(output)[0].ravel(), [np.nan, 0, 0, 0])
+    assert_array_equal(kernels.Pooling(4, 4, 1).forward(inputs)[0].ravel(), [np.nan, 0, 0, 0])
 
 
-def test_input_conv_and_pooling_refuse_wrong_sizes():
-    inputs, weight = np.zeros((1, 4, 4, 1), np.float32), np.zeros((2, 1, 3, 3), np.float32)
-    with pytest.raises(ValueError, match="weight has 72 bytes, expected 200"):
-        kernels.InputConv(4, 4, 1, 2, 5, 1, 1).forward(inputs, weight, None)
-    with pytest.raises(ValueError, match="unsupported shape"):
-        kernels.InputConv(4, 4, 1, 2, 5, 1, 0).forward(inputs, weight, None)
+def test_pooling_refuses_wrong_sizes():
     with pytest.raises(ValueError, match="mask has 3 bytes, expected 4"):
         kernels.Pooling(4, 4, 1).backward(np.zeros(3, np.uint8), np.zeros(4, np.float32))
 

@@ -142,7 +142,13 @@ class PointwiseStage(NativeStage):
         value_count = math.prod(shape)
         is_flat = not self._statistics and value_count % _LANE_COUNT == 0
         self._width = _LANE_COUNT if is_flat else shape[0]
-        self._settings = (value_count // self._width, self._width, group_size, *settings, *activation)
+        self._settings = (
+            value_count // self._width,
+            self._width,
+            group_size,
+            *settings,
+            *activation,
+        )
 
     def forward(
         self, inputs: Batch, tensors: Tensors, seed: int, addend: Batch | None = None
@@ -170,7 +176,14 @@ class PointwiseStage(NativeStage):
             addend_result = allocate_array(*result.shape)
         operands = self._list_operands(inputs, tensors, gradient, result, gradients)
         native.run_pointwise(
-            self._settings, self._statistics, operands, addend, addend_result, statistics, None, None
+            self._settings,
+            self._statistics,
+            operands,
+            addend,
+            addend_result,
+            statistics,
+            None,
+            None,
         )
         return result, addend_result
 
@@ -250,7 +263,9 @@ class GraphStage:
             if not is_required[index]:
                 continue
             if len(sources) == 1:
-                parts = [stage.backward(saved, totals.pop(index), gradients, is_required[sources[0]])]
+                parts = [
+                    stage.backward(saved, totals.pop(index), gradients, is_required[sources[0]])
+                ]
             else:
                 parts = stage.backward_with_addend(saved, totals.pop(index), gradients)
             for source, part in zip(sources, parts, strict=True):

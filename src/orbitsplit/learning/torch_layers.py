@@ -69,18 +69,18 @@ def describe_normalization(layer: Layer) -> Normalization | None:
 
 
 def create_convolution(layer: Layer) -> ConvolutionStage | None:
-    prefix, _, *shapes = layer
+    prefix, _, input_shape, output_shape = layer
     module: Any = layer.module
-    expected_type = nn.Conv2d if len(layer.input_shape) == 3 else nn.Linear
+    expected_type: Any = nn.Conv2d if len(layer.input_shape) == 3 else nn.Linear
     if type(module) is not expected_type or module.weight.numel() > MAX_WEIGHT_COUNT:
         return None
     if expected_type is nn.Linear:
-        return ConvolutionStage(prefix, *shapes)
+        return ConvolutionStage(prefix, input_shape, output_shape)
     if module.padding_mode != "zeros":
         return None
     left, _, top, _ = module._reversed_padding_repeated_twice
     geometry = (module.kernel_size, module.stride, module.dilation, (top, left), module.groups)
-    return ConvolutionStage(prefix, layer.input_shape, layer.output_shape, *geometry)
+    return ConvolutionStage(prefix, input_shape, output_shape, *geometry)
 
 
 def create_pooling(layer: Layer) -> WindowStage | None:
@@ -107,7 +107,9 @@ def _list_adaptive_windows(input_size: int, output_size: int) -> list[Window]:
     return [(start, stop, stop - start) for start, stop in bounds]
 
 
-def _list_sliding_windows(module: Any, axis: int, input_size: int, output_size: int) -> list[Window]:
+def _list_sliding_windows(
+    module: Any, axis: int, input_size: int, output_size: int
+) -> list[Window]:
     size, stride, padding = (
         (2 * _pair(value))[axis]
         for value in (module.kernel_size, module.stride or module.kernel_size, module.padding)
@@ -118,5 +120,7 @@ def _list_sliding_windows(module: Any, axis: int, input_size: int, output_size: 
         padded_stop = min(padded_start + size, input_size + padding)
         start, stop = max(padded_start, 0), min(padded_stop, input_size)
         counts_padding = getattr(module, "count_include_pad", False)
-        windows.append((start, stop, padded_stop - padded_start if counts_padding else stop - start))
+        windows.append(
+            (start, stop, padded_stop - padded_start if counts_padding else stop - start)
+        )
     return windows

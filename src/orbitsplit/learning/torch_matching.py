@@ -114,7 +114,9 @@ def _match_pointwise(layers: Sequence[Layer]) -> Match | None:
     if count == 0:
         return None
     shape = layers[0].input_shape
-    return PointwiseStage(shape, normalization or Normalization(), activation or Activation()), count
+    return PointwiseStage(
+        shape, normalization or Normalization(), activation or Activation()
+    ), count
 
 
 def _match_graph(layer: Layer) -> Match | None:

@@ -94,7 +94,9 @@ def _describe_state(module: nn.Module) -> list[Any]:
     ]
 
 
-def _convert_graph(layer: Layer, graph: fx.Graph, values: dict[Any, Any]) -> list[TracedLayer] | None:
+def _convert_graph(
+    layer: Layer, graph: fx.Graph, values: dict[Any, Any]
+) -> list[TracedLayer] | None:
     def list_tensors(nodes: Any) -> list[fx.Node]:
         return [
             node for node in nodes if isinstance(node, fx.Node) and torch.is_tensor(values[node])
@@ -107,7 +109,10 @@ def _convert_graph(layer: Layer, graph: fx.Graph, values: dict[Any, Any]) -> lis
         inputs, shape = list_tensors(node.args), tuple(values[node].shape[1:])
         input_shape = tuple(values[inputs[0]].shape[1:])
         if node.op == "call_module":
-            prefix, module = f"{layer.prefix}.{node.target}", layer.module.get_submodule(node.target)
+            prefix, module = (
+                f"{layer.prefix}.{node.target}",
+                layer.module.get_submodule(str(node.target)),
+            )
             if node.kwargs or (node.target in called_targets and module.state_dict()):
                 return None  # A stage overwrites its gradients, so it can run only once.
             called_targets.add(node.target)

@@ -4,7 +4,6 @@
 #include "conv_backward.h"
 #include "conv_forward.h"
 #include "elementwise.h"
-#include "input_conv.h"
 #include "linear.h"
 #include "pooling.h"
 
@@ -16,9 +15,8 @@
 #include "windows.h"
 
 const KernelTable KERNEL_TABLE = {
-    INSTRUCTION_SET_NAME, run_convolution,     run_pointwise,    run_windows,
-    forward_conv,        backward_conv,    forward_linear,
-    backward_linear,      forward_pooling,     backward_pooling, forward_input_conv,
-    backward_input_conv,  compute_softmax,     apply_sgd,        add_difference,
-    quantize_values,      compute_checksum,    add_weighted_values,
+    INSTRUCTION_SET_NAME, run_convolution, run_pointwise,    run_windows,
+    forward_conv,         backward_conv,   forward_linear,   backward_linear,
+    forward_pooling,      backward_pooling, compute_softmax, apply_sgd,
+    add_difference,       quantize_values, compute_checksum, add_weighted_values,
 };

@@ -62,19 +62,6 @@ typedef struct {
     Value *const *input_gradients;
 } LinearCall;
 
-typedef struct {
-    Index height, width, input_channels, output_channels, kernel_size, stride, padding;
-    bool has_relu;
-    Index output_height, output_width, sample_count;
-    const Value *const *inputs; /* One pointer per sample. */
-    Value *output;
-    /* Forward pass only. */
-    const Value *weight, *bias; /* The bias may be NULL. */
-    /* Backward pass only. */
-    const Value *const *output_gradients;   /* One pointer per sample. */
-    Value *weight_gradient, *bias_gradient; /* The bias gradient may be NULL. */
-} InputConvCall;
-
 #include "layer_calls.h"
 
 /* Each layer's kernel returns false if it cannot allocate its scratch memory. */
@@ -89,8 +76,6 @@ typedef struct {
     bool (*backward_linear)(const LinearCall *);
     bool (*forward_pooling)(const ConvCall *);
     bool (*backward_pooling)(const ConvCall *);
-    bool (*forward_input_conv)(const InputConvCall *);
-    bool (*backward_input_conv)(const InputConvCall *);
     void (*compute_softmax)(float *, const float *, Index, Index, float);
     void (*apply_sgd)(Value *, const Value *, Index, float, float);
     void (*add_difference)(float *, const Value *, const Value *, Index, float);

@@ -193,74 +193,6 @@ static PyObject *backward_pooling(PyObject *module, PyObject *arguments) {
 }
 
 /* A converter for PyArg_ParseTuple. */
-static int parse_input_conv_shape(PyObject *shape, void *address) {
-    InputConvCall *call = address;
-    int has_relu;
-    if (!PyArg_Parse(shape, "(nnnnnnnp)", &call->height, &call->width, &call->input_channels,
-                     &call->output_channels, &call->kernel_size, &call->stride, &call->padding,
-                     &has_relu))
-        return 0;
-    call->has_relu = has_relu;
-    const double size = call->kernel_size, height = call->height + 2.0 * call->padding,
-                 width = call->width + 2.0 * call->padding;
-    if (call->height >= 1 && call->width >= 1 && call->input_channels >= 1 &&
-        call->output_channels >= 1 && size >= 1 && call->stride >= 1 && call->padding >= 0 &&
-        size <= height && size <= width && call->stride <= MAX_VALUE_COUNT &&
-        height * width * call->input_channels <= MAX_VALUE_COUNT &&
-        height * width * call->output_channels <= MAX_VALUE_COUNT &&
-        size * size * call->input_channels * call->output_channels <= MAX_VALUE_COUNT) {
-        call->output_height = (Index)(height - size) / call->stride + 1;
-        call->output_width = (Index)(width - size) / call->stride + 1;
-        return 1;
-    }
-    PyErr_Format(PyExc_ValueError, "unsupported shape: %R", shape);
-    return 0;
-}
-
-/* Acquire the buffers of both passes, and return the weight's size in bytes. */
-static Index acquire_input_conv_images(Acquisition **list, InputConvCall *call, PyObject *inputs,
-                                       PyObject *output, int output_flags) {
-    call->inputs =
-        acquire_batch(list, inputs, "inputs", 4 * call->height * call->width * call->input_channels,
-                      &call->sample_count);
-    Index pixel_count = call->sample_count * call->output_height * call->output_width;
-    call->output =
-        acquire_array(list, output, "output", 4 * pixel_count * call->output_channels, output_flags);
-    return 4 * call->kernel_size * call->kernel_size * call->input_channels * call->output_channels;
-}
-
-static PyObject *forward_input_conv(PyObject *module, PyObject *arguments) {
-    InputConvCall call = {.sample_count = -1};
-    PyObject *inputs, *weight, *bias, *output;
-    if (!PyArg_ParseTuple(arguments, "O&OOOO", parse_input_conv_shape, &call, &inputs, &weight,
-                          &bias, &output))
-        return NULL;
-    Acquisition *list = NULL;
-    Index weight_bytes = acquire_input_conv_images(&list, &call, inputs, output, PyBUF_WRITABLE);
-    call.weight = acquire_array(&list, weight, "weight", weight_bytes, 0);
-    if (bias != Py_None)
-        call.bias = acquire_array(&list, bias, "bias", 4 * call.output_channels, 0);
-    return finish_call(list, !PyErr_Occurred() && selected_table->forward_input_conv(&call));
-}
-
-static PyObject *backward_input_conv(PyObject *module, PyObject *arguments) {
-    InputConvCall call = {.sample_count = -1};
-    PyObject *inputs, *output, *output_gradient, *weight_gradient, *bias_gradient;
-    if (!PyArg_ParseTuple(arguments, "O&OOOOO", parse_input_conv_shape, &call, &inputs, &output,
-                          &output_gradient, &weight_gradient, &bias_gradient))
-        return NULL;
-    Acquisition *list = NULL;
-    Index weight_bytes = acquire_input_conv_images(&list, &call, inputs, output, 0);
-    call.output_gradients = acquire_batch(
-        &list, output_gradient, "output_gradient",
-        4 * call.output_height * call.output_width * call.output_channels, &call.sample_count);
-    call.weight_gradient =
-        acquire_array(&list, weight_gradient, "weight_gradient", weight_bytes, PyBUF_WRITABLE);
-    call.bias_gradient =
-        acquire_optional_output(&list, bias_gradient, "bias_gradient", 4 * call.output_channels);
-    return finish_call(list, !PyErr_Occurred() && selected_table->backward_input_conv(&call));
-}
-
 static PyObject *count_samples(PyObject *module, PyObject *arguments) {
     PyObject *inputs;
     Index sample_bytes, sample_count = -1;
@@ -290,8 +222,6 @@ static PyMethodDef methods[] = {
     {"backward_linear", backward_linear, METH_VARARGS, NULL},
     {"forward_pooling", forward_pooling, METH_VARARGS, NULL},
     {"backward_pooling", backward_pooling, METH_VARARGS, NULL},
-    {"forward_input_conv", forward_input_conv, METH_VARARGS, NULL},
-    {"backward_input_conv", backward_input_conv, METH_VARARGS, NULL},
     {"run_convolution", run_convolution, METH_VARARGS, NULL},
     {"run_pointwise", run_pointwise, METH_VARARGS, NULL},
     {"run_windows", run_windows, METH_VARARGS, NULL},

@@ -1,0 +1,266 @@
+"""Generated architectures on the general kernels, against autograd in float64.
+
+The split model is taken without the check that `run` makes, whose fallback would hide an error.
+"""
+
+import copy
+import random
+
+import numpy as np
+import pytest
+import torch
+from hypothesis import assume, given, settings
+from hypothesis import strategies as st
+from torch import nn
+from torch.nn import functional
+
+from orbitsplit.learning import kernels
+from orbitsplit.learning.layer_stages import (
+    Activation,
+    ConvolutionStage,
+    Function,
+    Normalization,
+    PointwiseStage,
+    WindowStage,
+)
+from orbitsplit.learning.torch_model import TracedModel
+from orbitsplit.learning.torch_stage import TorchStage
+
+pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
+
+CLASS_COUNT = 3
+ACTIVATIONS = [
+    nn.Identity(), nn.ReLU(), nn.ReLU6(), nn.Hardtanh(-0.5, 0.7), nn.LeakyReLU(0.1), nn.Sigmoid(),
+    nn.Tanh(), nn.SiLU(), nn.GELU(), nn.GELU("tanh"), nn.ELU(0.7), nn.Mish(), nn.Hardsigmoid(),
+    nn.Hardswish(),
+]  # fmt: skip
+
+
+@pytest.fixture(scope="module", autouse=True, params=kernels.list_instruction_sets())
+def instruction_set(request):
+    previous = kernels.get_instruction_set()
+    kernels.set_instruction_set(request.param)
+    yield
+    kernels.set_instruction_set(previous)
+
+
+class Block(nn.Module):
+    """Calls function(self, inputs)."""
+
+    def __init__(self, function, *children):
+        super().__init__()
+        self.function, self.parts = function, nn.ModuleList(children)
+
+    def forward(self, inputs):
+        return self.function(self, inputs)
+
+
+def add_shortcut(self, inputs):
+    return functional.silu(self.parts[0](inputs) + self.parts[1](inputs))
+
+
+def draw_pair(generator, low, high):
+    return generator.randint(low, high), generator.randint(low, high)
+
+
+def draw_convolution(generator, channel_count):
+    group_count = generator.choice([1, 1, channel_count, 2 - channel_count % 2])
+    group_size = generator.choice([1, 1, 2, 5, 16, 24, 40, 70] if group_count < 3 else [1, 1, 2])
+    stride, padding = draw_pair(generator, 1, 3), draw_pair(generator, 0, 3)
+    if generator.random() < 0.3:
+        stride, padding = 1, "same"
+    sizes = (channel_count, group_count * group_size, draw_pair(generator, 1, 4), stride, padding)
+    return nn.Conv2d(*sizes, draw_pair(generator, 1, 2), group_count, generator.random() < 0.5)
+
+
+def draw_normalization(generator, channel_count):
+    is_affine = generator.random() < 0.8
+    return generator.choice(
+        [
+            nn.BatchNorm2d(channel_count, 1e-2, 0.3, is_affine),
+            nn.BatchNorm2d(channel_count, 1e-2, affine=is_affine, track_running_stats=False),
+            nn.GroupNorm(2 - channel_count % 2, channel_count, 1e-2, is_affine),
+            nn.InstanceNorm2d(channel_count, 1e-2, affine=is_affine),
+        ]
+    )
+
+
+def draw_pooling(generator, _):
+    geometry = draw_pair(generator, 2, 3), draw_pair(generator, 1, 3), draw_pair(generator, 0, 1)
+    is_ceiled = generator.random() < 0.5
+    return generator.choice(
+        [
+            nn.MaxPool2d(*geometry, ceil_mode=is_ceiled),
+            nn.AvgPool2d(*geometry, is_ceiled, generator.random() < 0.5),
+            nn.AdaptiveAvgPool2d(draw_pair(generator, 2, 5)),
+            nn.AdaptiveMaxPool2d(2),
+            nn.Sequential(nn.ReLU(), nn.MaxPool2d(2)),
+        ]
+    )
+
+
+def draw_activation(generator, _):
+    return copy.deepcopy(generator.choice(ACTIVATIONS))
+
+
+def draw_residual_block(generator, count):
+    body = nn.Sequential(
+        nn.Conv2d(count, count, 3, padding=1, groups=generator.choice([1, count])),
+        draw_normalization(generator, count),
+        *[draw_activation(generator, count)] * generator.randint(0, 1),
+    )
+    shortcut = generator.choice([nn.Sequential(), nn.Conv2d(count, count, 1)])
+    return Block(add_shortcut, body, shortcut)
+
+
+def draw_model(generator, shape):
+    """Return a model and its cut. Raises if an image becomes too small for a layer."""
+    layers, values = [], torch.zeros(2, *shape)
+    kinds = [draw_convolution, draw_normalization, draw_activation, draw_pooling]
+    for draw_layer in [draw_convolution, *generator.choices([*kinds, draw_residual_block], k=4)]:
+        layers.append(draw_layer(generator, values.shape[1]))
+        values = layers[-1](values)
+    layers.append(
+        generator.choice(
+            [
+                nn.Flatten(),
+                Block(lambda _, inputs: inputs.mean((2, 3))),
+                Block(lambda _, x: functional.adaptive_avg_pool2d(x, 2).reshape(x.size(0), -1)),
+            ]
+        )
+    )
+    layers += [
+        nn.Linear(layers[-1](values).shape[1], 6, generator.random() < 0.5),
+        generator.choice([nn.LayerNorm(6, 1e-2), nn.BatchNorm1d(6, 1e-2), nn.Identity()]),
+        nn.Linear(6, CLASS_COUNT),
+    ]
+    model = nn.Sequential(*layers)
+    for layer in layers[: generator.choice([0, 0, 1, 4])]:
+        layer.requires_grad_(False)
+    for parameter in layers[generator.randrange(5)].parameters():
+        parameter.requires_grad &= generator.random() < 0.7
+    for parameter in model.parameters():
+        parameter.data *= 0.5 + torch.rand_like(parameter)
+    return model, generator.randint(1, 6)
+
+
+def take_step(split, images, logit_gradient, part_count):
+    """Return the results of one step, in which the back receives `part_count` separate buffers."""
+    front, back = split.front, split.back
+    tensors = {name: value.astype(np.float32) for name, value in split.initial_tensors.items()}
+    images = images.transpose(0, 2, 3, 1).copy()
+    activations, front_contexts = front.forward(images, tensors, 0)
+    parts = [part.copy() for part in np.array_split(activations, part_count)]
+    logits, back_contexts = back.forward(parts, tensors, 0)
+    back_vector, gradient = back.backward(back_contexts, logit_gradient.copy(), True)
+    front_vector, _ = front.backward(front_contexts, gradient, False)
+    gradients = front.parameter_layout.view_tensors(front_vector)
+    gradients |= back.parameter_layout.view_tensors(back_vector)
+    evaluated = back.evaluate(front.evaluate(images, tensors), tensors)
+    gradients = {f"gradient of {name}": value for name, value in gradients.items()}
+    return {"logits": logits, "evaluated": evaluated, **tensors, **gradients}
+
+
+def take_autograd_step(model, images, logit_gradient):
+    dtype = next(model.parameters()).dtype
+    images = torch.tensor(images, dtype=dtype)
+    logits = model.train()(images)
+    logits.backward(torch.tensor(logit_gradient, dtype=dtype))
+    results = {"logits": logits, "evaluated": model.eval()(images), **model.state_dict()}
+    for name, parameter in model.named_parameters():
+        if parameter.requires_grad:
+            results[f"gradient of {name}"] = parameter.grad
+    return {name: value.detach().numpy() for name, value in results.items()}
+
+
+def are_close(results, expected, tolerance):
+    scale = max(np.abs(value).max() for name, value in expected.items() if "gradient" in name)
+    return results.keys() == expected.keys() and all(
+        np.abs(results[name] - value).max()
+        <= tolerance * (scale if "gradient" in name else max(np.abs(value).max(), 0.1))
+        for name, value in expected.items()
+    )
+
+
+@pytest.mark.filterwarnings("ignore:Using padding='same'")
+@settings(max_examples=80, deadline=None, derandomize=True)
+@given(st.integers(0, 2**32))
+def test_a_step_equals_autograd_and_ignores_the_division_into_buffers(seed):
+    generator = random.Random(seed)
+    torch.manual_seed(seed)
+    shape = (generator.choice([1, 3, 18]), *draw_pair(generator, 6, 20))
+    try:
+        model, cut = draw_model(generator, shape)
+    except (RuntimeError, ValueError):
+        assume(False)
+    images = torch.randn(generator.randint(4, 9), *shape).numpy()
+    logit_gradient = torch.randn(len(images), CLASS_COUNT).numpy()
+    expected = take_autograd_step(copy.deepcopy(model).double(), images, logit_gradient)
+    # Rounding can break a tie in a pooling window. PyTorch's float32 then differs too.
+    rounded = take_autograd_step(copy.deepcopy(model), images, logit_gradient)
+    assume(are_close(rounded, expected, 2e-5))
+    split = TracedModel(model, cut, shape, CLASS_COUNT).split(True, True)
+    stages = split.front.stages + split.back.stages
+    assert not any(isinstance(stage, TorchStage) for stage in stages), model
+    results = take_step(split, images, logit_gradient, 1)
+    assert are_close(results, expected, 2e-4), model
+    for name, value in take_step(split, images, logit_gradient, 3).items():
+        np.testing.assert_array_equal(value, results[name], name)
+
+
+@pytest.mark.parametrize("module", ACTIVATIONS, ids=str)
+def test_an_activation_is_accurate_everywhere_and_propagates_nan(module):
+    values = np.concatenate([np.linspace(-12, 12, 1000), [1e-6, -1e-6, 0, 3, -3, 6, 300, -300]])
+    inputs = values.astype(np.float32)[None]
+    model = nn.Sequential(nn.Conv2d(1, 1, 1), module, nn.Flatten(), nn.Linear(inputs.size, 2))
+    stage = TracedModel(model, 1, (1, 1, inputs.size), 2).split(True, True).back.stages[0]
+    leaf = torch.tensor(inputs, dtype=torch.float64, requires_grad=True)
+    expected = module(leaf)
+    expected.sum().backward()
+    output, context = stage.forward(inputs, {}, 0)
+    np.testing.assert_allclose(output.ravel(), expected.detach().ravel(), 2e-6, 1e-6)
+    gradient = stage.backward(context, np.ones_like(inputs), {}, True)
+    np.testing.assert_allclose(gradient.ravel(), leaf.grad.ravel(), 2e-6, 3e-6)
+    assert np.isnan(stage.evaluate(inputs * np.nan, {})).all()
+
+
+@pytest.mark.parametrize("index", range(4))
+def test_maximum_pooling_propagates_nan(index):
+    inputs = np.arange(4, dtype=np.float32)
+    inputs[index] = np.nan
+    assert np.isnan(WindowStage((1, 2, 2), [[(0, 2, 2)]] * 2, True).evaluate(inputs, {})).all()
+
+
+def test_kernels_refuse_wrong_sizes():
+    inputs = np.zeros(16, np.float32)
+    stage = ConvolutionStage("0", (1, 4, 4), (2, 2, 2), (3, 3))
+    with pytest.raises(ValueError, match="weight has 64 bytes, expected 72"):
+        stage.evaluate(inputs, {"0.weight": inputs})
+    with pytest.raises(ValueError, match="weight is None"):
+        stage.evaluate(inputs, {})
+    with pytest.raises(ValueError, match="window 0 of axis 0 exceeds the input"):
+        WindowStage((1, 4, 4), [[(0, 5, 5)]] * 2, True).evaluate(inputs, {})
+    stage = PointwiseStage((16,), Normalization(), Activation(Function.TANH))
+    with pytest.raises(ValueError, match="addend has 2 samples, expected 1"):
+        stage.evaluate(inputs, {}, np.zeros(32, np.float32))
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda self, x: self.parts[0](x) if self.training else x,
+        lambda self, x: self.parts[0](x) if random.random() < 2 else x,
+        lambda self, x: self.parts[0](self.parts[0](x)),
+        lambda self, x: self.parts[0](x) + functional.relu(x, inplace=True),
+        lambda self, x: self.parts[0](x) + self.parts[0].bias.sum(),
+        lambda self, x: self.parts[0](x) + 1,
+        lambda self, x: torch.add(self.parts[0](x), x, alpha=2),
+        lambda self, x: self.parts[0](x) + x.mean((2, 3), keepdim=True),
+        lambda self, x: setattr(self, "last", x) or self.parts[0](x),
+    ],
+)
+def test_a_module_that_is_no_fixed_graph_of_kernels_runs_in_pytorch(function):
+    block = Block(function, nn.Conv2d(2, 2, 1))
+    model = nn.Sequential(nn.Conv2d(1, 2, 1), block, nn.Flatten(), nn.Linear(18, CLASS_COUNT))
+    stages = TracedModel(model, 1, (1, 3, 3), CLASS_COUNT).split(True, True).back.stages
+    assert isinstance(stages[0], TorchStage)
