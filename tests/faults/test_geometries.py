@@ -63,3 +63,8 @@ def test_p5_drain_waits_for_a_pass_after_the_commit_timeout(tmp_path):
     problems = run_geometry(draw_overrides(315), tmp_path)["problems"]
     assert [problem for problem in problems if not problem.startswith("P4")] == []
     assert (tmp_path / "run/summary.json").exists()
+
+
+def test_f1_planned_partition_just_before_the_aggregator_sets_delays_its_handoff(tmp_path):
+    assert run_geometry(draw_overrides(1096), tmp_path) == KEPT
+    assert "the crosslinks are unreliable" in (tmp_path / "run/verdict.json").read_text()

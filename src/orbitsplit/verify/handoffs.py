@@ -226,7 +226,9 @@ def _find_exemption(
         return "a satellite fault intervened"
     if exemption := _find_geometry_exemption(records, contacts, term):
         return exemption
-    if _has_link_intervened(records, term.pass_end_us, term.pass_end_us):
+    # As for an injected partition, the recovery from a planned one may take W/2.
+    since_us = max(term.time_us, term.pass_end_us - records.pass_window_us // 2)
+    if _has_link_intervened(records, min(since_us, term.pass_end_us), term.pass_end_us):
         return "the crosslinks are unreliable"
     links = records.scenario.links
     has_message_loss = links.loss_fraction or any(
