@@ -81,6 +81,10 @@ class Coverage:
                 usable += apply_faults(live, self.faults[relay])
         for spans in (*self.uplinks.values(), *self.downlinks.values()):
             spans.sort()
+        self.recoveries = []  # no version is served or merged during each loss's W / 2
+        for time_s, _ in self.losses:
+            start_s = max([time_s, *(item[1] for item in self.recoveries)])
+            self.recoveries.append((start_s, start_s + run.window_s / 2, 0))
 
     def compute_loss_allowance_s(self, start_s, end_s):
         """Return W / 2 for each satellite whose loss still costs time in the range."""
@@ -105,14 +109,22 @@ class Coverage:
         byte_count = RECORD_SIZE_IN_VERSIONS * self.run.info["version_byte_count"]
         return hop_count * (self.round_trip_s + byte_count / (125 * min(link[2] for link in links)))
 
-    def finish_fetch(self, relay, time_s):
+    def finish_fetch(self, relay, time_s, closures=()):
         byte_count = self.run.info["version_byte_count"]
-        return finish_transfer(self.downlinks[relay], time_s + self.round_trip_s, byte_count)
+        return finish_transfer(
+            apply_faults(self.downlinks[relay], closures), time_s + self.round_trip_s, byte_count
+        )
 
-    def finish_cycle(self, relay, time_s):
+    def finish_cycle(self, relay, time_s, closures=()):
         info = self.run.info
-        time_s = self.finish_fetch(relay, time_s) + info["training_duration_s"] + self.round_trip_s
-        return finish_transfer(self.uplinks[relay], time_s, info["update_byte_count"])
+        time_s = (
+            self.finish_fetch(relay, time_s, closures)
+            + info["training_duration_s"]
+            + self.round_trip_s
+        )
+        return finish_transfer(
+            apply_faults(self.uplinks[relay], closures), time_s, info["update_byte_count"]
+        )
 
     def is_eligible(self, start_s):
         run, window_s = self.run, self.run.window_s
@@ -127,10 +139,13 @@ class Coverage:
             or self.measure_relay_outage_s(start_s, end_s) > window_s
         ):
             return False
-        reserve_s = self.compute_quorum_write_s(start_s) + self.compute_loss_allowance_s(
-            start_s, end_s
+        due_s = end_s - self.compute_quorum_write_s(start_s)
+        allowance_s = self.compute_loss_allowance_s(start_s, end_s)
+        return any(
+            self.finish_cycle(relay, start_s) + allowance_s <= due_s
+            and self.finish_cycle(relay, start_s, self.recoveries) <= due_s
+            for relay in relays
         )
-        return min(self.finish_cycle(relay, start_s) for relay in relays) + reserve_s <= end_s
 
     def measure_relay_outage_s(self, start_s, end_s):
         """Return for how long faults leave fewer than half of the relays able to use a contact."""
@@ -238,7 +253,10 @@ def check_delivery(run):
     coverage, exemptions = Coverage(run), list_exemptions(run)
     adoptions = [row for row in run.events["version_adopted"] if row["client"].startswith("relay")]
     for version, commit_s in run.get_commit_times().items():
-        fetch_times_s = sorted(coverage.finish_fetch(relay, commit_s) for relay in run.relays)
+        start_s = commit_s + coverage.compute_quorum_write_s(commit_s)
+        fetch_times_s = sorted(
+            coverage.finish_fetch(relay, start_s, coverage.recoveries) for relay in run.relays
+        )
         deadline_s = fetch_times_s[(len(run.relays) - 1) // 2] + run.window_s
         deadline_s += coverage.compute_loss_allowance_s(commit_s, deadline_s)
         if deadline_s > run.summary["simulated_time_s"] or is_in_contact(

@@ -246,6 +246,18 @@ def test_slow_gateway_gets_the_version_over_its_slow_crosslinks(builder, crossli
     assert list_violated_rules(builder) == rules
 
 
+def test_brief_relay_fault_over_the_first_contacts_keeps_the_interval_eligible(create_builder):
+    """Both relays lose all of the contact that they have in the first W, but for under W."""
+    builder = create_builder(round_starts_s=(0, 200, 400, 740), upload_times_s={2: 725})
+    names = {"relay-0", "relay-1"}
+    builder.contacts = [row for row in builder.contacts if not (names & set(row) and row[2] == 250)]
+    for relay in (0, 1):
+        for start_s, end_s in ((250, 410), (560, 3000)):
+            builder.add_ground_contact(relay, 1, start_s, end_s)
+    builder.add_fault("link_outage", RELAY_NODES, 399, 411)
+    assert list_violated_rules(builder) == [2]
+
+
 def test_delivery_is_due_in_the_drain_but_not_without_contact(builder):
     builder.add_transmission(0, 1, 800, 801, 10)
     builder.assert_violation("P4", "rule 4: no relay had version 3")

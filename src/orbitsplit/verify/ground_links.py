@@ -82,7 +82,8 @@ class GroundLinks:
         self._first_relay = records.names.satellite_count
         limits = [limit for fault in records.faults.faults for limit in self._list_limits(fault)]
         is_ground = np.maximum(contacts.source, contacts.destination) >= self._first_relay
-        usable = _apply_limits(contacts.select_rows(is_ground), [*limits, *partitions])
+        self._opened, self._limits = contacts.select_rows(is_ground), [*limits, *partitions]
+        usable = _apply_limits(self._opened, self._limits)
         relays = np.maximum(usable.source, usable.destination) - self._first_relay
         order = np.argsort(relays, kind="stable")
         self._contacts, self._relays = usable.select_rows(order), relays[order]
@@ -92,20 +93,34 @@ class GroundLinks:
     @cached_property
     def covered_periods(self) -> list[Interval]:
         """The times at which at least half of the relays can reach a live satellite."""
-        return self._intersect_contacts(0)
+        return self._intersect_contacts(self._contacts, 0)
 
     @cached_property
     def covered_starts(self) -> list[Interval]:
-        """The starts of the intervals in whose first W at least half of the relays get contact."""
-        return self._intersect_contacts(self._records.pass_window_us - 1)
+        """The starts of the intervals in whose first W at least half of the relays get contact.
+
+        The relays' own faults do not count here: only one that leaves fewer than half of them
+        able to use their contacts, for over W, makes an interval ineligible.
+        """
+        return self._intersect_contacts(self._live_contacts, self._records.pass_window_us - 1)
+
+    @cached_property
+    def _live_contacts(self) -> Contacts:
+        """The contacts with live satellites, whatever the faults of the relays."""
+        limits = [
+            limit._replace(nodes=[node for node in limit.nodes if node < self._first_relay])
+            for limit in self._limits
+        ]
+        return _apply_limits(self._opened, limits)
 
     def list_contact_starts(self, relay: int) -> list[Interval]:
         """Return the starts of the intervals in whose first W `relay` gets contact."""
         if relay not in self._contact_starts:
+            contacts, node = self._live_contacts, self._first_relay + relay
+            own = contacts.select_rows(np.maximum(contacts.source, contacts.destination) == node)
+            starts_us = own.start_us - self._records.pass_window_us + 1
             self._contact_starts[relay] = merge_intervals(
-                (start_us - self._records.pass_window_us + 1, end_us)
-                for link in self.get_links(relay)
-                for start_us, end_us, _ in link.windows
+                zip(starts_us.tolist(), own.end_us.tolist(), strict=True)
             )
         return self._contact_starts[relay]
 
@@ -142,10 +157,9 @@ class GroundLinks:
         )
         return Link(list(windows), self._costs.round_trip_us)
 
-    def _intersect_contacts(self, lead_us: int) -> list[Interval]:
-        contacts = self._contacts
+    def _intersect_contacts(self, contacts: Contacts, lead_us: int) -> list[Interval]:
         return intersect_majority(
-            self._relays,
+            np.maximum(contacts.source, contacts.destination) - self._first_relay,
             contacts.start_us - lead_us,
             contacts.end_us,
             self._records.names.relay_count,
