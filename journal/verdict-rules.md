@@ -28,11 +28,11 @@ the late version, so the new text allows it. Only the former P4 made it a violat
 |---|---|---|
 | What an exemption does | It stops the clock and closes the ground contacts for its duration plus W/2. | Exempting every interval that it overlaps: a partition of 1 s would allow a gap of 6.5W. Stopping the clock alone: a partition can cover the only pass. |
 | Which losses count | Those of the aggregator, replicas, gateways and satellites that carried the round's data within W | Roles alone miss a router. All losses would let three idle satellites exempt a stall. |
-| Where the W/2 of a loss goes | After the upload in rule 2; before the fetch in rule 4 | After the fetch in rule 4: a loss at the commit, 20 s before a gap, would demand the impossible. |
+| Where the W/2 of a loss goes | At the loss, or after the upload in rule 2 and before the fetch in rule 4, whichever is later | After the fetch in rule 4: a loss at the commit, 20 s before a gap, would demand the impossible. |
 | Training time | Planned, or the real time of an overlapping training | Planned alone: seed 235 was a false alarm, with two of three sensors paused. |
 | A round trip | Two slots, the latency and 256 bytes | No bytes: at 0.25 kbit/s the request and the header alone take 8 s. |
 | A relay whose sensors were all silent | It can train from W/2 after their return. | From the slot of their return: it learns of that only by asking. |
-| Lossy ground links | The mean loss, and at least one chunk of 32 KiB a transfer | The mean alone: a deadline without slack is then missed whenever a chunk is lost. |
+| Lossy ground links | The mean loss | At least one chunk of 32 KiB a transfer as well: that doubled a small transfer which lost nothing, and the promise names only the real rates. |
 | Whose loss opens a repair | Only that of a satellite with that version. It stays open if the satellite regains the version. | Closing it then: a rolled-back disk can list a replica's old copy and delete it 5 s later (seed 123). |
 | Lost messages and F1 | They exempt lateness of W/2, and no repeat. | Exempting both hid faults.toml's failed handoffs. |
 

@@ -145,8 +145,8 @@ def test_restarted_relay_fetches_again(late, crash_s, rules):
     assert list_violated_rules(late) == rules
 
 
-@pytest.mark.parametrize(("loss_fraction", "rules"), [(0.0, [2]), (0.01, [])])
-def test_transfer_on_a_lossy_link_repeats_a_chunk(late, loss_fraction, rules):
+@pytest.mark.parametrize(("loss_fraction", "rules"), [(0.0, [2]), (0.01, [2]), (0.5, [])])
+def test_transfer_on_a_lossy_link_repeats_its_mean_loss(late, loss_fraction, rules):
     remove_late_contacts(late, [0, 1])
     late.settings = {"links": {"loss_fraction": loss_fraction}}
     late.add_ground_contact(0, 2, 600, 601.02)  # a round trip, and 640 bytes

@@ -8,7 +8,6 @@ from orbitsplit.units import compute_transmission_us, round_up, to_microseconds
 
 # A round trip's request and reply, and the header that names the payload's digest.
 ROUND_TRIP_BYTE_COUNT = 256
-CHUNK_BYTE_COUNT = 32768  # the unit in which a link loses and repeats data
 
 
 @dataclass(frozen=True)
@@ -46,10 +45,8 @@ def compute_cycle_costs(
 
 
 def _add_overhead(byte_count: int, loss_fraction: float) -> float:
-    """Add the round trip and the mean loss. No protocol can lose less than one whole chunk."""
-    byte_count += ROUND_TRIP_BYTE_COUNT
-    min_lost_count = min(byte_count, CHUNK_BYTE_COUNT) if loss_fraction else 0
-    return max(byte_count / (1 - loss_fraction), byte_count + min_lost_count)
+    """Add the round trip, and the mean share of chunks that the link repeats."""
+    return (byte_count + ROUND_TRIP_BYTE_COUNT) / (1 - loss_fraction)
 
 
 def _compute_round_trip_us(scenario: Scenario, tier: str) -> int:
