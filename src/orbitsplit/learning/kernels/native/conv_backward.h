@@ -58,8 +58,7 @@ FUNCTION bool backward_conv(const ConvCall *call) {
         [CHUNKS] = !is_narrow * divide_up(window_count, WORD_BITS) * output_slice_count *
                    (Index)sizeof(Chunk),
         [FILTERS] = input_gradient_factor * filter_bytes,
-        [WORDS] = input_gradient_factor * group_size * window_count *
-                  divide_up(output_channels, WORD_BITS) * (Index)sizeof(PositionWords),
+        [WORDS] = input_gradient_factor * group_size * window_count * (Index)sizeof(PositionWords),
         [CARRY] = input_gradient_factor *
                   (count_carry_vectors(call) * VECTOR_BYTES + 4 * get_row_length(call)),
     };

@@ -54,11 +54,11 @@ INLINE void accumulate_patch(const PositionWords *words, const Value *gradients,
  * They are followed by a row of the image, which receives the gradient of the padding. */
 INLINE Index count_carry_vectors(const ConvCall *call) { return 4 * (call->width / 2 + 1); }
 
-/* Compute one input slice of one sample. next_input is prefetched for the weight gradient of the
- * next group. */
+/* Compute what up to WORD_BITS output channels contribute to one input slice of one sample.
+ * next_input is prefetched for the weight gradient of the next group. */
 INLINE void compute_input_slice(const ConvCall *call, const PositionWords *words,
                                 const Value *gradients, const Vector *filters, Vector *carry,
-                                Value *target, Index lane_count, bool has_one_word,
+                                Value *target, Index lane_count, bool adds_to_target,
                                 const char *next_input) {
     const Index height = call->height, width = call->width;
     const Index input_channels = call->input_channels, output_channels = call->output_channels;
@@ -80,18 +80,17 @@ INLINE void compute_input_slice(const ConvCall *call, const PositionWords *words
                     patch[row][column + 2] = ZERO;
                 }
             if (__builtin_expect(left < window_end, 1)) {
-                Index channel = 0;
-                do
-                    accumulate_patch(words++, gradients + channel, filters + 9 * channel, patch);
-                while (!has_one_word && (channel += WORD_BITS) < output_channels);
+                accumulate_patch(words++, gradients, filters, patch);
                 gradients += output_channels;
                 next_input = prefetch_bytes(next_input, 4 * VECTOR_BYTES);
             }
             FOR_UNROLLED(column, 2)
                 if (__builtin_expect(column ? left < width : left > 0, 1))
                     FOR_UNROLLED(row, 2) {
-                        store_lanes(pixels[row], patch[row][column] + column_carry[2 * row + column],
-                                    lane_count);
+                        Vector sum = patch[row][column] + column_carry[2 * row + column];
+                        if (adds_to_target)
+                            sum += load_lanes(pixels[row], lane_count);
+                        store_lanes(pixels[row], sum, lane_count);
                         column_carry[2 * row + column] = patch[row + 2][column];
                         pixels[row] += input_channels;
                     }
@@ -103,26 +102,27 @@ FUNCTION void compute_input_gradient(const ConvCall *call, const SampleGroup *gr
                                      const Vector *filters, PositionWords *words, Vector *carry) {
     const Index input_channels = call->input_channels, output_channels = call->output_channels;
     const Index window_count = count_windows(call);
-    const Index sample_word_count = window_count * divide_up(output_channels, WORD_BITS);
-    PositionWords *next_words = words;
-    for (Index window = 0; window < group->sample_count * window_count; window++)
-        for (Index channel = 0; channel < output_channels; channel += WORD_BITS)
-            *next_words++ = find_positions(group->mask + window * output_channels + channel,
+    /* One word of output channels at a time, so that their filters fit the L1 cache. */
+    for (Index channel = 0; channel < output_channels; channel += WORD_BITS) {
+        for (Index window = 0; window < group->sample_count * window_count; window++)
+            words[window] = find_positions(group->mask + window * output_channels + channel,
                                            get_minimum(WORD_BITS, output_channels - channel));
-    for (Index slice = 0; slice < count_slices(input_channels); slice++)
-        for (Index index = 0; index < group->sample_count; index++) {
-            Index sample = group->first_sample + index;
-            const char *next_input = get_later_input(call, sample + group->sample_count);
-            next_input += slice * window_count * 4 * VECTOR_BYTES;
-            const PositionWords *sample_words = words + index * sample_word_count;
-            const Vector *slice_filters = filters + slice * output_channels * 9;
-            Value *target = call->input_gradients[sample] + slice * LANE_COUNT;
-            const Index lane_count = count_lanes(input_channels, slice);
-            if (lane_count == LANE_COUNT && output_channels <= WORD_BITS)
-                compute_input_slice(call, sample_words, group->gradients[index], slice_filters,
-                                    carry, target, LANE_COUNT, true, next_input);
-            else
-                compute_input_slice(call, sample_words, group->gradients[index], slice_filters,
-                                    carry, target, lane_count, false, next_input);
-        }
+        for (Index slice = 0; slice < count_slices(input_channels); slice++)
+            for (Index index = 0; index < group->sample_count; index++) {
+                const Index sample = group->first_sample + index;
+                const char *next_input = get_later_input(call, sample + group->sample_count) +
+                                         slice * window_count * 4 * VECTOR_BYTES;
+                const PositionWords *sample_words = words + index * window_count;
+                const Value *gradients = group->gradients[index] + channel;
+                const Vector *slice_filters = filters + (slice * output_channels + channel) * 9;
+                Value *target = call->input_gradients[sample] + slice * LANE_COUNT;
+                const Index lane_count = count_lanes(input_channels, slice);
+                if (lane_count == LANE_COUNT && channel == 0)
+                    compute_input_slice(call, sample_words, gradients, slice_filters, carry, target,
+                                        LANE_COUNT, false, next_input);
+                else
+                    compute_input_slice(call, sample_words, gradients, slice_filters, carry, target,
+                                        lane_count, channel > 0, next_input);
+            }
+    }
 }

@@ -58,6 +58,12 @@ INLINE IntVector blend_integers(Predicate condition, IntVector if_true, IntVecto
 /* target[column][row] = source[row][column]. */
 FUNCTION void transpose_matrix(const Value *source, Index source_stride, Index row_count,
                                Index column_count, Value *target, Index target_stride) {
+    if (row_count < 4 || column_count < 4) {
+        for (Index row = 0; row < row_count; row++)
+            for (Index column = 0; column < column_count; column++)
+                target[column * target_stride + row] = source[row * source_stride + column];
+        return;
+    }
     for (Index top = 0; top < row_count; top += LANE_COUNT)
         for (Index left = 0; left < column_count; left += LANE_COUNT) {
             const Index height = get_minimum(LANE_COUNT, row_count - top);
