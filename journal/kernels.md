@@ -1,5 +1,7 @@
 # Native kernels
 
+[fused-rounds.md](fused-rounds.md) continues this entry, and has later figures.
+
 ## Problem
 
 The forward and backward passes are the largest cost of a job. PyTorch stores every unpooled

@@ -11,7 +11,7 @@ differ between instruction sets by rounding.
 
 The kernels keep no state between calls and start no threads. A buffer of the wrong size raises
 `ValueError`. Everything except `is_available` and the queries for instruction sets requires
-`is_available()`.
+`is_available()`. `learning/fused.py` wraps the functions of `native` that run whole steps.
 """
 
 import importlib
@@ -79,9 +79,9 @@ class ConvBlock:
     output and its gradient are N x C x H x W, which is the order that `nn.Flatten` expects.
     `input_shape` and `output_shape` are the shapes of one sample in memory.
 
-    Of equal maxima the first is selected, but with four or more input channels the rounding of
-    the Winograd transform can separate outputs that PyTorch computes as equal. A non-finite input
-    then also makes the other outputs of its 4x4 tile NaN.
+    Of equal maxima the first is selected, but the rounding of the Winograd transform can separate
+    outputs that PyTorch computes as equal. With four or more input channels, a non-finite input
+    also makes the other outputs of its 4x4 tile NaN.
     """
 
     def __init__(

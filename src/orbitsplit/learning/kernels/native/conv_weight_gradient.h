@@ -49,7 +49,8 @@ FUNCTION Vector build_chunks(const ConvCall *call, const SampleGroup *group, Ind
     for (Index sample = 0; sample < group->sample_count; sample++) {
         const Value *gradients = group->gradients[sample] + slice * LANE_COUNT;
         for (Index top = 0; top + 1 < height; top += 2) {
-            IntVector corner = broadcast_integer(PIXEL_OFFSET * get_canvas_offset(call, sample, top));
+            IntVector corner =
+                broadcast_integer(PIXEL_OFFSET * get_canvas_offset(call, sample, top));
             for (Index left = 0; left + 1 < width; left += 2) {
                 IntVector position = load_bytes(mask, lane_count);
                 Predicate is_inactive = has_bit(position, MASK_INACTIVE);
@@ -166,7 +167,8 @@ INLINE void fill_pairs(const ConvCall *call, const Value *image, Index channel,
         const Value *lower = get_row(call, image, row, zero_row) + channel;
         Index x = 0;
         for (; input_channels == 1 && x + LANE_COUNT <= width; x += LANE_COUNT) {
-            const Vector a = load_lanes(upper + x, LANE_COUNT), b = load_lanes(lower + x, LANE_COUNT);
+            const Vector a = load_lanes(upper + x, LANE_COUNT);
+            const Vector b = load_lanes(lower + x, LANE_COUNT);
             FOR_UNROLLED(half, 2)
                 store_lanes(pairs + 2 * (x + 1) + half * LANE_COUNT, interleave_lanes(a, b, half),
                             LANE_COUNT);

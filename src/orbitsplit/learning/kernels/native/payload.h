@@ -54,8 +54,9 @@ static PyObject *allocate_aligned_view(Index byte_count, char **address) {
 static PyObject *allocate_bytes(PyObject *module, PyObject *arguments) {
     Index byte_count;
     char *address;
-    return PyArg_ParseTuple(arguments, "n", &byte_count) ? allocate_aligned_view(byte_count, &address)
-                                                         : NULL;
+    if (!PyArg_ParseTuple(arguments, "n", &byte_count))
+        return NULL;
+    return allocate_aligned_view(byte_count, &address);
 }
 
 static PyObject *gather_segments(PyObject *module, PyObject *arguments) {
@@ -95,7 +96,8 @@ typedef struct {
 static void encode_segment(Encoding *encoding, const Segment *segment, const Term *terms,
                            Index term_count) {
     for (Index start = 0; start < segment->count; start += ENCODING_BLOCK_LENGTH) {
-        const Index remaining_count = segment->count - start, offset = segment->payload_offset + start;
+        const Index remaining_count = segment->count - start;
+        const Index offset = segment->payload_offset + start;
         const Index count =
             remaining_count < ENCODING_BLOCK_LENGTH ? remaining_count : ENCODING_BLOCK_LENGTH;
         _Alignas(CACHE_LINE_BYTES) float change[ENCODING_BLOCK_LENGTH] = {0};

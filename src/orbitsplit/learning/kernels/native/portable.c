@@ -32,7 +32,8 @@ INLINE Vector get_maximum(Vector a, Vector b) { return blend(a > b, a, b); }
 INLINE IntVector round_to_integers(Vector a) {
     IntVector result;
     FOR_UNROLLED(lane, LANE_COUNT)
-        result[lane] = __builtin_fabsf(a[lane]) < 0x1p31f ? (int32_t)__builtin_rintf(a[lane]) : INT32_MIN;
+        result[lane] =
+            __builtin_fabsf(a[lane]) < 0x1p31f ? (int32_t)__builtin_rintf(a[lane]) : INT32_MIN;
     return result;
 }
 INLINE float sum_lanes(Vector a) { return (a[0] + a[2]) + (a[1] + a[3]); }

@@ -17,7 +17,8 @@ static PyObject *apply_sgd(PyObject *module, PyObject *arguments) {
         return NULL;
     Acquisition *list = NULL;
     Value *parameters = NULL;
-    Index count = acquire_vector(&list, parameter_object, "parameters", PyBUF_WRITABLE, &parameters);
+    Index count =
+        acquire_vector(&list, parameter_object, "parameters", PyBUF_WRITABLE, &parameters);
     const Value *gradient = acquire_array(&list, gradient_object, "gradient", 4 * count, 0);
     if (!PyErr_Occurred())
         selected_table->apply_sgd(parameters, gradient, count, scale, learning_rate);

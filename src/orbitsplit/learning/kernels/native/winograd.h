@@ -197,7 +197,8 @@ INLINE void pool_tile(const ConvCall *call, const Tile *tile, const Vector *prod
 /* Prefetch one window of a tile's output and mask, and a part of its later input. */
 INLINE void prefetch_tile_part(const ConvCall *call, const Tile *tile, Index part,
                                Index first_slice) {
-    const Index byte_count = divide_up(call->input_channels, PREFETCH_PART_COUNT) * CACHE_LINE_BYTES;
+    const Index byte_count =
+        divide_up(call->input_channels, PREFETCH_PART_COUNT) * CACHE_LINE_BYTES;
     if (first_slice == 0)
         prefetch_bytes(tile->later_input + part * byte_count, byte_count);
     if (part < 4) {

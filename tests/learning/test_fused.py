@@ -1,0 +1,86 @@
+"""Fused rounds: the encoding of a contribution, independence of sensors, and invalid buffers."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from orbitsplit.learning import kernels
+from orbitsplit.learning.fused import FusedBack
+from orbitsplit.learning.layout import format_tensors
+from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout
+
+pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
+
+
+@pytest.fixture(params=kernels.list_instruction_sets())
+def instruction_set(request):
+    previous = kernels.get_instruction_set()
+    kernels.set_instruction_set(request.param)
+    yield
+    kernels.set_instruction_set(previous)
+
+
+def create_slots(learner, sensors):
+    return {sensor: memoryview(bytearray(SlotLayout(learner).byte_count)) for sensor in sensors}
+
+
+@pytest.mark.parametrize(
+    ("scaled_values", "expected_defect"),
+    [
+        ([0.5, 1.5, 2.5, -0.5, -1.5, 2**31 - 128, 128 - 2**31], None),
+        ([2**31], "out_of_range"),
+        ([-(2**31)], "out_of_range"),
+        ([np.inf], "non_finite"),
+        ([np.nan, 2**31], "non_finite"),
+        ([2**31, np.nan], "non_finite"),
+    ],
+)
+def test_contribution_equals_the_mergers_encoding(
+    create_learner, instruction_set, scaled_values, expected_defect
+):
+    learner = create_learner({"model.conv_channels": [9, 30], "model.cut": 2})
+    layout = learner.merger.layout
+    file = format_tensors(layout.view_tensors(np.zeros(layout.value_count, np.float32)))
+    front = np.random.default_rng(0).normal(size=learner.front_byte_count // 4).astype(np.float32)
+    indices = np.linspace(0, len(front) - 1, len(scaled_values)).astype(int)
+    front[indices] = np.divide(scaled_values, learner.back_plan.scale)
+    update = FusedBack(learner.back_plan, file).finish_round([(0, front, 3)])
+    assert update.defect == expected_defect
+    assert update == learner.start_back(file, 0).finish_round([(0, front, 3)])
+
+
+@pytest.mark.parametrize("cut", [1, 2, 5])
+def test_sensors_do_not_depend_on_those_in_the_same_call(create_learner, cut):
+    learner, sensors = create_learner({"model.cut": cut}), [0, 1, 2]
+
+    def train_round(groups):
+        slots = create_slots(learner, sensors)
+        back = RelayRound(learner, learner.initial_version, 0, slots)
+        hosts = [(SensorRounds(learner), group) for group in groups]
+        for fronts, group in hosts:
+            fronts.start_fronts({sensor: 2**63 + sensor for sensor in group}, slots)
+        for step in range(4):
+            back.step_back(sensors)
+            for fronts, group in hosts:
+                fronts.step_fronts(group, slots, is_last=step == 3)
+        return back.finish_round(dict.fromkeys(sensors, 1), has_fronts=True)
+
+    assert train_round([sensors]) == train_round([[2, 0], [1]]) == train_round([[0], [1], [2]])
+
+
+def test_invalid_slots_and_clips_are_refused(create_learner):
+    learner = create_learner()
+    slots = create_slots(learner, [0])
+    back = RelayRound(learner, learner.initial_version, 0, slots)
+    slots[0][0] = 5
+    with pytest.raises(ValueError, match="label 5 is not below class_count = 5"):
+        back.step_back([0])
+    with pytest.raises(ValueError, match="slot has 100 bytes"):
+        SensorRounds(learner).start_fronts({0: 0}, {0: slots[0][:100]})
+    with pytest.raises(ValueError, match="exceeds the version's"):
+        RelayRound(learner, learner.initial_version[:-4], 0, slots)
+    partition = learner.partition
+    learner.partition = dataclasses.replace(partition, clip_indices=partition.clip_indices + 200)
+    with pytest.raises(ValueError, match="clip_indices below 200"):
+        SensorRounds(learner).start_fronts({0: 0}, slots)
