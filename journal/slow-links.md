@@ -42,8 +42,9 @@ The two handoff cases without faults and with FedAdam, where the refusal is at a
 | 50 | 0 of 40 | 1 | one job of two violates |
 | 25 | 0 of 91 | 41 | both violate |
 
-The refusal is a bound for any protocol, so rates between it and about ten times it start and can
-violate. The message recommends 20 times the bound.
+The violations at 50 kbit/s were outcomes sent to a gateway that had set; see `fault-free-deadlines.md`.
+The refusal is a bound for any protocol, so rates just above it start and can violate. The message
+recommends 20 times the bound.
 
 ## Wrong guesses
 

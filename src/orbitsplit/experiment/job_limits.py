@@ -17,7 +17,7 @@ from orbitsplit.experiment.preview.costs import (
     measure_job_size,
 )
 from orbitsplit.records.layout import RUN_FILE
-from orbitsplit.scenario.link_budget import check_crosslink_rate
+from orbitsplit.scenario.link_budget import check_crosslink_range, check_crosslink_rate
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US
 
@@ -39,6 +39,7 @@ def fit_job(world: World, task: Task, machine: Resources) -> int:
     check_training_duration(world)
     if not Path(task.directory, RUN_FILE).exists():  # a run that has begun may finish
         timing = world.timing
+        check_crosslink_range(world.scenario, len(world.plan.blocks.get_block(0).crosslinks))
         check_crosslink_rate(
             world.scenario,
             len(world.learner.initial_version),
