@@ -43,5 +43,5 @@ At 25 kbit/s the round with FedAdam's state takes 347 s of a 468 s pass on one l
 - A gateway that missed an announcement in a planned partition searches only after its query's timeout (876).
 
 Geometries whose crosslinks never join, or whose first cycle needs more than `stop.max_commit_gap_s`, fail at that limit
-without a violation. They are not refused: the limit is the user's, and the promises hold. Only orbits without any
-crosslink are refused.
+without a violation. They are not refused: the limit is the user's, and the promises hold. Only a plan without five
+linked satellites at the start is refused.

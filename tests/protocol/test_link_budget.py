@@ -28,7 +28,7 @@ def test_run_is_refused_with_the_rate_at_which_plan_stops_reporting_it(tmp_path)
     assert "too slow" not in plan_rate(min_kbit_s)
 
 
-def test_run_without_any_crosslink_is_refused(tmp_path):
+def test_run_without_five_linked_satellites_is_refused(tmp_path):
     with pytest.raises(InputError, match=r"raise links\.crosslink_range_km = 100,"):
         run_job(SCENARIO_PATH, tmp_path / "run", overrides={"links.crosslink_range_km": 100})
     assert not (tmp_path / "run").exists()

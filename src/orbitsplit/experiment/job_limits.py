@@ -16,8 +16,9 @@ from orbitsplit.experiment.preview.costs import (
     estimate_disk_bytes,
     measure_job_size,
 )
+from orbitsplit.protocol.consensus.record import REPLICA_COUNT
 from orbitsplit.records.layout import RUN_FILE
-from orbitsplit.scenario.link_budget import check_crosslink_range, check_crosslink_rate
+from orbitsplit.scenario.link_budget import check_crosslink_rate
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US
 
@@ -34,12 +35,37 @@ def check_training_duration(world: World) -> None:
         )
 
 
+def check_replica_set(world: World) -> None:
+    """Raise InputError if no satellite has routes to enough others for the first replica set."""
+    scenario, satellites = world.scenario, set(range(world.names.satellite_count))
+    other_count = REPLICA_COUNT - 1
+    if (
+        scenario.training.scheme == "central"
+        or world.plan.hop_diameter >= other_count  # saves the search
+        or any(
+            len(world.router.find_routes(first, satellites - {first}, 0, 0)) >= other_count
+            for first in sorted(satellites)
+        )
+    ):
+        return
+    remedy = (
+        "add contacts between satellites to constellation.path"
+        if scenario.constellation.kind == "contact_plan"
+        else f"raise links.crosslink_range_km = {scenario.links.crosslink_range_km:g}, "
+        "constellation.altitude_km or the number of satellites"
+    )
+    raise InputError(
+        f"no {REPLICA_COUNT} satellites can reach each other over crosslinks at the start, so no "
+        f"round can be replicated; {remedy}"
+    )
+
+
 def fit_job(world: World, task: Task, machine: Resources) -> int:
     """Return how many node processes the job may start. Raise InputError if it cannot fit."""
     check_training_duration(world)
     if not Path(task.directory, RUN_FILE).exists():  # a run that has begun may finish
         timing = world.timing
-        check_crosslink_range(world.scenario, len(world.plan.blocks.get_block(0).crosslinks))
+        check_replica_set(world)
         check_crosslink_rate(
             world.scenario,
             len(world.learner.initial_version),

@@ -48,14 +48,3 @@ def check_crosslink_rate(
     reason = explain_insufficient_rate(scenario, version_byte_count, pass_window_us, plan_kbit_s)
     if reason and not scenario.links.allow_insufficient_rate:
         raise InputError(reason)
-
-
-def check_crosslink_range(scenario: Scenario, crosslink_count: int) -> None:
-    """Raise InputError if orbits give no crosslink in the plan's first hour."""
-    is_from_file = scenario.constellation.kind == "contact_plan"
-    if not (crosslink_count or is_from_file or scenario.training.scheme == "central"):
-        raise InputError(
-            "no two satellites have a crosslink in the first hour, so no round can be replicated; "
-            f"raise links.crosslink_range_km = {scenario.links.crosslink_range_km:g}, "
-            "constellation.altitude_km or the number of satellites"
-        )
