@@ -22,12 +22,14 @@ WIDE_WORDS = np.array([65536, -65536, 32768, -32769, -32768, 2**31 - 1, -(2**31)
         (SMALL_WORDS.tobytes(), 0.3),
         (SMALL_WORDS.tobytes() + WIDE_WORDS.tobytes(), 0.3),
         ((SMALL_WORDS | 1).tobytes() + WIDE_WORDS.tobytes(), 0.51),
+        (np.tile(WIDE_WORDS, 999).astype("<i8").tobytes(), 0.5),
+        ((np.tile(WIDE_WORDS, 999).astype("<i8") + 1).tobytes(), 1),
         (bytes(20000), 0.04),
         (SMALL_WORDS.tobytes()[1:], 1),
         (GENERATOR.bytes(20000), 1),
         (b"", 1),
     ],
-    ids=["small", "some wide", "dense", "zeros", "unaligned", "random", "empty"],
+    ids=["small", "some wide", "dense", "sum", "wide sum", "zeros", "unaligned", "random", "empty"],
 )
 def test_words_are_restored_exactly(data, max_ratio):
     packed = pack_words(data)

@@ -1,6 +1,7 @@
-"""Shrinks a contribution's payload without loss, for a disk or a TCP connection.
+"""Shrinks a contribution's payload or a round's sum without loss, for a disk or a TCP connection.
 
-Nearly all of its 32-bit values fit 16 bits, and many can be zero. Other data is left as it is.
+Nearly all of a payload's 32-bit values fit 16 bits, and many can be zero. A sum's 64-bit values
+usually fit 32 bits. Other data is left as it is.
 """
 
 from typing import NamedTuple
@@ -10,7 +11,7 @@ import numpy as np
 
 MIN_PACKED_BYTES = 4096
 MAX_SPARSE_DENSITY = 0.75  # With fewer zeros, omitting them saves too little for its time.
-_RAW, _PACKED = b"r", b"p"
+_RAW, _PACKED, _NARROWED = b"r", b"p", b"n"
 
 
 class PackedWords(NamedTuple):
@@ -39,6 +40,8 @@ def pack_words(data: bytes) -> bytes:
                 words[wide_indices],
             )
             return _PACKED + msgspec.msgpack.encode((len(words), *(part.data for part in parts)))
+        if len(data) % 8 == 0 and np.array_equal(words[1::2], words[::2] >> 31):
+            return _NARROWED + words[::2].tobytes()  # int64 values that all fit int32
     return _RAW + data
 
 
@@ -46,6 +49,8 @@ def unpack_words(data: bytes) -> bytes:
     """Raise ValueError or IndexError if `data` is not a result of `pack_words`."""
     if data[:1] == _RAW:
         return data[1:]
+    if data[:1] == _NARROWED:
+        return np.frombuffer(data[1:], "<i4").astype("<i8").tobytes()
     packed = _decode_words(memoryview(data)[1:])
     values = np.frombuffer(packed.values, "<i2")
     if packed.nonzero_mask:
