@@ -36,13 +36,16 @@ class GatewaySelector:
         """Return a satellite in view, or else the time at which to look again."""
         context = self._context
         now_us, timing = context.now_us, context.timing
-        usable, silent = [], []
+        usable, setting, silent = [], [], []
         for contact in self._plan.list_relay_contacts(self._relay, now_us):
             silent_until_us = self._silent_until_us.get(contact.destination, 0)
             if silent_until_us > now_us:
                 silent.append(contact)
             elif contact.end_us - now_us > 3 * timing.link_timeout_us:
                 usable.append(contact)
+            elif contact.end_us - now_us > 2 * timing.slot_us:  # a request, a grant and a part
+                setting.append(contact)
+        usable = usable or setting
         if not usable and silent and now_us % timing.poll_us == 0:
             return silent[now_us // timing.poll_us % len(silent)], NEVER_US
         if not usable:
