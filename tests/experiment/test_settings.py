@@ -6,10 +6,10 @@ import tomllib
 import pytest
 import tomli_w
 
-from orbitsplit import plan_job, run_job
+from orbitsplit import plan_job, run_job, run_sweep
 from orbitsplit.cli.formatting import describe_outcome
 from orbitsplit.errors import InputError
-from orbitsplit.scenario import load_scenario
+from orbitsplit.scenario import format_scenario, load_scenario
 from orbitsplit.scenario.migration import apply_format_1_defaults
 from orbitsplit.verify import verify_run
 
@@ -84,6 +84,55 @@ def test_run_of_format_1_is_verified_and_resumed_with_its_own_arithmetic(tiny_pa
             overrides=overrides | {"strategy.logit_adjustment": 0.5},
             resume=True,
         )
+    with pytest.raises(InputError, match=r"format 1 .* strategy.logit_smoothing = 0.4"):
+        run_job(
+            tiny_path,
+            directory,
+            overrides=overrides | {"strategy.logit_adjustment": 1, "strategy.logit_smoothing": 0.4},
+            resume=True,
+        )
     resumed = run_job(tiny_path, directory, overrides=overrides, process_limit=1, resume=True)
     assert resumed.verdict.passed
     assert load_scenario(directory / "scenario.toml") == scenario
+
+
+@pytest.mark.parametrize(
+    "overrides",
+    [
+        {},
+        {"strategy.optimizer": "fedavg"},
+        {"training.scheme": "central"},
+        {"strategy.factory": "package.module:Strategy"},
+    ],
+)
+def test_resolved_scenario_of_format_1_loads_with_its_defaults(tiny_path, tmp_path, overrides):
+    expected = apply_format_1_defaults(load_scenario(tiny_path, overrides))
+    settings = tomllib.loads(format_scenario(expected))
+    for table, names in FORMAT_2_KEYS.items():
+        for name in names:
+            settings[table].pop(name, None)
+    # Format 1 lists these defaults even where they have no effect.
+    settings["strategy"] |= {
+        "optimizer": overrides.get("strategy.optimizer", "fedmuon"),
+        "decay_versions": 2.0,
+    }
+    (tmp_path / "scenario.toml").write_text(tomli_w.dumps(settings))
+    (tmp_path / "derived.toml").write_text('base = "scenario.toml"')
+    assert load_scenario(tmp_path / "scenario.toml") == expected
+    assert load_scenario(tmp_path / "derived.toml") == expected
+    assert expected.strategy.logit_smoothing == 0
+
+
+def test_sweep_of_format_1_keeps_its_defaults_and_refuses_other_arithmetic(tiny_path, tmp_path):
+    path, directory = tmp_path / "sweep.toml", tmp_path / "sweep"
+    text = f'base = "{tiny_path}"\n[stop]\nmax_versions = 1\n[variants.first]\n'
+    path.write_text(text)
+    directory.mkdir()
+    (directory / "sweep.json").write_text('{"jobs": {}}')  # interrupted before its first job
+    for _ in range(2):
+        result = run_sweep(path, directory, process_limit=1, verify=False, report=False)
+        assert result.jobs[0].scenario.strategy.optimizer == "fedmuon"
+    for setting in ('strategy.optimizer = "adaptive"', "training.fixed_point_bits = 24"):
+        path.write_text(f"{text}[variants.second]\n{setting}\n")
+        with pytest.raises(InputError, match=f"has format 1 .* {setting}"):
+            run_sweep(path, directory, process_limit=1, verify=False, report=False)

@@ -37,7 +37,8 @@ from orbitsplit.records.layout import (
 )
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Overrides, Scenario, apply_overrides, load_scenario
-from orbitsplit.scenario.migration import apply_format_1_defaults
+from orbitsplit.scenario.loading import read_assignments
+from orbitsplit.scenario.migration import build_format_1_continuation
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
 
 if TYPE_CHECKING:
@@ -77,11 +78,13 @@ def run_job(
     Raises InputError, leaving no new directory behind, if the scenario is invalid, if
     `output_directory` has content and `resume` is false, or if the resumed run's inputs differ.
     """
+    path = None if isinstance(scenario, Scenario) else Path(scenario)
     scenario = _resolve_scenario(scenario, overrides)
     check_process_limit(process_limit)
     directory = Path(output_directory).absolute()
-    if is_format_1_run(directory):
-        scenario = apply_format_1_defaults(scenario)
+    if resume and is_format_1_run(directory):
+        assigned_keys = {item.key for item in read_assignments(path, overrides)}
+        scenario = build_format_1_continuation(scenario, assigned_keys, str(directory))
     if (fork is None) != (at_version is None):
         raise InputError("--fork RUN and --at-version K must be given together")
     source = None if fork is None or at_version is None else (Path(fork).absolute(), at_version)

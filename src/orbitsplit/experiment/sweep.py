@@ -1,6 +1,7 @@
 """Runs every job of a sweep, and keeps `results.csv` up to date."""
 
 import contextlib
+import os
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,7 +18,6 @@ from orbitsplit.experiment.capacity import (
 )
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.inputs import (
-    is_format_1_run,
     read_recorded_inputs,
     require_same_inputs,
 )
@@ -29,10 +29,11 @@ from orbitsplit.experiment.output_directory import (
     write_scenario,
 )
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
+from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
 from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
 from orbitsplit.scenario.link_budget import check_crosslink_rate
-from orbitsplit.scenario.migration import apply_format_1_defaults
+from orbitsplit.scenario.migration import build_format_1_continuation
 from orbitsplit.tables.writer import write_table
 
 if TYPE_CHECKING:
@@ -62,6 +63,7 @@ class SweepRecord(msgspec.Struct):
     """The content of sweep.json."""
 
     jobs: dict[str, JobRecord]
+    format_version: int = 1  # of the release that started the sweep, whose defaults it keeps
 
 
 @dataclass(frozen=True)
@@ -104,8 +106,14 @@ def run_sweep(
         apply_overrides(job.scenario, overrides) if overrides else job.scenario
         for job in sweep.jobs
     ]
-    if any(is_format_1_run(directory / JOB_DIRECTORY / job.name) for job in sweep.jobs):
-        scenarios = [apply_format_1_defaults(scenario) for scenario in scenarios]
+    format_version = FORMAT_VERSION
+    if os.path.isfile(directory / SWEEP_FILE):
+        format_version = read_json(directory / SWEEP_FILE, SweepRecord).format_version
+    if format_version == 1:
+        scenarios = [
+            build_format_1_continuation(scenario, job.assigned_keys, str(directory))
+            for job, scenario in zip(sweep.jobs, scenarios, strict=True)
+        ]
     jobs = [
         ScheduledJob(job.name, scenario, directory / JOB_DIRECTORY / job.name, job.settings)
         for job, scenario in zip(sweep.jobs, scenarios, strict=True)
@@ -115,7 +123,9 @@ def run_sweep(
         contextlib.closing(create_executor(cluster, is_sweep=True, verify=verify)) as executor,
         open_output_directory(directory, SWEEP_FILE, "; it is not a sweep") as cache_directory,
     ):
-        record = SweepRecord({job.name: JobRecord(job.settings, job.inputs) for job in jobs})
+        record = SweepRecord(
+            {job.name: JobRecord(job.settings, job.inputs) for job in jobs}, format_version
+        )
         scheduler = Scheduler(
             executor,
             jobs,

@@ -3,12 +3,15 @@
 A default value is always accepted, because a resolved scenario lists every key.
 """
 
+import functools
+import operator
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
 import msgspec
 
+from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.keys import Key, create_value_error, format_key, format_value, parse_key
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
 from orbitsplit.scenario.sections.world import DEFAULT_REGIONS
@@ -64,7 +67,17 @@ def check_effects(scenario: Scenario, get_layer: Callable[[Key], float]) -> None
             raise create_value_error(key, value, f"has no effect with {reason}; remove it")
 
 
-def list_ignored_keys(scenario: Scenario) -> list[Key]:
+def reset_ignored_keys(scenario: Scenario) -> Scenario:
+    """Return `scenario` with the default in place of each value that has no effect."""
+    while keys := _list_ignored_keys(scenario):
+        table = convert_to_toml(scenario)
+        for key in keys:
+            functools.reduce(operator.getitem, key[:-1], table).pop(key[-1], None)
+        scenario = convert_scenario(table)
+    return scenario
+
+
+def _list_ignored_keys(scenario: Scenario) -> list[Key]:
     """Return the keys with a value that has no effect, except inactive ones."""
     return [
         key

@@ -9,6 +9,7 @@ from typing import Any
 from orbitsplit.errors import InputError
 from orbitsplit.scenario.files import resolve_files, resolve_path
 from orbitsplit.scenario.keys import Key, flatten_tables, format_key, format_value
+from orbitsplit.scenario.migration import migrate_resolved_table
 from orbitsplit.scenario.schema import convert_to_toml
 
 MAX_TOML_BYTE_COUNT = 4 * 2**20
@@ -81,6 +82,7 @@ def expand_bases(path: Path, table: dict[str, Any]) -> list[KeyAssignment]:
     chain = [path.resolve()]
     while True:
         settings = {name: value for name, value in table.items() if name != "base"}
+        settings = migrate_resolved_table(settings)
         assignments[:0] = [
             replace(assignment, layer=-len(chain))
             for assignment in create_assignments(str(path), settings, path.parent)

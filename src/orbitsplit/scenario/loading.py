@@ -10,7 +10,7 @@ import tomli_w
 
 from orbitsplit.errors import InputError
 from orbitsplit.scenario.conversion import convert_scenario
-from orbitsplit.scenario.exclusions import check_effects, list_ignored_keys
+from orbitsplit.scenario.exclusions import check_effects, reset_ignored_keys
 from orbitsplit.scenario.files import check_files
 from orbitsplit.scenario.keys import Key, SettingError, has_prefix
 from orbitsplit.scenario.layers import (
@@ -30,8 +30,12 @@ def load_scenario(path: Path | str | None = None, overrides: Overrides = ()) -> 
 
     Raises InputError with the source, key and value of the first invalid setting.
     """
+    return build_scenario(Scenario(), read_assignments(path, overrides))
+
+
+def read_assignments(path: Path | str | None, overrides: Overrides) -> list[KeyAssignment]:
     assignments = [] if path is None else expand_bases(Path(path), read_toml(Path(path)))
-    return build_scenario(Scenario(), assignments + create_override_assignments(overrides))
+    return assignments + create_override_assignments(overrides)
 
 
 def apply_overrides(scenario: Scenario, overrides: Overrides) -> Scenario:
@@ -65,16 +69,6 @@ def build_scenario(initial: Scenario, assignments: Sequence[KeyAssignment]) -> S
         validate_scenario(scenario)
     except SettingError as error:
         raise InputError(f"{_find_sources(error, assignments)}: {error}") from None
-    return scenario
-
-
-def reset_ignored_keys(scenario: Scenario) -> Scenario:
-    """Return `scenario` with the default in place of each value that has no effect."""
-    while keys := list_ignored_keys(scenario):
-        table = convert_to_toml(scenario)
-        for key in keys:
-            apply_assignment(table, KeyAssignment("", key, None))
-        scenario = convert_scenario(convert_to_toml(table))
     return scenario
 
 

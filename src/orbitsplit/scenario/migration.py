@@ -1,10 +1,24 @@
 """The settings with which a run of format 1 is verified and resumed as it was started."""
 
+import contextlib
+from collections.abc import Collection
+from typing import Any
+
 from msgspec.structs import replace
 
-from orbitsplit.scenario.loading import reset_ignored_keys
-from orbitsplit.scenario.schema import Scenario
+from orbitsplit.errors import InputError
+from orbitsplit.scenario.conversion import convert_scenario
+from orbitsplit.scenario.exclusions import reset_ignored_keys
+from orbitsplit.scenario.keys import Key, SettingError, format_key, format_value, walk_values
+from orbitsplit.scenario.schema import Scenario, convert_to_toml
 from orbitsplit.scenario.sections.learning import BASE_FIXED_POINT_BITS
+
+# Every resolved scenario of format 1 has these keys, and no `strategy.logit_smoothing`.
+_RESOLVED_KEYS = {
+    "strategy": {"optimizer", "decay_versions", "weighting", "logit_adjustment"},
+    "runtime": {"cell_lookahead", "shared_memory", "satellite_placement", "hang_timeout_s"},
+    "energy": {"transmit_nj_per_bit", "receive_nj_per_bit", "compute_nj_per_flop", "battery_wh"},
+}
 
 
 def apply_format_1_defaults(scenario: Scenario) -> Scenario:
@@ -25,3 +39,37 @@ def apply_format_1_defaults(scenario: Scenario) -> Scenario:
         logit_smoothing=0.0,
     )
     return reset_ignored_keys(replace(scenario, training=training, strategy=strategy))
+
+
+def build_format_1_continuation(
+    scenario: Scenario, assigned_keys: Collection[Key], subject: str
+) -> Scenario:
+    """Return `apply_format_1_defaults(scenario)`.
+
+    Raises InputError if that would replace a value that is not a default or is in `assigned_keys`.
+    """
+    migrated = apply_format_1_defaults(scenario)
+    values, migrated_values, defaults = (
+        dict(walk_values(convert_to_toml(item))) for item in (scenario, migrated, Scenario())
+    )
+    for key, value in values.items():
+        is_assigned = key in assigned_keys or value != defaults.get(key)
+        if is_assigned and value != migrated_values.get(key):
+            raise InputError(
+                f"{subject} has format 1 and keeps that release's arithmetic, which excludes "
+                f"{format_key(key)} = {format_value(value)}. "
+                "Remove the setting, or choose another output directory."
+            )
+    return migrated
+
+
+def migrate_resolved_table(table: dict[str, Any]) -> dict[str, Any]:
+    """Return a format 1 run's `scenario.toml` with its former defaults; any other table as is."""
+    is_resolved = all(
+        isinstance(table.get(name), dict) and keys <= table[name].keys()
+        for name, keys in _RESOLVED_KEYS.items()
+    )
+    if is_resolved and "logit_smoothing" not in table["strategy"]:
+        with contextlib.suppress(SettingError):  # The loader reports it, with the file's name.
+            table = convert_to_toml(apply_format_1_defaults(convert_scenario(table)))
+    return table

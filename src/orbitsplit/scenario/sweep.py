@@ -30,6 +30,7 @@ class SweepJob:
     name: str
     settings: dict[str, object]
     scenario: Scenario
+    assigned_keys: frozenset[Key] = frozenset()  # set by a file or an override
 
 
 @dataclass(frozen=True)
@@ -91,12 +92,13 @@ def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
         assignments = [item for choice in choices for item in choice.assignments]
         # Shorter keys first, so that an array is replaced before one of its items is set.
         assignments = sorted(assignments + fixed_assignments, key=lambda item: len(item.key))
+        assignments = base_assignments + assignments
         try:
-            scenario = build_scenario(Scenario(), base_assignments + assignments)
+            scenario = build_scenario(Scenario(), assignments)
         except InputError as error:
             raise InputError(f"{error} (job {name})") from None
         settings = {format_key(choice.key): choice.value for choice in choices}
-        jobs.append(SweepJob(name, settings, scenario))
+        jobs.append(SweepJob(name, settings, scenario, frozenset(item.key for item in assignments)))
     return Sweep(path, jobs)
 
 
