@@ -20,6 +20,20 @@ from orbitsplit.data.datasets import load_dataset
 from orbitsplit.scenario import Scenario, load_scenario
 
 FACTORY_SETTING = f"model.factory={Path(__file__).resolve().parent / 'user_models.py'}:create_"
+LAB_RATES_KBIT_S = {
+    "relay_uplink": 256,
+    "relay_downlink": 1000,
+    "satellite_uplink": 768,
+    "satellite_downlink": 2000,
+    "crosslink": 10000,
+}
+
+
+def list_link_settings(factor: int) -> list[str]:
+    """Return the links for a model `factor` times the size of the lab's."""
+    return [f"links.{name}_kbit_s={rate * factor}" for name, rate in LAB_RATES_KBIT_S.items()]
+
+
 CASE_SETTINGS = {
     "lab": [],
     "narrow": ["model.conv_channels=[8,16]"],
@@ -37,8 +51,15 @@ CASE_SETTINGS = {
     "strided": [f"{FACTORY_SETTING}strided_model"],
     "residual": [f"{FACTORY_SETTING}residual_model"],
     "perceptron": [f"{FACTORY_SETTING}perceptron"],
+    "mixed-pooling": [f"{FACTORY_SETTING}mixed_pooling_model"],
+    "inverted": [f"{FACTORY_SETTING}inverted_residual_model"],
+    "inverted-64x128": [f"{FACTORY_SETTING}inverted_residual_model", "links.sensor_kbit_s=800"],
+    "recurrent": [f"{FACTORY_SETTING}recurrent_model"],
+    "large": [f"{FACTORY_SETTING}large_model", *list_link_settings(45)],
+    "resnet-18": [f"{FACTORY_SETTING}resnet_model", *list_link_settings(200)],
+    "frozen": [f"{FACTORY_SETTING}frozen_resnet_model"],
 }
-CASE_IMAGE_SHAPES = {"28x28": (28, 28), "64x48": (64, 48)}
+CASE_IMAGE_SHAPES = {"28x28": (28, 28), "64x48": (64, 48), "inverted-64x128": (64, 128)}
 POOL_ROUND_COUNT = 2
 
 

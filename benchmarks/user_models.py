@@ -1,5 +1,7 @@
 """Factories for `model.factory`, for model_benchmark.py. Each model's first child is its front."""
 
+import itertools
+
 from torch import Tensor, nn
 
 InputShape = tuple[int, int, int]
@@ -145,3 +147,77 @@ def create_inverted_residual_model(input_shape: InputShape, class_count: int) ->
         nn.Flatten(),
         nn.Linear(40, class_count),
     )
+
+
+class RecurrentHead(nn.Module):
+    """Runs a GRU over the columns of an image. No kernel computes it."""
+
+    def __init__(self, feature_count: int, state_count: int) -> None:
+        super().__init__()
+        self.cell = nn.GRU(feature_count, state_count, batch_first=True)
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        return self.cell(inputs.flatten(1, 2).transpose(1, 2))[0].mean(1)
+
+
+def create_recurrent_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return a convolution followed by a GRU."""
+    channel_count, height, _ = input_shape
+    return nn.Sequential(
+        nn.Sequential(nn.Conv2d(channel_count, 8, 3, padding=1), nn.ReLU(), nn.MaxPool2d(2)),
+        RecurrentHead(8 * (height // 2), 96),
+        nn.Linear(96, class_count),
+    )
+
+
+def create_large_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return a model with 2.4 million parameters on 32x32 inputs, most in one linear layer."""
+    channel_count, height, width = input_shape
+    blocks = [
+        nn.Sequential(nn.Conv2d(inputs, outputs, 3, padding=1), nn.ReLU(), nn.MaxPool2d(2))
+        for inputs, outputs in ((channel_count, 16), (16, 64))
+    ]
+    hidden = nn.Linear(64 * (height // 4) * (width // 4), 576)
+    return nn.Sequential(*blocks, nn.Flatten(), hidden, nn.ReLU(), nn.Linear(576, class_count))
+
+
+class BasicBlock(nn.Module):
+    """The block of ResNet-18."""
+
+    def __init__(self, input_count: int, output_count: int) -> None:
+        super().__init__()
+        stride = output_count // input_count
+        self.body = nn.Sequential(
+            nn.Conv2d(input_count, output_count, 3, stride, padding=1, bias=False),
+            nn.BatchNorm2d(output_count),
+            nn.ReLU(inplace=True),
+            nn.Conv2d(output_count, output_count, 3, padding=1, bias=False),
+            nn.BatchNorm2d(output_count),
+        )
+        self.shortcut = nn.Sequential()
+        if stride > 1:
+            self.shortcut.append(nn.Conv2d(input_count, output_count, 1, stride, bias=False))
+            self.shortcut.append(nn.BatchNorm2d(output_count))
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        return nn.functional.relu(self.body(inputs) + self.shortcut(inputs))
+
+
+def create_resnet_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return ResNet-18."""
+    stem = nn.Conv2d(input_shape[0], 64, 7, stride=2, padding=3, bias=False)
+    widths = [64, 64, 64, 128, 128, 256, 256, 512, 512]
+    return nn.Sequential(
+        nn.Sequential(stem, nn.BatchNorm2d(64), nn.ReLU(inplace=True), nn.MaxPool2d(3, 2, 1)),
+        *[BasicBlock(*pair) for pair in itertools.pairwise(widths)],
+        nn.AdaptiveAvgPool2d(1),
+        nn.Flatten(),
+        nn.Linear(512, class_count),
+    )
+
+
+def create_frozen_resnet_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return ResNet-18, of which only the last layer is trained."""
+    model = create_resnet_model(input_shape, class_count)
+    model[:-1].requires_grad_(False)
+    return model

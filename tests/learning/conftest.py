@@ -12,6 +12,7 @@ from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.learner import build_learner
 from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout
+from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.scenario import apply_overrides, load_scenario
 
 
@@ -97,6 +98,7 @@ def train_version():
         merged_sum = merger.create_sum()
         merger.add_payload(merged_sum, update.payload, 1)
         entry = SimpleNamespace(base_version=0, clip_count=1, weight=1)
-        return merger.commit(parent, merger.initial_state, merged_sum, [entry], 1)[0], update
+        file, _ = merger.commit(parent, merger.initial_state, merged_sum, [entry], 1)
+        return complete_version(file, learner.version_format.frozen_part.data), update
 
     return train_version

@@ -23,6 +23,7 @@ from orbitsplit.learning.layer_stages import (
     PointwiseStage,
     WindowStage,
 )
+from orbitsplit.learning.stages import Division
 from orbitsplit.learning.torch_model import TracedModel
 from orbitsplit.learning.torch_stage import TorchStage
 
@@ -199,7 +200,7 @@ def test_a_step_equals_autograd_and_ignores_the_division_into_buffers(seed):
     # Rounding can break a tie in a pooling window. PyTorch's float32 then differs too.
     rounded = take_autograd_step(copy.deepcopy(model), images, logit_gradient)
     assume(are_close(rounded, expected, 2e-5))
-    split = TracedModel(model, cut, shape, CLASS_COUNT).split(True, True)
+    split = TracedModel(model, cut, shape, CLASS_COUNT).split(Division(True, True))
     stages = split.front.stages + split.back.stages
     assert not any(isinstance(stage, TorchStage) for stage in stages), model
     results = take_step(split, images, logit_gradient, 1)
@@ -213,7 +214,7 @@ def test_an_activation_is_accurate_everywhere_and_propagates_nan(module):
     values = np.concatenate([np.linspace(-12, 12, 1000), [1e-6, -1e-6, 0, 3, -3, 6, 300, -300]])
     inputs = values.astype(np.float32)[None]
     model = nn.Sequential(nn.Conv2d(1, 1, 1), module, nn.Flatten(), nn.Linear(inputs.size, 2))
-    stage = TracedModel(model, 1, (1, 1, inputs.size), 2).split(True, True).back.stages[0]
+    stage = TracedModel(model, 1, (1, 1, inputs.size), 2).split(Division(True, True)).back.stages[0]
     leaf = torch.tensor(inputs, dtype=torch.float64, requires_grad=True)
     expected = module(leaf)
     expected.sum().backward()
@@ -262,5 +263,5 @@ def test_kernels_refuse_wrong_sizes():
 def test_a_module_that_is_no_fixed_graph_of_kernels_runs_in_pytorch(function):
     block = Block(function, nn.Conv2d(2, 2, 1))
     model = nn.Sequential(nn.Conv2d(1, 2, 1), block, nn.Flatten(), nn.Linear(18, CLASS_COUNT))
-    stages = TracedModel(model, 1, (1, 3, 3), CLASS_COUNT).split(True, True).back.stages
+    stages = TracedModel(model, 1, (1, 3, 3), CLASS_COUNT).split(Division(True, True)).back.stages
     assert isinstance(stages[0], TorchStage)

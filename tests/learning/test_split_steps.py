@@ -32,6 +32,7 @@ def load_reference(learner):
     tensors = parse_tensors(learner.initial_version)
     if settings.factory is None:
         return create_builtin_module(list_children(settings, dataset.input_shape, 5), tensors)
+    tensors |= learner.version_format.view_frozen_tensors()
     model = load_factory(settings.factory)(dataset.input_shape, 5)
     model.load_state_dict({name: torch.from_numpy(value) for name, value in tensors.items()})
     return model

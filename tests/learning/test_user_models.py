@@ -9,7 +9,7 @@ from torch.nn import functional
 
 import orbitsplit
 from orbitsplit.errors import InputError
-from orbitsplit.learning import torch_stage
+from orbitsplit.learning import layer_stages, torch_stage
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.sessions import BatchSampler
 from orbitsplit.scenario import load_factory
@@ -357,3 +357,40 @@ def test_8_bit_initial_weights_are_refused(create_learner, tmp_path):
     safetensors.torch.save_file({"0.0.bias": torch.ones(4).to(torch.float8_e4m3fn)}, path)
     with pytest.raises(InputError, match=r"'0\.0\.bias' has type F8_E4M3, expected one of F64"):
         create_learner({"model.initial_weights_path": str(path)})
+
+
+def test_a_frozen_parameter_that_changes_at_a_later_step_ends_the_job(
+    create_learner, train_version, write_model
+):
+    definitions = """
+    class Decaying(Linear):
+        def __init__(self):
+            super().__init__(240, 6)
+            self.requires_grad_(False).register_buffer("count", torch.zeros(()))
+        def forward(self, inputs):
+            self.count += 1
+            if self.count > 2:
+                self.weight.data.mul_(0.5)
+            return super().forward(inputs)
+    """
+    settings = {
+        "model.factory": write_model("Sequential(Flatten(), Decaying(), Linear(6, 5))", definitions)
+    }
+    with pytest.raises(orbitsplit.JobError, match=r"modified its frozen parameter 1\.weight"):
+        train_version(create_learner(settings))
+    learner = create_learner(settings | {"model.omit_frozen_parameters": False})
+    initial, trained = map(parse_tensors, (learner.initial_version, train_version(learner)[0]))
+    np.testing.assert_allclose(trained["1.weight"], initial["1.weight"] / 2, atol=1e-6)
+
+
+def test_frozen_layers_take_no_backward_pass(
+    create_learner, train_version, write_model, monkeypatch
+):
+    layers = "Conv2d(2, 3, 3), Tanh(), Conv2d(3, 2, 3), Flatten()"
+    factory = write_model(f"Sequential(*Sequential({layers}).requires_grad_(False), Linear(96, 5))")
+    learner = create_learner({"model.factory": factory})
+    monkeypatch.delattr(layer_stages.NativeStage, "backward")
+    monkeypatch.delattr(layer_stages.PointwiseStage, "backward")
+    version, update = train_version(learner)
+    assert len(update.payload) == 4 * 97 * 5
+    assert parse_tensors(version)["4.bias"].tobytes() not in learner.initial_version

@@ -1,5 +1,6 @@
 """Reads the satellites' disks alone: for a cold start, and to rebuild the versions."""
 
+import contextlib
 import functools
 from collections.abc import Iterator
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.protocol.consensus.record import decode_manifest
+from orbitsplit.protocol.consensus.record import REPLICA_COUNT, decode_manifest
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.stored import (
     Reader,
@@ -20,8 +21,14 @@ from orbitsplit.protocol.stored import (
 )
 from orbitsplit.records.disk_reader import find_disk_file, open_disk
 from orbitsplit.records.files import format_version_stem, write_atomically
-from orbitsplit.records.layout import NODE_DIRECTORY, find_record_root
+from orbitsplit.records.layout import FROZEN_PART_FILE, NODE_DIRECTORY, find_record_root
 from orbitsplit.records.names import format_contribution_id
+from orbitsplit.records.partial_versions import (
+    Buffer,
+    complete_version,
+    compute_digest,
+    is_partial_version,
+)
 from orbitsplit.units import to_seconds
 
 
@@ -96,10 +103,31 @@ def format_manifest(version: StoredVersion) -> bytes:
     return msgspec.json.encode(manifest) + b"\n"
 
 
-def write_version(directory: Path, version: StoredVersion) -> None:
+def write_version(directory: Path, version: StoredVersion, frozen_part: Buffer = b"") -> None:
     stem = format_version_stem(version.info.number)
-    write_atomically(directory / f"{stem}.safetensors", version.file, sync=True)
+    file = complete_version(version.file, frozen_part)
+    write_atomically(directory / f"{stem}.safetensors", file, sync=True)
     write_atomically(directory / f"{stem}.json", format_manifest(version), sync=True)
+
+
+def install_frozen_part(run_directory: Path, frozen_part: Buffer) -> None:
+    """Keep `REPLICA_COUNT` copies of the frozen parameters in the satellites' directories.
+
+    Every node has them, as it has the model's code, but a copy for each would fill the disk.
+    """
+    if not frozen_part:
+        return
+    directories = (run_directory / NODE_DIRECTORY).glob("satellite-*")
+    paths = sorted(
+        (directory / FROZEN_PART_FILE for directory in directories),
+        key=lambda path: (not find_disk_file(path.parent), not path.exists(), path),
+    )
+    for path in paths[:REPLICA_COUNT]:
+        with contextlib.suppress(FileNotFoundError):  # A crash is erasing that directory.
+            if not path.exists():
+                write_atomically(path, bytes(frozen_part), sync=True)
+    for path in paths[REPLICA_COUNT:]:
+        path.unlink(missing_ok=True)
 
 
 def recover_versions(run_directory: Path, output_directory: Path) -> int:
@@ -112,12 +140,23 @@ def recover_versions(run_directory: Path, output_directory: Path) -> int:
     ):
         raise InputError(f"the output directory {output_directory} exists and is not empty")
     output_directory.mkdir(parents=True, exist_ok=True)
-    version_count = 0
+    version_count, frozen_part = 0, b""
     last_archived = max(map(_find_last_archived, _list_directories(run_directory)), default=0)
     for version in read_versions(list_satellite_disks(run_directory), last_archived):
-        write_version(output_directory, version)
+        if is_partial_version(version.file) and not frozen_part:
+            frozen_part = _find_frozen_part(run_directory, version)
+        write_version(output_directory, version, frozen_part)
         version_count += 1
     return version_count
+
+
+def _find_frozen_part(run_directory: Path, version: StoredVersion) -> bytes:
+    for path in sorted(run_directory.glob(f"{NODE_DIRECTORY}/satellite-*/{FROZEN_PART_FILE}")):
+        with contextlib.suppress(OSError):
+            frozen_part = path.read_bytes()
+            if compute_digest(complete_version(version.file, frozen_part)) == version.info.digest:
+                return frozen_part
+    raise JobError(f"no satellite's disk holds an intact copy of {FROZEN_PART_FILE}")
 
 
 def _find_archived(disks: list[Reader], number: int) -> StoredVersion | None:

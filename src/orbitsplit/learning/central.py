@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from orbitsplit.errors import JobError
-from orbitsplit.learning.layout import format_tensors, parse_tensors
+from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.learner import Learner
 from orbitsplit.learning.losses import compute_logit_gradient, compute_logit_offsets
 from orbitsplit.learning.sessions import BatchSampler, ModelHalf
@@ -52,4 +52,4 @@ def iterate_central_versions(learner: Learner, relay_count: int, seed: int) -> I
                 )
             for name, value in chain.layout.view_tensors(half.weights).items():
                 tensors[name] = value.astype(tensors[name].dtype)
-        yield format_tensors(tensors)
+        yield learner.version_format.format_version(tensors)

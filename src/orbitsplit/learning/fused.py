@@ -116,7 +116,7 @@ def plan_back(
     chain = fuse_chain(model.back, settings)
     header = version_file[: 8 + int.from_bytes(version_file[:8], "little")]
     entries = json.loads(header[8:])
-    is_float32 = all(entry["dtype"] == "F32" for entry in entries.values())
+    is_float32 = all(entry.get("dtype") == "F32" for entry in entries.values())  # and not partial
     has_float32_links = settings.activation_bits == settings.update_bits == 32
     if not (chain and is_float32 and has_float32_links):
         return None

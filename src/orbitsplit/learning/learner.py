@@ -1,7 +1,10 @@
 """The interface between the protocol and the model: buffers in, buffers out."""
 
+import dataclasses
 import functools
+import itertools
 import math
+import pickle
 from typing import Any
 
 import numpy as np
@@ -13,15 +16,15 @@ from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
 from orbitsplit.learning.codecs import Float32ActivationCodec, Uint8ActivationCodec
 from orbitsplit.learning.fused import fuse_chain, plan_back
-from orbitsplit.learning.layout import Array, Buffer, FloatArray, format_tensors, parse_tensors
+from orbitsplit.learning.layout import Array, Buffer, FloatArray, parse_tensors
 from orbitsplit.learning.losses import Evaluation, compute_evaluation
 from orbitsplit.learning.merge import Merger, Update, build_merger
-from orbitsplit.learning.models import build_split_model
+from orbitsplit.learning.models import build_split_model, rebuild_split_model
 from orbitsplit.learning.sessions import BackSession, FrontSession, TrainingSetup
 from orbitsplit.learning.stages import SplitModel
 from orbitsplit.learning.step_times import compute_step_times
+from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.scenario import Scenario
-from orbitsplit.scenario.sections.learning import Model
 
 __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "build_learner"]
 
@@ -41,10 +44,20 @@ class Learner:
         training = scenario.training
         self._scenario, self.dataset, self.partition = scenario, dataset, partition
         self._relay_count = relay_count
-        self._model = model = build_split_model(
+        model = build_split_model(
             scenario.model, dataset.train_images, dataset.class_count, scenario.seed
         )
-        self.initial_version = format_tensors(model.initial_tensors)
+        self._division = model.division
+        frozen_names = model.division.frozen_names if model.division else ()
+        self.version_format = VersionFormat(model.initial_tensors, frozen_names)
+        self.initial_version = self.version_format.format_version(model.initial_tensors)
+        model = dataclasses.replace(model, initial_tensors={})
+        self._model = model.bind_frozen_tensors(self.version_format.view_frozen_tensors())
+        # A user's modules may not survive a pickle, but the kernels' stages hold none of them.
+        is_portable = scenario.model.factory and "torch" not in itertools.chain(
+            *_name_stages(model)
+        )
+        self._pickled_model = pickle.dumps(model) if is_portable else None
         self.buffer_names = model.buffer_names
         self._has_channels_last_input = model.has_channels_last_input
         self.value_count = self.merger.layout.value_count
@@ -62,8 +75,12 @@ class Learner:
             model, training, self.setup.fused_loss, self.merger, self.initial_version
         )
         # The first layer needs no gradient for its input.
-        self._front_flops = 3 * sum(model.front_forward_flops) - sum(model.front_forward_flops[:1])
-        self._back_flops = 3 * sum(model.back_forward_flops)
+        self._front_flops = (
+            3 * sum(model.front_forward_flops)
+            - sum(model.front_forward_flops[:1])
+            - model.skipped_flops[0]
+        )
+        self._back_flops = 3 * sum(model.back_forward_flops) - model.skipped_flops[1]
         self.sensor_step_s, self.relay_step_s = compute_step_times(
             training, self._front_flops, self._back_flops
         )
@@ -82,13 +99,25 @@ class Learner:
     @functools.cached_property
     def _model(self) -> SplitModel:
         """Only a copy evaluates this. It needs no initial weights, so jobs can share the stages."""
-        model = self._scenario.model
-        return _build_shared_model(model, self.dataset, self._scenario.seed if model.factory else 0)
+        settings, dataset = self._scenario.model, self.dataset
+        seed = self._scenario.seed if settings.factory else 0
+        model: SplitModel = (
+            pickle.loads(self._pickled_model)
+            if self._pickled_model
+            else _rebuild_shared_model(
+                settings, dataset.input_shape, dataset.class_count, seed, self._division
+            )
+        )
+        return model.bind_frozen_tensors(self.version_format.view_frozen_tensors())
 
     @functools.cached_property
     def merger(self) -> Merger:
         return build_merger(
-            self._scenario, self.initial_version, self.buffer_names, self._relay_count
+            self._scenario,
+            self.initial_version,
+            self.buffer_names,
+            self._relay_count,
+            self.version_format,
         )
 
     @functools.cached_property
@@ -120,10 +149,7 @@ class Learner:
         FLOPs are those of dense convolution and linear layers, forward and backward.
         """
         model = self._model
-        stage_names = [
-            [type(stage).__name__.removesuffix("Stage").lower() for stage in chain.stages]
-            for chain in (model.front, model.back)
-        ]
+        stage_names = _name_stages(model)
         uses_kernels = not {"torch", "relu"}.issuperset(stage_names[0] + stage_names[1])
         return {
             "input_shape": list(self.dataset.input_shape),
@@ -133,6 +159,7 @@ class Learner:
             "cut": self._scenario.model.cut,
             "value_count": self.value_count,
             "parameter_count": model.front.parameter_count + model.back.parameter_count,
+            "frozen_byte_count": len(self.version_format.frozen_part),
             "front_value_count": model.front.layout.value_count,
             "front_byte_count": self.front_byte_count,
             "activation_byte_count": self.activation_byte_count,
@@ -195,9 +222,14 @@ class Learner:
         return np.require(images, np.float32, "C")
 
 
-@functools.lru_cache(maxsize=16)
-def _build_shared_model(settings: Model, dataset: Dataset, seed: int) -> SplitModel:
-    return build_split_model(settings, dataset.train_images, dataset.class_count, seed)
+_rebuild_shared_model = functools.lru_cache(maxsize=16)(rebuild_split_model)
+
+
+def _name_stages(model: SplitModel) -> list[list[str]]:
+    return [
+        [type(stage).__name__.removesuffix("Stage").lower() for stage in chain.stages]
+        for chain in (model.front, model.back)
+    ]
 
 
 def build_learner(

@@ -34,6 +34,7 @@ from orbitsplit.learning.layout import (
     parse_tensors,
 )
 from orbitsplit.learning.strategies import MergeStrategy, RoundSummary, build_strategy
+from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.scenario import Scenario, load_factory
 
 BUFFER_SCALE = 2.0**20
@@ -73,9 +74,11 @@ class Merger:
         buffer_names: Collection[str],
         relay_count: int,
         strategy: MergeStrategy | None = None,
+        version_format: VersionFormat | None = None,
     ) -> None:
-        """`strategy` replaces the scenario's, for an audit."""
-        tensors = parse_tensors(initial_version_file)
+        """`strategy` replaces the scenario's, for an audit. By default no tensor is frozen."""
+        self.version_format = version_format or VersionFormat({}, ())
+        tensors = self.version_format.parse_version(initial_version_file)
         self.layout = Layout(tensors, list(tensors))
         self._settings = scenario.strategy
         self._relay_count = relay_count
@@ -119,7 +122,7 @@ class Merger:
         self.initial_state = self._create_initial_state(tensors)
         self._scenario = scenario
         self._earlier_mergers = [
-            Merger(phase, initial_version_file, buffer_names, relay_count)
+            Merger(phase, initial_version_file, buffer_names, relay_count, None, version_format)
             for phase in scenario.list_phases()[:-1]
         ]
 
@@ -192,7 +195,7 @@ class Merger:
         total_weight = sum(entry.weight for entry in entries)
         if total_weight <= 0:
             raise ValueError(f"total_weight = {total_weight} must be positive")
-        tensors = parse_tensors(parent_file)
+        tensors = self.version_format.parse_version(parent_file)
         change = self.layout.view_tensors(merged_sum / float(total_weight) / self._scales)
         for name in self._buffer_names:
             tensors[name] = _update_buffer(name, tensors[name], change[name])
@@ -220,7 +223,7 @@ class Merger:
                 f"{self._describe_strategy()} failed at version {version}: "
                 f"{format_user_error(error)}"
             ) from error
-        return format_tensors(tensors), state_file
+        return self.version_format.format_version(tensors), state_file
 
     def _load_state(self, state: Buffer, version: int) -> Tensors:
         """After a fork, another strategy starts afresh, unless its state has the same tensors."""
@@ -292,9 +295,10 @@ def build_merger(
     initial_version_file: Buffer,
     buffer_names: Collection[str],
     relay_count: int,
+    version_format: VersionFormat | None = None,
 ) -> Merger:
     """Return the merger of a job. `buffer_names` are the tensors that are not trained."""
-    return Merger(scenario, initial_version_file, buffer_names, relay_count)
+    return Merger(scenario, initial_version_file, buffer_names, relay_count, None, version_format)
 
 
 def _load_strategy_factory(scenario: Scenario) -> Callable[[], MergeStrategy]:

@@ -14,7 +14,7 @@ from orbitsplit.learning.architecture import (
     split_builtin_model,
 )
 from orbitsplit.learning.layout import FloatArray, Tensors
-from orbitsplit.learning.stages import SplitModel
+from orbitsplit.learning.stages import Division, SplitModel
 from orbitsplit.scenario.sections.learning import Model
 
 # The NumPy type that holds the bytes of each safetensors type.
@@ -37,11 +37,28 @@ def build_split_model(
     else:
         from orbitsplit.learning.torch_model import split_user_model
 
-        model = split_user_model(settings.factory, settings.cut, images, class_count, seed)
+        model = split_user_model(settings, images, class_count, seed)
     if settings.initial_weights_path is None:
         return model
     tensors = _load_initial_tensors(Path(settings.initial_weights_path), model)
     return dataclasses.replace(model, initial_tensors=tensors)
+
+
+def rebuild_split_model(
+    settings: Model,
+    input_shape: tuple[int, ...],
+    class_count: int,
+    seed: int,
+    division: Division | None,
+) -> SplitModel:
+    """Return the stages of an earlier `build_split_model`, without its checks and its weights."""
+    if settings.factory is None or division is None:
+        model = _build_builtin_model(settings, input_shape, class_count, seed)
+    else:
+        from orbitsplit.learning.torch_model import trace_user_model
+
+        model = trace_user_model(settings, input_shape, class_count, seed).split(division)
+    return dataclasses.replace(model, initial_tensors={})
 
 
 def _build_builtin_model(
@@ -54,7 +71,7 @@ def _build_builtin_model(
     from orbitsplit.learning.torch_model import TracedModel, create_builtin_module
 
     module = create_builtin_module(children, tensors)
-    return TracedModel(module, settings.cut, input_shape, class_count).split(False, True)
+    return TracedModel(module, settings.cut, input_shape, class_count).split(Division(False, True))
 
 
 def _load_initial_tensors(path: Path, model: SplitModel) -> Tensors:

@@ -4,13 +4,15 @@ A stage holds no weights, so all sessions of a process share it. Images pass bet
 channels-last order.
 """
 
+import copy
+import dataclasses
 import itertools
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
+from orbitsplit.errors import JobError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import FloatArray, Layout, Tensors
 
@@ -43,6 +45,10 @@ def concatenate_batch(batch: Batch, sample_shape: Sequence[int]) -> FloatArray:
 
 def _is_writable(batch: Batch) -> bool:
     return all(array.flags.writeable for array in (batch if isinstance(batch, list) else [batch]))
+
+
+def _compute_checksum(tensor: FloatArray) -> int:
+    return int(tensor.view(np.uint32).sum(dtype=np.uint32))
 
 
 class ConvStage:
@@ -166,6 +172,8 @@ class Chain:
         """
         self.stages = list(stages)
         self._frozen_stage_count = frozen_stage_count
+        self._frozen_tensors: Tensors = {}
+        self._frozen_checksums: dict[str, int] = {}  # of those that a user's code can reach
         self._is_backward_linear = all(
             getattr(stage, "is_backward_linear", True) for stage in stages
         )
@@ -175,12 +183,25 @@ class Chain:
         self.parameter_layout = Layout(tensors, parameter_names)
         self.parameter_count = self.parameter_layout.value_count
 
+    def bind_frozen_tensors(self, tensors: Tensors) -> "Chain":
+        """Return a chain whose stages also read `tensors`, which all its sessions share."""
+        chain = copy.copy(self)
+        chain._frozen_tensors = tensors
+        exposed_names = [
+            name for stage in self.stages for name in getattr(stage, "exposed_names", ())
+        ]
+        chain._frozen_checksums = {
+            name: _compute_checksum(tensors[name]) for name in exposed_names if name in tensors
+        }
+        return chain
+
     def forward(
         self, inputs: Batch, tensors: Tensors, seed: int, spare: FloatArray | None = None
     ) -> tuple[FloatArray, list[Any]]:
         """Return the output in training mode, possibly in `spare`, and the contexts for `backward`."""
         value_count = sum(part.size for part in inputs) if isinstance(inputs, list) else inputs.size
         contexts: list[Any] = [value_count]
+        tensors = tensors | self._frozen_tensors
         for index, stage in enumerate(self.stages):
             if stage is self.stages[-1] and isinstance(stage, ConvStage):
                 inputs, context = stage.forward(inputs, tensors, seed, spare)
@@ -188,6 +209,12 @@ class Chain:
                 inputs, context = stage.forward(inputs, tensors, seed)
             if index >= (self._frozen_stage_count or 0):
                 contexts.append(context)
+        for name, checksum in self._frozen_checksums.items():
+            if _compute_checksum(tensors[name]) != checksum:
+                raise JobError(
+                    f"the model modified its frozen parameter {name}; make it a buffer, or set "
+                    "model.omit_frozen_parameters = false"
+                )
         return np.concatenate(inputs) if isinstance(inputs, list) else inputs, contexts
 
     def backward(
@@ -213,12 +240,21 @@ class Chain:
 
     def evaluate(self, inputs: FloatArray, tensors: Tensors) -> FloatArray:
         """Return the output in evaluation mode."""
+        tensors = tensors | self._frozen_tensors
         for stage in self.stages:
             inputs = stage.evaluate(inputs, tensors)
         return inputs
 
 
-@dataclass(frozen=True)
+class Division(NamedTuple):
+    """How a user's model is divided into stages."""
+
+    uses_kernels: bool
+    is_channels_last: bool
+    frozen_names: tuple[str, ...] = ()  # constant parameters, which are in no half's vector
+
+
+@dataclasses.dataclass(frozen=True)
 class SplitModel:
     """Both halves of a model. FLOP counts are per clip, of each convolution or linear layer."""
 
@@ -233,8 +269,18 @@ class SplitModel:
     has_channels_last_input: bool
     has_batch_norm: bool
     has_probability_output: bool = False
+    division: Division | None = None
+    skipped_flops: tuple[int, int] = (
+        0,
+        0,
+    )  # of each half's backward pass, because of frozen layers
 
     def __post_init__(self) -> None:
         for previous, stage in itertools.pairwise(self.front.stages + self.back.stages):
             if isinstance(stage, ConvStage):
                 stage.overwrites_inputs = isinstance(previous, ConvStage)
+
+    def bind_frozen_tensors(self, tensors: Tensors) -> "SplitModel":
+        """Return a model that reads its frozen parameters from `tensors`."""
+        front, back = (half.bind_frozen_tensors(tensors) for half in (self.front, self.back))
+        return dataclasses.replace(self, front=front, back=back)

@@ -13,11 +13,18 @@ from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.learning import kernels
 from orbitsplit.learning.architecture import Child, check_cut
 from orbitsplit.learning.layout import FloatArray, Tensors
-from orbitsplit.learning.stages import Chain, SplitModel
+from orbitsplit.learning.stages import Chain, Division, SplitModel
 from orbitsplit.learning.torch_matching import build_stages, has_trained_layer
 from orbitsplit.learning.torch_reference import OPTIMIZED_TOLERANCE, PLAIN_TOLERANCE, Reference
-from orbitsplit.learning.torch_stage import Layer, TorchStage, is_customized, seed_generators
+from orbitsplit.learning.torch_stage import (
+    Layer,
+    TorchStage,
+    is_custom,
+    is_customized,
+    seed_generators,
+)
 from orbitsplit.scenario import load_factory
+from orbitsplit.scenario.sections.learning import Model
 
 # A thread pool would not survive a fork, and would make results depend on the core count.
 torch.set_num_threads(1)
@@ -43,13 +50,12 @@ def create_builtin_module(children: Sequence[Child], tensors: Tensors) -> nn.Seq
 
 
 def split_user_model(
-    specification: str, cut: int, images: FloatArray, class_count: int, seed: int
+    settings: Model, images: FloatArray, class_count: int, seed: int
 ) -> SplitModel:
     """Return the fastest division into stages that trains as the model does in PyTorch."""
-    input_shape = images.shape[1:]
-    module = create_user_module(specification, input_shape, class_count, seed)
-    traced = TracedModel(module, cut, input_shape, class_count)
-    plain_model = traced.split(uses_kernels=False, is_channels_last=False)
+    specification, cut, input_shape = str(settings.factory), settings.cut, images.shape[1:]
+    traced = trace_user_model(settings, input_shape, class_count, seed)
+    plain_model = traced.split(Division(uses_kernels=False, is_channels_last=False))
     module = create_user_module(specification, input_shape, class_count, seed)
     reference = Reference(module, cut, plain_model, images, class_count)
     if difference := reference.find_difference(plain_model, False, PLAIN_TOLERANCE):
@@ -59,15 +65,24 @@ def split_user_model(
             "only its input, its half's state_dict and the global random generators. Check "
             f"{', '.join(traced.list_custom_layers()) or 'the factory'}"
         )
+    candidates = traced.untrained_parameter_names if settings.omit_frozen_parameters else []
+    frozen_names = tuple(filter(reference.is_constant, candidates))
     for uses_kernels, is_channels_last in ((True, True), (True, False), (False, True)):
         if (
             uses_kernels <= traced.allows_kernels
             and is_channels_last <= traced.allows_channels_last
         ):
-            model = traced.split(uses_kernels, is_channels_last)
+            model = traced.split(Division(uses_kernels, is_channels_last, frozen_names))
             if not reference.find_difference(model, is_channels_last, OPTIMIZED_TOLERANCE):
                 return model
-    return plain_model
+    return traced.split(Division(False, False, frozen_names))
+
+
+def trace_user_model(
+    settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
+) -> "TracedModel":
+    module = create_user_module(str(settings.factory), input_shape, class_count, seed)
+    return TracedModel(module, settings.cut, input_shape, class_count)
 
 
 def create_user_module(
@@ -139,6 +154,11 @@ class TracedModel:
             for name, value in state.items()
             if not (isinstance(value, nn.Parameter) and value.requires_grad)
         ]
+        self.untrained_parameter_names = [
+            name
+            for name in self._buffer_names
+            if isinstance(state[name], nn.Parameter) and state[name].dtype == torch.float32
+        ]
         if len(self._buffer_names) == len(state):
             raise InputError("model.factory: the model has no trainable parameter")
         self._front_names = _select_names(state, children[:cut])
@@ -155,9 +175,11 @@ class TracedModel:
         has_tied_tensors = len(set(map(id, state.values()))) < len(state)
         self.allows_kernels = kernels.is_available() and not has_tied_tensors
 
-    def split(self, uses_kernels: bool, is_channels_last: bool) -> SplitModel:
+    def split(self, division: Division) -> SplitModel:
         """Return the halves. They share the modules with those of any other call."""
 
+        uses_kernels, is_channels_last, frozen_names = division
+        buffer_names = [name for name in self._buffer_names if name not in frozen_names]
         self._model.train()
 
         def build_chain(layers: list[Layer], names: list[str]) -> Chain:
@@ -167,17 +189,19 @@ class TracedModel:
                 layers is self._back_layers and has_trained_layer(self._front_layers),
                 uses_kernels,
             )
-            tensors = {name: self._tensors[name] for name in names}
-            return Chain(stages, tensors, self._buffer_names, frozen_count)
+            tensors = {name: self._tensors[name] for name in names if name not in frozen_names}
+            return Chain(stages, tensors, buffer_names, frozen_count)
 
         return SplitModel(
             front=build_chain(self._front_layers, self._front_names),
             back=build_chain(self._back_layers, self._back_names),
             initial_tensors=self._tensors,
-            buffer_names=self._buffer_names,
+            buffer_names=buffer_names,
             activation_shape=self._activation_shape,
-            front_forward_flops=self._front_flops,
-            back_forward_flops=self._back_flops,
+            front_forward_flops=[count for count, _ in self._front_flops],
+            back_forward_flops=[count for count, _ in self._back_flops],
+            skipped_flops=self._count_skipped_flops(),
+            division=division,
             child_count=len(self._model),
             has_channels_last_input=True,
             has_probability_output=isinstance(
@@ -189,13 +213,25 @@ class TracedModel:
             ),
         )
 
+    def _count_skipped_flops(self) -> tuple[int, int]:
+        """A frozen layer has no weight gradient, and none before the first trained one has an input's."""
+        skipped, needs_input_gradient = [0, 0], False
+        for half, layers in enumerate((self._front_flops, self._back_flops)):
+            for index, (count, is_trained) in enumerate(layers):
+                has_input_gradient = needs_input_gradient or (half, index) == (
+                    0,
+                    0,
+                )  # never counted
+                skipped[half] += count * (2 - is_trained - has_input_gradient)
+                needs_input_gradient |= is_trained
+        return (skipped[0], skipped[1]) if self.untrained_parameter_names else (0, 0)
+
     def list_custom_layers(self) -> list[str]:
         """Return the layers that run code from outside `torch.nn`."""
         return [
             f"layer {prefix} ({type(module).__name__})"
             for prefix, module in self._model.named_modules()
-            if prefix
-            and (is_customized(module) or not type(module).__module__.startswith("torch."))
+            if prefix and is_custom(module)
         ]
 
 
@@ -249,13 +285,14 @@ def _iterate_modules(prefix: str, module: nn.Module) -> Iterator[tuple[str, nn.M
 
 def _trace_layers(
     children: Sequence[tuple[str, nn.Module]], input_shape: tuple[int, ...]
-) -> tuple[list[Layer], list[int]]:
-    """Return the layers, and the forward FLOPs per clip of each convolution and linear module."""
+) -> tuple[list[Layer], list[tuple[int, bool]]]:
+    """Return the layers, and each matrix module's forward FLOPs per clip and whether it trains."""
     layers: list[Layer] = []
-    flops: list[int] = []
+    flops: list[tuple[int, bool]] = []
 
     def record_flops(module: Any, _: object, output: torch.Tensor) -> None:
-        flops.append(2 * output.numel() * module.weight.shape[1:].numel() // _PROBE_CLIP_COUNT)
+        count = 2 * output.numel() * module.weight.shape[1:].numel() // _PROBE_CLIP_COUNT
+        flops.append((count, any(value.requires_grad for value in module.parameters())))
 
     values = torch.zeros(_PROBE_CLIP_COUNT, *input_shape)
     for prefix, module in itertools.chain(*(_iterate_modules(*child) for child in children)):

@@ -96,6 +96,13 @@ class Reference:
                     return f"{name} differs"
         return None
 
+    def is_constant(self, name: str) -> bool:
+        """Return whether no step changed the tensor `name`."""
+        return all(
+            np.array_equal(outputs[f"the value of {name}"], step.tensors[name])
+            for step, outputs in zip(self._steps, self._expected[False], strict=True)
+        )
+
     def _load_tensors(self, step: _Step, is_training: bool) -> None:
         self._module.load_state_dict(
             {name: torch.from_numpy(value) for name, value in step.tensors.items()}

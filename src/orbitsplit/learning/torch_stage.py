@@ -75,6 +75,10 @@ class TorchStage:
         first = self._modules[0]
         self._copies_input = type(first) not in _OUT_OF_PLACE_MODULES or is_customized(first)
         self._bindings = _list_bindings(layers, tensor_names)
+        has_custom_code = any(
+            is_custom(inner) for module in self._modules for inner in module.modules()
+        )
+        self.exposed_names = [binding.names[0] for binding in self._bindings if has_custom_code]
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
         self._bind_tensors(tensors, is_training=True)
@@ -195,6 +199,11 @@ def seed_generators(seed: int) -> None:
 def get_gradient(tensor: torch.Tensor) -> torch.Tensor:
     """Return the dense gradient of a leaf, which is zero if the backward pass did not reach it."""
     return torch.zeros_like(tensor) if tensor.grad is None else tensor.grad.detach().to_dense()
+
+
+def is_custom(module: nn.Module) -> bool:
+    """Return whether `module` itself runs code from outside PyTorch."""
+    return is_customized(module) or not type(module).__module__.startswith("torch.")
 
 
 def is_customized(module: nn.Module) -> bool:

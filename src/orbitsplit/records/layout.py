@@ -21,6 +21,7 @@ FIGURE_DIRECTORY = "figures"
 TENSORBOARD_DIRECTORY = "tensorboard"
 
 NODE_DIRECTORY = "nodes"
+FROZEN_PART_FILE = "frozen.bin"  # in a satellite's directory
 SNAPSHOT_DIRECTORY = "snapshots"
 HISTORY_DIRECTORY = "history"
 LINK_DIRECTORY = "links"

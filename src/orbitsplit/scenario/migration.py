@@ -38,7 +38,8 @@ def apply_format_1_defaults(scenario: Scenario) -> Scenario:
         logit_adjustment=1.0 if strategy.logit_adjustment is None else strategy.logit_adjustment,
         logit_smoothing=0.0,
     )
-    return reset_ignored_keys(replace(scenario, training=training, strategy=strategy))
+    model = replace(scenario.model, omit_frozen_parameters=scenario.model.factory is None)
+    return reset_ignored_keys(replace(scenario, model=model, training=training, strategy=strategy))
 
 
 def build_format_1_continuation(

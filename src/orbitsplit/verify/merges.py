@@ -14,9 +14,11 @@ from orbitsplit.learning.checksums import CHECKSUM_COUNT, combine_checksums, com
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.merge import Merger
 from orbitsplit.learning.strategies import MergeStrategy
+from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records import events
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.layout import AUDIT_DIRECTORY
+from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.units import to_microseconds
 from orbitsplit.verify.large_matrices import (
     MAX_RECOMPUTED_RANK,
@@ -196,9 +198,8 @@ def _check_acknowledgements(
 
 def _has_large_matrix(records: RunRecords) -> bool:
     tensors = parse_tensors(records.read_intact_version(0) or b"")
-    return any(
-        is_large_matrix(tensors[name]) for name in tensors.keys() - records.facts.buffer_names
-    )
+    names = tensors.keys() - records.facts.buffer_names - set(records.facts.frozen_names)
+    return any(is_large_matrix(tensors[name]) for name in names)
 
 
 def _load_merger(
@@ -209,9 +210,16 @@ def _load_merger(
         reason = "version 0 is missing or corrupt"
     else:
         facts = records.facts
+        tensors = parse_tensors(initial_file)
+        version_format = VersionFormat(tensors, tensors.keys() & facts.frozen_names)
         try:
             return Merger(
-                records.scenario, initial_file, facts.buffer_names, facts.relay_count, strategy
+                records.scenario,
+                initial_file,
+                facts.buffer_names,
+                facts.relay_count,
+                strategy,
+                version_format,
             )
         except InputError as error:
             reason = f"the strategy cannot be loaded ({error})"
@@ -288,6 +296,7 @@ def _recompute_version(
         check.add_violation(f"version {version} cannot be recomputed: {error}")
         return None
     if is_approximate:
+        version_file = complete_version(version_file, merger.version_format.frozen_part.data)
         stored_file = records.read_intact_version(version)  # Otherwise P1 reports it.
         is_correct = stored_file is None or has_matching_step(
             parent_file, version_file, next_state, stored_file

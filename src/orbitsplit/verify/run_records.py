@@ -4,7 +4,6 @@ Of `summary.json`, only `status` is used, and only to decide whether work may st
 """
 
 import bisect
-import hashlib
 import itertools
 from collections import defaultdict
 from functools import cached_property
@@ -15,7 +14,7 @@ import msgspec
 import numpy as np
 
 from orbitsplit.errors import InputError
-from orbitsplit.records import events
+from orbitsplit.records import events, partial_versions
 from orbitsplit.records.layout import CONTACTS_FILE, RUN_FILE, SCENARIO_FILE, VERSION_DIRECTORY
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.run import Run
@@ -45,6 +44,7 @@ class RunFacts(msgspec.Struct):
     training_duration_s: float
     update_byte_count: int
     version_byte_count: int
+    frozen_names: list[str] = []
 
 
 class ManifestEntry(msgspec.Struct, gc=False):
@@ -296,7 +296,7 @@ def get_payload_key(row: events.ContributionRow) -> PayloadKey:
 
 
 def compute_digest(data: bytes) -> str:
-    return hashlib.sha256(data).hexdigest()
+    return partial_versions.compute_digest(data).hex()
 
 
 def format_time(time_us: float) -> str:

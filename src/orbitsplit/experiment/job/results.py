@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 import safetensors.numpy
 
-from orbitsplit.backends.recovery import format_manifest, write_version
+from orbitsplit.backends.recovery import format_manifest, install_frozen_part, write_version
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.job.evaluator import Evaluator
 from orbitsplit.experiment.measures import count_uploaded_bytes
@@ -58,6 +58,7 @@ class Results:
         self._world = world
         self._directory = run_directory
         self._handle_idle = handle_idle
+        self._frozen_part = world.learner.version_format.frozen_part.data
         self._reader_log = LogWriter(run_directory / READER_LOG)
         self._metric_writer = (
             open_metric_writer(run_directory) if world.scenario.record.tensorboard else None
@@ -125,6 +126,7 @@ class Results:
         self.evaluator.wait_for_version(len(self.versions), self._handle_idle)
 
     def close(self) -> None:
+        install_frozen_part(self._directory, self._frozen_part)
         self.evaluator.close()
         self._reader_log.close()
         if self._metric_writer:
@@ -166,7 +168,8 @@ class Results:
                 if not id_path.exists() or id_path.read_bytes() != content:
                     write_atomically(id_path, content, sync=True)
         # Last, because its manifest marks the version as saved.
-        write_version(self._directory / VERSION_DIRECTORY, version)
+        install_frozen_part(self._directory, self._frozen_part)
+        write_version(self._directory / VERSION_DIRECTORY, version, self._frozen_part)
         self._reader_log.write(
             [ReaderAdopted(published.time_us, number, compute_digest(version.file))]
         )

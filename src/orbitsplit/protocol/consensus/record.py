@@ -3,11 +3,12 @@
 Large arrays are blobs. The record names them by SHA-256, and they are stored with it.
 """
 
-import hashlib
 from collections.abc import Collection
 from typing import NamedTuple
 
 import msgspec
+
+from orbitsplit.records.partial_versions import compute_digest as compute_digest
 
 REPLICA_COUNT = 5
 QUORUM_SIZE = 3
@@ -156,10 +157,6 @@ def find_merged_outcome(
         if (entry.relay, entry.base_version) == (relay, base_version):
             return Outcome(relay, base_version, entry.payload_digest, number, None)
     return None
-
-
-def compute_digest(data: bytes) -> bytes:
-    return hashlib.sha256(data).digest()
 
 
 def prefix_digest(data: bytes) -> bytes:

@@ -46,6 +46,12 @@ class Model(Section):
         str | None,
         Meta(description="A safetensors `state_dict`, such as a saved version, used as version 0."),
     ] = None
+    omit_frozen_parameters: Annotated[
+        bool,
+        Meta(
+            description="Every node holds the parameters that `factory` freezes from the start, so no link carries them. Otherwise they are sent and averaged like buffers."
+        ),
+    ] = True
 
 
 class Training(Section):

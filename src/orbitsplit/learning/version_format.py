@@ -1,0 +1,68 @@
+"""Writes the versions that the nodes exchange. records/partial_versions.py describes the files."""
+
+import functools
+import hashlib
+import json
+from collections.abc import Collection
+from typing import Any
+
+import numpy as np
+
+from orbitsplit.learning.layout import Buffer, Layout, Tensors, format_tensors, parse_tensors
+from orbitsplit.records.partial_versions import format_partial_version, split_file
+from orbitsplit.units import round_up
+
+_ALIGNMENT = 64
+
+
+class VersionFormat:
+    """Omits the float32 tensors `frozen_names`, whose values in `tensors` every version shares."""
+
+    def __init__(self, tensors: Tensors, frozen_names: Collection[str]) -> None:
+        self._layout = Layout(tensors, sorted(frozen_names))
+        self.frozen_names = list(self._layout.slices)
+        parts: list[Buffer] = []
+        if frozen_names:
+            parts = [self._format_header(tensors), self._layout.flatten_tensors(tensors).data]
+        # An array, because hosts map a pickled array instead of copying it.
+        self.frozen_part = np.frombuffer(bytearray().join(parts), np.uint8)
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items() if name != "_frozen_hash"}
+
+    def view_frozen_tensors(self) -> Tensors:
+        start = len(self.frozen_part) - 4 * self._layout.value_count
+        return self._layout.view_tensors(self.frozen_part[start:].view(np.float32))
+
+    def parse_version(self, file: Buffer) -> Tensors:
+        """Return the tensors that are not frozen, of a whole or a partial version."""
+        return self._omit_frozen(parse_tensors(file))
+
+    def format_version(self, tensors: Tensors) -> bytes:
+        file = format_tensors(self._omit_frozen(tensors))
+        if not self.frozen_names:
+            return file
+        whole_hash = self._frozen_hash.copy()
+        whole_hash.update(split_file(file)[1])
+        return format_partial_version(file, whole_hash.digest())
+
+    @functools.cached_property
+    def _frozen_hash(self) -> Any:
+        return hashlib.sha256(self.frozen_part.data)
+
+    def _omit_frozen(self, tensors: Tensors) -> Tensors:
+        return {name: value for name, value in tensors.items() if name not in self._layout.slices}
+
+    def _format_header(self, tensors: Tensors) -> bytes:
+        """Return the start of a whole file, padded so that the other tensors are aligned."""
+        frozen_byte_count = 4 * self._layout.value_count
+        entries = json.loads(bytes(split_file(format_tensors(self._omit_frozen(tensors)))[0]))
+        for entry in entries.values():
+            entry["data_offsets"] = [frozen_byte_count + offset for offset in entry["data_offsets"]]
+        for name, indices in self._layout.slices.items():
+            offsets = [4 * indices.start, 4 * indices.stop]
+            entries[name] = {"dtype": "F32", "shape": tensors[name].shape, "data_offsets": offsets}
+        header = json.dumps(entries, separators=(",", ":")).encode()
+        other_bytes = 8 + frozen_byte_count
+        length = round_up(len(header) + other_bytes, _ALIGNMENT) - other_bytes
+        return length.to_bytes(8, "little") + header.ljust(length)
