@@ -100,7 +100,7 @@ def test_an_interrupted_job_resumes_to_the_same_versions(run, model_path, tmp_pa
 def test_standing_hosts_give_the_versions_of_one_process(model_path, tmp_path, function):
     overrides = {"model.factory": f"{model_path}:{function}", "stop.max_versions": 2}
     sweep_path = tmp_path / "sweep.toml"
-    sweep_path.write_text(f'base = "{SCENARIO_PATH}"\n[sweep]\nseed = [1, 2, 3]\n')
+    sweep_path.write_text(f'base = "{SCENARIO_PATH}"\n[grid]\nseed = [1, 2, 3]\n')
     run_sweep(sweep_path, tmp_path / "sweep", overrides=overrides, process_limit=3, report=False)
     directory = sorted(tmp_path.glob("sweep/jobs/*"))[-1]
     scenario = load_scenario(directory / "scenario.toml")
