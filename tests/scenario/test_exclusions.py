@@ -44,6 +44,11 @@ INACTIVE_SETTINGS = [
     ({"training.steps_per_round": 1}, "training.proximal_coefficient", 0.1),
     ({"strategy.optimizer": "fedavg"}, "strategy.logit_smoothing", 2),
     (TLE, "constellation.plane_count", 4),
+    (PLAN, "links.crosslink_kbit_s", 9000),
+    (PLAN, "links.relay_uplink_kbit_s", 9),
+    (PLAN, "fleet.regions[1].relay_downlink_kbit_s", 9),
+    (PLAN, "fleet.regions[1].motion", "drone"),
+    (CENTRAL, "fleet.regions[1].sensor_kbit_s", 9),
     (CENTRAL, "links.loss_fraction", 0.1),
 ]
 
@@ -91,6 +96,41 @@ def test_grid_over_an_ignored_key_is_an_error(write_file, text, overrides):
         InputError, match=r"learning_rate = 0.1: has no effect with strategy.factory"
     ):
         load_sweep(path, overrides)
+
+
+RELAY_ROWS = "relay,region,latitude_deg,longitude_deg,{}\n0,North,35,20,3\n1,south,-25,-60,{}\n"
+SENSOR_ROWS = "sensor,{}\n0,1\nsensor-1,{}\n"
+
+
+@pytest.mark.parametrize(
+    ("path_key", "column", "key", "value"),
+    [
+        ("fleet.relays_path", "sensor_count", "fleet.sensors_per_relay", 5),
+        ("fleet.relays_path", "Relay uplink (kbit/s)", "links.relay_uplink_kbit_s", 5),
+        ("fleet.relays_path", "altitude_m", "fleet.regions[1].altitude_m", 5),
+        ("sensors.path", "sensor_step_s", "training.sensor_step_s", 5),
+        ("sensors.path", "sensor_kbit_s", "sensors.rate_sigma", 0.5),
+        ("sensors.path", "awake_fraction", "sensors.awake_fraction", 0.5),
+    ],
+)
+def test_key_that_every_row_of_a_file_replaces_is_an_error(
+    write_file, path_key, column, key, value
+):
+    rows = RELAY_ROWS if path_key == "fleet.relays_path" else SENSOR_ROWS
+    write_file("complete.csv", rows.format(column, 1))
+    write_file("partial.csv", rows.format(column, ""))
+    fleet = (
+        "fleet.sensors_per_relay = 1\n"
+        'fleet.regions = [{name = "north", relay_count = 1}, {name = "south", relay_count = 1}]\n'
+    )
+    complete, partial = (
+        write_file(f"{name}.toml", f'{fleet}{path_key} = "{name}.csv"')
+        for name in ("complete", "partial")
+    )
+    assert load_scenario(partial, {key: value}) != load_scenario(partial)
+    load_scenario(complete)
+    with pytest.raises(InputError, match=f"{re.escape(key)} = .* has no effect with {path_key}"):
+        load_scenario(complete, {key: value})
 
 
 def test_frozen_scenarios_load(shared_directory):

@@ -12,6 +12,11 @@ from typing import Any
 import msgspec
 
 from orbitsplit.scenario.conversion import convert_scenario
+from orbitsplit.scenario.file_columns import (
+    is_set_for_every_relay,
+    is_set_for_every_sensor,
+    is_set_in_region_rows,
+)
 from orbitsplit.scenario.keys import Key, create_value_error, format_key, format_value, parse_key
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
 from orbitsplit.scenario.sections.world import DEFAULT_REGIONS
@@ -25,13 +30,15 @@ class Exclusion:
     """The keys `names` of `table` have no effect, because of the values of `causes`.
 
     `names` and `causes` are separated by spaces; a cause without a dot is a key of `table`. An
-    `is_inactive` key is not contradicted: it describes something that the job has none of.
+    `is_inactive` key is not contradicted: it describes something that the job has none of. Its
+    `file_condition` reads an input file, so it is called only before an error is raised.
     """
 
     table: str
     names: str
     causes: str
     is_inactive: bool = False
+    file_condition: Callable[[], bool] | None = None
 
     def list_keys(self) -> list[Key]:
         return [parse_key(f"{self.table}.{name}".lstrip(".")) for name in self.names.split()]
@@ -58,7 +65,9 @@ def check_effects(scenario: Scenario, get_layer: Callable[[Key], float]) -> None
             layer, cause_layer = get_layer(key), max(map(get_layer, causes))
             if layer < cause_layer and not exclusion.is_inactive:
                 superseded.append(key)
-            elif layer > cause_layer or not exclusion.is_inactive:
+            elif (layer > cause_layer or not exclusion.is_inactive) and (
+                exclusion.file_condition is None or exclusion.file_condition()
+            ):
                 errors.setdefault(key, causes)
     for key, causes in errors.items():
         if key not in superseded:
@@ -112,6 +121,7 @@ def _list_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     yield from _list_learning_exclusions(scenario)
     yield from _list_data_exclusions(scenario)
     yield from _list_fleet_exclusions(scenario)
+    yield from _list_file_exclusions(scenario)
     yield from _list_link_exclusions(scenario)
     yield from _list_control_exclusions(scenario)
     if scenario.training.scheme == "central":
@@ -194,6 +204,34 @@ def _list_fleet_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion("mobility", "association_timeout_s", "unannounced_fraction", True)
 
 
+def _list_file_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    """Yield the keys that a column replaces if it has a value for every node."""
+    regions = list(enumerate(scenario.fleet.regions))
+    if scenario.fleet.relays_path is not None:
+        for name in ("sensors_per_relay", "altitude_m", *_RELAY_RATE_KEYS):
+            column = "sensor_count" if name == "sensors_per_relay" else name
+            if name != "altitude_m":
+                table = "links" if name in _RELAY_RATE_KEYS else "fleet"
+                condition = functools.partial(is_set_for_every_relay, scenario, column, name)
+                yield Exclusion(table, name, "fleet.relays_path", True, condition)
+            for index, region in regions:
+                condition = functools.partial(is_set_in_region_rows, scenario, column, region.name)
+                yield Exclusion(
+                    f"fleet.regions.{index}", name, "fleet.relays_path", True, condition
+                )
+    if scenario.sensors.path is not None:
+        region_rates = "".join(f" fleet.regions.{index}.sensor_kbit_s" for index, _ in regions)
+        for column, keys in {
+            "sensor_step_s": "training.sensor_step_s training.sensor_mflop_s "
+            "sensors.step_time_sigma",
+            "sensor_kbit_s": f"links.sensor_kbit_s sensors.rate_sigma{region_rates}",
+            "awake_fraction": "sensors.awake_fraction",
+            "duty_period_s": "sensors.duty_period_s",
+        }.items():
+            condition = functools.partial(is_set_for_every_sensor, scenario, column)
+            yield Exclusion("", keys, "sensors.path", True, condition)
+
+
 def _list_link_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     constellation, links = scenario.constellation, scenario.links
     if constellation.kind != "contact_plan":
@@ -210,6 +248,13 @@ def _list_link_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     if constellation.kind == "contact_plan":
         yield Exclusion("constellation", f"min_elevation_deg min_pass_s {_WALKER_KEYS}", "kind")
         yield Exclusion("links", "crosslink_range_km crosslink_topology", "constellation.kind")
+        yield Exclusion("links", "crosslink_kbit_s", "constellation.kind", True)
+        # The contacts that `always_connected` adds have these rates.
+        rates = "" if links.always_connected else "relay_uplink_kbit_s relay_downlink_kbit_s"
+        yield Exclusion("links", rates, "constellation.kind", True)
+        for index, region in enumerate(scenario.fleet.regions):
+            names = f"{rates} motion flight_s landed_s" if region.motion == "drone" else rates
+            yield Exclusion(f"fleet.regions.{index}", names, "constellation.kind", True)
         if constellation.relay_nodes:
             yield Exclusion("constellation", "satellite_count", "relay_nodes", True)
     for index, impairment in enumerate(links.impairments):
@@ -248,6 +293,8 @@ def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         "links": _list_names(scenario.links),
         "energy": _list_names(scenario.energy),
     }
+    for index in range(len(scenario.fleet.regions)):
+        inactive_names[f"fleet.regions.{index}"] = " ".join(_RELAY_RATE_KEYS)
     for table, names in ignored_names.items():
         yield Exclusion(table, names, "training.scheme")
     for table, names in inactive_names.items():

@@ -105,7 +105,7 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
     costs = compute_cycle_costs(
         world.scenario,
         max(world.plan.hop_diameter, 1),
-        links.crosslink_kbit_s,
+        world.timing.crosslink_kbit_s,
         version_bytes,
         update_bytes,
     )
