@@ -124,7 +124,7 @@ def test_infeasible_promise_is_explained(overrides, expected):
 def test_relay_cycle_uses_the_crosslink_rate_of_a_plan_file(tmp_path):
     settings, path = write_contact_plan(tmp_path), tmp_path / "plan.csv"
     assert preview_small_scenario(settings)["three_window_promise"]["eligible_fraction"] > 0.5
-    path.write_text(path.read_text().replace(",10000", ",0.01"))
+    path.write_text(path.read_text().replace(",12000,10000", ",12000,0.01"))
     assert preview_small_scenario(settings)["three_window_promise"]["eligible_fraction"] == 0
 
 
