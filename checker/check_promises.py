@@ -68,6 +68,13 @@ class RunRecords:
             if all(name.startswith("satellite") for name in link)
         }
 
+    def get_strategy(self, version):
+        """Return the `[strategy]` table that produced `version`, which a fork may have replaced."""
+        forks = self.scenario.get("before_fork", [])
+        return next((fork for fork in forks if version <= fork["version"]), self.scenario)[
+            "strategy"
+        ]
+
     def get_commit_times(self):
         """Return, by version, when any client first saw it."""
         times_s = {}
@@ -107,7 +114,8 @@ def main():
     if not (directory / "summary.json").exists() or not (directory / "payloads").exists():
         parser.error(f"--run {directory} is not an ended run with record.payloads = true")
     run = RunRecords(directory)
-    if run.scenario["strategy"]["optimizer"] not in ("adaptive", "fedmuon"):
+    optimizers = {run.get_strategy(item["version"])["optimizer"] for item in run.manifests}
+    if not optimizers <= {"adaptive", "fedmuon"}:
         parser.error('only strategy.optimizer = "adaptive" or "fedmuon" can be recomputed')
     for check in CHECKS:
         run.counts.clear()

@@ -92,6 +92,7 @@ def check_merge_arithmetic(run):
             entry["weight"] * (manifest["version"] - 1 - entry["base_version"]) for entry in entries
         )
         changes = {name: sums[name].astype(np.float64) / total_weight / scale for name in names}
+        optimizer.apply_settings(run.get_strategy(manifest["version"]))
         steps = optimizer.compute_steps(parent, changes, len(entries), staleness / total_weight)
         actual = load_file(run.directory / f"versions/{manifest['version']:06d}.safetensors")
         for name in names:

@@ -59,14 +59,17 @@ class ServerOptimizer:
     """`adaptive` or `fedmuon`, with its state."""
 
     def __init__(self, scenario, relay_count):
-        settings = scenario["strategy"]
+        self.conv_channels = scenario["model"]["conv_channels"]
+        self.relay_count, self.is_adaptive = relay_count, None
+
+    def apply_settings(self, settings):
+        """Use the `[strategy]` table `settings`. Another optimiser starts from its initial state."""
+        if self.is_adaptive != (settings["optimizer"] == "adaptive"):
+            self.moments, self.grams, self.progress, self.peak_count = {}, {}, 0.0, 0.0
         self.is_adaptive = settings["optimizer"] == "adaptive"
         self.learning_rate = settings.get("learning_rate", 0.03 if self.is_adaptive else 0.015)
         self.momentum = settings.get("momentum", 0.6 if self.is_adaptive else 0.5)
         self.decay_versions = settings.get("decay_versions", None if self.is_adaptive else 2)
-        self.conv_channels = scenario["model"]["conv_channels"]
-        self.relay_count = relay_count
-        self.moments, self.grams, self.progress, self.peak_count = {}, {}, 0.0, 0.0
 
     def compute_steps(self, parent, changes, count, staleness):
         """Return what each tensor of `parent` gains from `count` contributions' mean `changes`."""

@@ -60,6 +60,24 @@ def test_dropped_contribution_and_lost_disks_fail(checker, run_directory, tmp_pa
     assert {"FAIL P2", "FAIL P2, P4, docs", "FAIL P3", "FAIL P5"} <= set(failures)
 
 
+@pytest.mark.parametrize(
+    "overrides", [{"strategy.learning_rate": 0.01}, {"strategy.optimizer": "fedmuon"}]
+)
+def test_fork_is_recomputed_with_its_settings(checker, repository_directory, tmp_path, overrides):
+    path = repository_directory / "tests/scenarios/tiny.toml"
+    scenario = orbitsplit.load_scenario(path, {"record.payloads": True})
+    options = {"process_limit": 1, "verify": False, "report": False}
+    source = orbitsplit.run_job(scenario, tmp_path / "source", **options)
+    fork = orbitsplit.run_job(
+        scenario, tmp_path / "fork", overrides=overrides, fork=source, at_version=2, **options
+    )
+    check_arithmetic = importlib.import_module("promise_checks").check_merge_arithmetic
+    records = checker.RunRecords(fork.path)
+    assert not list(check_arithmetic(records))
+    records.scenario["before_fork"][0]["version"] = 3
+    assert next(check_arithmetic(records)).startswith("version 3:")
+
+
 def readopt_first_version(run):
     run.events["version_adopted"].append(run.events["version_adopted"][0])
 
