@@ -45,3 +45,13 @@ At 25 kbit/s the round with FedAdam's state takes 347 s of a 468 s pass on one l
 Geometries whose crosslinks never join, or whose first cycle needs more than `stop.max_commit_gap_s`, fail at that limit
 without a violation. They are not refused: the limit is the user's, and the promises hold. Only a plan without five
 linked satellites at the start is refused.
+
+## Result
+
+| Seeds | Refused | Failed without a violation | Violate P4 |
+|---|---|---|---|
+| 2,000 to 2,499 | 5 | 0 | 8 |
+| 3,000 to 3,499, after a relay also used the last 3 s of a pass (which cleared 2170 and 2430) | 3 | 2 | 5 |
+
+The target of none is missed. Of the last five, 3013, 3188, 3271 and 3470 have uplinks on which a contribution of 2.5 kB
+takes 80 s, and 3462 has partitioned crosslinks. Their causes were not traced further.
