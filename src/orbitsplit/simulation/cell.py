@@ -90,8 +90,8 @@ class Cell:
                 world.sensors.step_us.item(sensor),
             )
             self._schedule_departure(sensor)
-        self._hold_us = now_us
-        self.grant_slot(now_us, horizon_us)
+        self._granted_us, self._horizon_us = now_us, horizon_us
+        self._find_common_link()
         self._transmit_sends()
         ends_us = [link.end_us for link in self._links.values() if link.end_us > now_us]
         has_open_link = any(self._links[sensor].end_us > now_us for sensor in sensors)
@@ -109,8 +109,10 @@ class Cell:
         if now_us < self._hold_us:
             return False
         self._granted_us, self._horizon_us = now_us, horizon_us
+        if self.is_settled():
+            return False
         self._find_common_link()
-        return not self.is_settled()
+        return True
 
     def is_settled(self) -> bool:
         return not self.exchange and self._get_pending_us() > self._get_limit_us()

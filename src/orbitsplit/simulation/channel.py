@@ -31,6 +31,7 @@ class Transfer:
     kbit_s: float = 0.0
     segment_us: int = 0  # since when the rate has been `kbit_s`
     finish_us: int = NEVER_US
+    is_polled: bool = False  # a download that its relay collects at the next poll
 
 
 # A transfer that has ended, when it did, and whether all of it crossed.
@@ -51,6 +52,12 @@ class Channel:
 
     def has_only(self, kind: TrafficKind) -> bool:
         return bool(self._queue) and self._queue[0].kind == kind == self._queue[-1].kind
+
+    def count_transfers(self) -> int:
+        return len(self._queue)
+
+    def is_polled(self) -> bool:
+        return bool(self._queue) and all(transfer.is_polled for transfer in self._queue)
 
     def estimate_drain_us(self) -> int:
         """Return when a channel with a single link will have sent its queue."""

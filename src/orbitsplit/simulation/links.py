@@ -2,7 +2,8 @@
 
 Nothing is queued between slot boundaries, so a satellite's outgoing channels are run one slot
 ahead. Its shared uplink is run one slot behind, because it receives the relays' offers a slot
-after they are made. A finished upload waits in the radio until the satellite next polls it.
+after they are made. A finished upload waits in the radio until the satellite next polls it, and so
+does a download from a long queue at its relay. Their events then share slots.
 
 The link layer acknowledges each message. A sender whose message was lost, or whose peer is down
 or cut off, notices the missing acknowledgement after a timeout and cannot tell which it was.
@@ -25,6 +26,7 @@ from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, Up
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
+UNPOLLED_DOWNLOAD_COUNT = 4  # the first of a queue, so that some relays always start at once
 Send = tuple[int, LinkMessage, TrafficKind]
 
 
@@ -102,6 +104,8 @@ class SatelliteLinks(Links):
 
     def get_wake_us(self) -> int:
         outgoing_us = self._downlink.next_event_us
+        if self._downlink.is_polled():
+            outgoing_us = round_up(outgoing_us, self._world.timing.poll_us)
         for channel in self._crosslinks.values():
             outgoing_us = min(outgoing_us, channel.next_event_us)
         incoming_us = self._uplink.next_event_us
@@ -116,6 +120,8 @@ class SatelliteLinks(Links):
         }
 
     def receive_offers(self, now_us: int, offers: list[UplinkOffer]) -> None:
+        if self._downlink.next_event_us <= now_us:
+            self._complete_transfers(now_us, self._downlink.advance_time(now_us))
         offered_us = now_us - self._slot_us
         if self._uplink.next_event_us <= offered_us:
             self._complete_transfers(now_us, self._uplink.advance_time(offered_us))
@@ -149,6 +155,11 @@ class SatelliteLinks(Links):
                 self._report_undelivered(now_us, self._node, destination, message)
                 continue
             if destination >= self._satellite_count:
+                transfer.is_polled = (
+                    kind == "version"
+                    and self._downlink.count_transfers() >= UNPOLLED_DOWNLOAD_COUNT
+                    and self._get_poll_us(now_us) > self._slot_us
+                )
                 self._downlink.add_transfer(now_us, transfer)
                 continue
             start_us = free_us.get(destination, now_us)
@@ -247,6 +258,8 @@ class SatelliteLinks(Links):
                 self._report_undelivered(now_us, source, destination, transfer.message)
             is_polled = transfer.kind == "upload" and source >= self._satellite_count
             period_us = self._get_poll_us(finish_us) if is_polled else self._slot_us
+            if transfer.is_polled:
+                period_us = self._world.timing.poll_us
             for index, delay_us in enumerate(delays_us):
                 arrival_us = round_up(finish_us + transfer.light_us + delay_us, period_us)
                 arrival_us += index * self._slot_us
