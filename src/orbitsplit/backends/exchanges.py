@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbitsplit.backends.frames import INLINE, PeerFrame, SensorBatch, SensorReplies
+from orbitsplit.backends.round_permits import RoundPermits
 from orbitsplit.backends.shared_buffers import Region
 from orbitsplit.backends.transport import Buffer, align_length
 from orbitsplit.learning.learner import Learner
@@ -67,6 +68,7 @@ class Exchanges:
         host: Host,
         peers: PeerSender,
         region: Region | None,
+        permits: RoundPermits | None,
     ) -> None:
         self._world = world
         self._placement = placement
@@ -74,6 +76,8 @@ class Exchanges:
         self._host = host
         self._peers = peers
         self._region = region if world.scenario.runtime.shared_memory else None
+        self._permits = permits
+        self._permitted: set[int] = set()  # the relays that hold a permit
         self.lost_hosts: set[int] = set()
         # All three are by relay. A round that has begun runs before the next one does.
         self._waiting: dict[int, RelayDriver] = {}
@@ -87,8 +91,15 @@ class Exchanges:
         return bool(
             self._batches
             or self._runnable
-            or (self._waiting and len(self._open) < MAX_ACTIVE_ROUND_COUNT)
+            or (
+                self._waiting
+                and len(self._open) < MAX_ACTIVE_ROUND_COUNT
+                and (self._permits is None or self._permits.request_permit())
+            )
         )
+
+    def has_waiting_cell(self) -> bool:
+        return bool(self._waiting)
 
     def schedule_cell(self, driver: RelayDriver) -> None:
         """Run the cell of `driver` until it is settled."""
@@ -107,11 +118,14 @@ class Exchanges:
                 for table in (self._waiting, self._runnable, self._open):
                     table.pop(relay, None)
                 self._release_workspace(relay)
+                self._release_permit(relay)
 
     def close(self) -> None:
         """Release the workspaces, except those to which a sensor host may still write."""
         for relay in self._workspaces.keys() - self._open.keys():
             self._release_workspace(relay)
+        for relay in list(self._permitted):
+            self._release_permit(relay)
 
     def handle_frame(self, frame: SensorBatch | SensorReplies, payload: memoryview) -> None:
         if isinstance(frame, SensorBatch):
@@ -137,11 +151,16 @@ class Exchanges:
             self._answer_batch(*self._batches.popleft())
             return
         table = self._runnable or self._waiting
-        driver = table.pop(next(iter(table)))
+        driver = table.pop(relay := next(iter(table)))
+        if self._permits and table is self._waiting:
+            self._permits.take_permit()
+            self._permitted.add(relay)
         for compute in driver.advance_cell():
             self._run_relay_compute(driver, compute)
         if driver.cell.exchange:
             self._start_exchange(driver)
+        else:
+            self._release_permit(relay)
 
     def is_idle(self) -> bool:
         return not (self._waiting or self._runnable or self._open)
@@ -180,6 +199,7 @@ class Exchanges:
             relay_round = self._workspaces[relay].relay_round
             update = relay_round.finish_round(*compute) if compute.clip_counts else None
             self._release_workspace(relay)
+            self._release_permit(relay)  # before the relay waits for its disk
             driver.accept_update(update)
 
     def _get_training(self, base_version: int) -> Training:
@@ -204,6 +224,11 @@ class Exchanges:
         slots = {sensor: memory[offset : offset + stride] for sensor, offset in offsets.items()}
         relay_round = RelayRound(learner, compute.file, compute.seed, slots)
         return Workspace(compute.invited_us, start, slots, offsets, relay_round)
+
+    def _release_permit(self, relay: int) -> None:
+        if self._permits and relay in self._permitted:
+            self._permitted.remove(relay)
+            self._permits.release_permit()
 
     def _release_workspace(self, relay: int) -> None:
         workspace = self._workspaces.pop(relay, None)

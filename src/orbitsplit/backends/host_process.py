@@ -16,6 +16,7 @@ from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.peers import PeerHandler, Peers
+from orbitsplit.backends.round_permits import RoundPermits
 from orbitsplit.backends.shared_buffers import Region
 from orbitsplit.backends.storage import DiskLostError
 from orbitsplit.backends.transport import Buffer, Connection, Poller
@@ -48,6 +49,7 @@ class HostedJob:
         peers: Peers,
         index: int,
         region: Region,
+        permits: RoundPermits | None,
     ) -> None:
         self.job_id = start.job
         self._is_shared = bool(start.assignment_path)
@@ -58,7 +60,7 @@ class HostedJob:
         (world, placement, _), self._storage, command_log = create_job(start)
         self._bodies = DetachedBodies(world, placement, index, self, self._accept_batch)
         self._runner = HostRunner(
-            world, placement, index, self._storage, command_log, self._bodies, region
+            world, placement, index, self._storage, command_log, self._bodies, region, permits
         )
         self.exchanges = self._runner.exchanges
         self.requests: deque[frames.Grant | frames.CommandBatch] = deque()
@@ -152,6 +154,7 @@ class HostProcess:
         create_peers: Callable[[PeerHandler], Peers],
         create_job: JobFactory,
         region: Region,
+        permits: RoundPermits | None,
     ) -> None:
         self._poller = poller
         self._index = index
@@ -159,6 +162,7 @@ class HostProcess:
         self._peers: Peers | None = None
         self._create_job = create_job
         self._region = region
+        self._permits = permits
         self._coordinators: dict[Connection, HostedJob | None] = {}
         self._jobs: dict[int, tuple[HostedJob, Connection]] = {}
         self._active: dict[int, HostedJob] = {}  # those that may have a request or work
@@ -189,8 +193,10 @@ class HostProcess:
                 self._call_guarded(jobs[job_id][1], self._advance_job, job, not has_work)
                 if job_id in active and job.exchanges.has_work():
                     has_work = True
-                elif not job.requests:
+                elif not (job.requests or job.exchanges.has_waiting_cell()):
                     active.pop(job_id, None)
+            if self._permits and not has_work:
+                self._permits.release_spare()
 
     def _advance_job(self, job: HostedJob, may_compute: bool) -> None:
         """Of all jobs, the one that has been active longest computes, between two polls."""
@@ -204,7 +210,15 @@ class HostProcess:
 
     def _start_job(self, connection: Connection, start: frames.StartJob) -> None:
         self._peers = self._peers or self._create_peers(self._handle_peer_frame)
-        job = HostedJob(start, self._create_job, connection, self._peers, self._index, self._region)
+        job = HostedJob(
+            start,
+            self._create_job,
+            connection,
+            self._peers,
+            self._index,
+            self._region,
+            self._permits,
+        )
         self._coordinators[connection], self._jobs[start.job] = job, (job, connection)
 
     def _handle_peer_frame(self, frame: frames.PeerFrame, payload: memoryview) -> None:

@@ -3,6 +3,7 @@
 from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.exchanges import Exchanges, PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, Report, create_token
+from orbitsplit.backends.round_permits import RoundPermits
 from orbitsplit.backends.shared_buffers import Region
 from orbitsplit.simulation.control import (
     AnyEnvelope,
@@ -29,14 +30,15 @@ class HostRunner:
         storage: Storage,
         command_log: CommandLog,
         peers: PeerSender,
-        region: Region | None,
+        region: Region | None = None,
+        permits: RoundPermits | None = None,
     ) -> None:
         self._node_hosts = placement.node_hosts
         self._index = index
         self._peers = peers
         self._storage = storage
         self.host = Host(world, placement, index, storage, command_log)
-        self.exchanges = Exchanges(world, placement, index, self.host, peers, region)
+        self.exchanges = Exchanges(world, placement, index, self.host, peers, region, permits)
         self._unsettled: list[RelayDriver] = []
         self._is_settling = False
         self._slot = SlotResult([], [], [])

@@ -29,7 +29,7 @@ class InProcessBackend:
         self._world = world
         self._storage = storage
         self._placement = place_nodes(world, 1)
-        self.runner = HostRunner(world, self._placement, 0, storage, [], NoPeers(), None)
+        self.runner = HostRunner(world, self._placement, 0, storage, [], NoPeers())
 
     def get_wake_us(self) -> int:
         return self.runner.host.get_wake_us()

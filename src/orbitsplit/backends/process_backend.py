@@ -184,6 +184,7 @@ class ProcessBackend:
         self._observations += frame.observations
 
     def _handle_death(self, host: int) -> None:
+        self._spawner.handle_death(host)
         del self._connections[host]
         self._awaited.discard(host)
         self._dead_hosts.append(host)

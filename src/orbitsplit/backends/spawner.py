@@ -13,6 +13,7 @@ from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
 from orbitsplit.backends.peers import UnixPeers
+from orbitsplit.backends.round_permits import PermitPipe, RoundPermits
 from orbitsplit.backends.shared_buffers import Arena, Region
 from orbitsplit.backends.socket_directory import SocketDirectory, open_short_path
 from orbitsplit.backends.transport import Poller
@@ -29,6 +30,9 @@ class Spawner(Protocol):
 
     def kill_hosts(self, hosts: list[int]) -> None: ...
 
+    def handle_death(self, host: int) -> None:
+        """`host` has died unplanned. The others must still be able to finish the slot."""
+
     def take_moved_hosts(self) -> set[int]:
         """Return the hosts that have restarted on another machine since the last call."""
 
@@ -44,6 +48,7 @@ class ForkSpawner:
         world, placement, _ = self._assignment = assignment
         self._children = ChildTable()
         self._socket_directory = SocketDirectory()
+        self._permit_pipe = PermitPipe(self._socket_directory.path)
         self._arena = Arena(placement.host_count, measure_region(world, placement))
         self.poller = Poller()
         self.start_request = StartJob()
@@ -61,6 +66,9 @@ class ForkSpawner:
     def kill_hosts(self, hosts: list[int]) -> None:
         self._children.kill_children(hosts)
 
+    def handle_death(self, host: int) -> None:
+        self._permit_pipe.refill_permits()
+
     def take_moved_hosts(self) -> set[int]:
         return set()
 
@@ -70,6 +78,7 @@ class ForkSpawner:
     def close(self) -> None:
         self.kill_hosts(list(self._children.pids))
         self.poller.close()
+        self._permit_pipe.close()
         self._socket_directory.close()
 
     def _serve_job(self, command_log: CommandLog, index: int, stream: socket.socket) -> None:
@@ -86,6 +95,7 @@ class ForkSpawner:
                     command_log,
                 ),
                 Region(self._arena, index),
+                RoundPermits(directory, poller),
             )
             process.add_coordinator(stream)
             process.serve_jobs(is_standing=False)

@@ -25,6 +25,7 @@ from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
 from orbitsplit.backends.peers import UnixPeers, create_unix_listener
+from orbitsplit.backends.round_permits import PermitPipe, RoundPermits
 from orbitsplit.backends.shared_buffers import Arena, Region
 from orbitsplit.backends.socket_directory import open_short_path
 from orbitsplit.backends.transport import Poller
@@ -45,10 +46,11 @@ def run_standing_hosts(world: World, placement: Placement, directory: Path) -> N
     """Start the hosts of jobs like `world`, with sockets in `directory`. Return when one exits."""
     arena = Arena(placement.host_count, MAX_JOB_COUNT * measure_region(world, placement))
     serve_jobs = partial(_serve_jobs, world, placement.host_count, directory, arena)
-    with occupy_free_heap():
-        for _, stream in fork_children(range(placement.host_count), serve_jobs):
-            stream.close()
-    os.wait()
+    with contextlib.closing(PermitPipe(directory)):
+        with occupy_free_heap():
+            for _, stream in fork_children(range(placement.host_count), serve_jobs):
+                stream.close()
+        os.wait()
 
 
 def _serve_jobs(
@@ -75,7 +77,14 @@ def _serve_jobs(
     poller = Poller()
     with open_short_path(directory) as short_directory:
         create_peers = partial(UnixPeers, short_directory, index, poller, descriptor_count)
-        process = HostProcess(poller, index, create_peers, create_job, Region(arena, index))
+        process = HostProcess(
+            poller,
+            index,
+            create_peers,
+            create_job,
+            Region(arena, index),
+            RoundPermits(short_directory, poller),
+        )
         listener = create_unix_listener(short_directory / f"jobs-{index}")
         poller.add_descriptor(
             listener.fileno(), lambda _: process.add_coordinator(listener.accept()[0])
@@ -109,7 +118,10 @@ class StandingSpawner:
                 yield stream
 
     def kill_hosts(self, hosts: list[int]) -> None:
-        raise HostsLostError(f"standing host {hosts[0]} has exited, or has lost a disk")
+        self.handle_death(hosts[0])
+
+    def handle_death(self, host: int) -> None:
+        raise HostsLostError(f"standing host {host} has exited, or has lost a disk")
 
     def take_moved_hosts(self) -> set[int]:
         return set()

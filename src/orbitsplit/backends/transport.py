@@ -84,9 +84,11 @@ class Poller:
         self.send_buffer = bytearray()
         self.read_buffers: list[memoryview] = []
 
-    def add_descriptor(self, descriptor: int, handler: Callable[[int], None]) -> None:
+    def add_descriptor(
+        self, descriptor: int, handler: Callable[[int], None], flags: int = 0
+    ) -> None:
         self._handlers[descriptor] = handler
-        self.epoll.register(descriptor, select.EPOLLIN)
+        self.epoll.register(descriptor, select.EPOLLIN | flags)
 
     def remove_descriptor(self, descriptor: int) -> None:
         del self._handlers[descriptor]

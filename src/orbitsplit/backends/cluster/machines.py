@@ -77,6 +77,9 @@ class ClusterSpawner:
             self._fence_host(host)
             del self._endpoints[host], self._connections[host]
 
+    def handle_death(self, host: int) -> None:
+        """Its replacement reports a lost machine."""
+
     def take_moved_hosts(self) -> set[int]:
         hosts, self._moved_hosts = self._moved_hosts, set()
         return hosts

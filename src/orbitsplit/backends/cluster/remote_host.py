@@ -46,6 +46,7 @@ def run_remote_host(
         ),
         lambda _: (Assignment(world, placement, directory), storage, command_log),
         Region(arena, index),
+        None,
     )
     process.add_coordinator(control)
     process.serve_jobs(is_standing=False)
