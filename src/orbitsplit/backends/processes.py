@@ -14,15 +14,15 @@ _own_pid = 0
 _parent_pid = 0
 
 
-def die_with_parent(parent_pid: int | None = None) -> None:
-    """Have the kernel send this process SIGKILL when the thread that created it exits.
+def die_with_parent(parent_pid: int | None = None, signal_number: int = signal.SIGKILL) -> None:
+    """Have the kernel send this process a signal when the thread that created it exits.
 
     The parent can exit between the fork and this call, in which case no signal would come. The
     parent pid is therefore compared afterwards with `parent_pid`, which the parent should read
     before it forks. Without `parent_pid`, the pid recorded by `os.fork` is used.
     """
     expected_pid = parent_pid or _parent_pid or os.getppid()
-    _set_process_option(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    _set_process_option(_PR_SET_PDEATHSIG, signal_number)
     if os.getppid() != expected_pid:
         os.kill(os.getpid(), signal.SIGKILL)
 

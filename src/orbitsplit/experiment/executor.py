@@ -44,6 +44,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     process_limit: int | None = None
     encoded_agents: bytes = b""  # The `AgentGroup` of a job that spans machines.
     pending_count: int = 0  # The jobs that have yet to start, this one included.
+    precedes_report: bool = False  # For the last job.
     has_current_verdicts: bool = False  # For a report: every job's saved verdict was just checked.
     size: JobSize | None = None
     hosts_key: str = ""  # Jobs with one key share standing hosts. Without one, a job forks its own.

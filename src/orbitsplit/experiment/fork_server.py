@@ -24,7 +24,7 @@ from msgspec.structs import replace
 
 from orbitsplit.backends.forking import fork_child
 from orbitsplit.backends.processes import become_subreaper, die_with_parent
-from orbitsplit.backends.socket_directory import SocketDirectory
+from orbitsplit.backends.socket_directory import SocketDirectory, remove_orphaned_socket_directories
 from orbitsplit.backends.transport import Connection, Poller, RequestStream
 from orbitsplit.errors import format_user_error
 from orbitsplit.experiment.capacity import Resources, count_standing_hosts
@@ -86,11 +86,13 @@ class ForkServer:
             while not self._launcher.is_closed:
                 self._poller.dispatch_events(None)
         finally:
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
             for key in list(self._hosts):
                 self._stop_hosts(key)
             for pid in self._children:
                 self._kill_group(pid)
             self._reap_groups()
+            remove_orphaned_socket_directories()
 
     def _handle_request(self, header: memoryview, payload: memoryview) -> None:
         request = msgspec.msgpack.decode(header, type=StartTask | StopHosts)
@@ -112,6 +114,8 @@ class ForkServer:
             task, Connection(stream, self._poller, partial(self._receive_result, pid))
         )
         self._launcher.send_frame(TaskStarted(task, pid))
+        if task.precedes_report:
+            self._tasks.preload_report()
 
     def _start_hosts(self, task: Task) -> _StandingHosts:
         """Return the standing hosts of `task`, which start if necessary."""
@@ -133,7 +137,8 @@ class ForkServer:
         def run_group(stream: socket.socket) -> None:
             os.setpgid(0, 0)
             signal.set_wakeup_fd(-1)
-            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            for signal_number in (signal.SIGCHLD, signal.SIGTERM):
+                signal.signal(signal_number, signal.SIG_DFL)
             main(stream)
 
         gc.freeze()  # A collection in a child would otherwise copy every inherited page.
@@ -212,7 +217,13 @@ def main() -> NoReturn:
         socket.socket(fileno=descriptor), msgspec.json.decode(sys.argv[3], type=Resources)
     )
     sys.path.append(os.getcwd())  # For "module:function" factories; last, so it shadows nothing.
-    server.serve_tasks()
+    # From here on it outlives a killed launcher for long enough to remove the sockets.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    die_with_parent(launcher_pid, signal.SIGTERM)
+    try:
+        server.serve_tasks()
+    except KeyboardInterrupt:
+        os.kill(os.getpid(), signal.SIGKILL)  # A launcher that is alive restarts it.
     sys.stdout.flush()
     os._exit(0)  # Skips the interpreter's slow finalisation of PyTorch.
 

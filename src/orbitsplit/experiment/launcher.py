@@ -120,6 +120,7 @@ def run_job(
             is_sweep=False,
             process_limit=process_limit,
             verify=verify,
+            report=report,
             progress_callback=progress_callback,
         )
         scheduler.run_jobs()

@@ -130,6 +130,7 @@ class Scheduler:
     is_sweep: bool
     process_limit: int | None
     verify: bool
+    report: bool = False
     progress_callback: ProgressCallback | None = None
     has_local_jobs: bool = True  # A cluster's worker starts a sweep's job in an empty directory.
     _active: dict[Task, ScheduledJob] = field(default_factory=dict)
@@ -178,6 +179,7 @@ class Scheduler:
 
     def create_task(self, kind: TaskKind, directory: Path, job: ScheduledJob) -> Task:
         is_job = kind == "job"
+        pending_count = sum(other.state == "pending" for other in self.jobs) if is_job else 0
         return Task(
             kind=kind,
             directory=str(directory),
@@ -186,7 +188,8 @@ class Scheduler:
             resume=is_job and self._can_resume_job(job),
             is_in_sweep=self.is_sweep,
             process_limit=self.process_limit if is_job else None,
-            pending_count=sum(other.state == "pending" for other in self.jobs) if is_job else 0,
+            pending_count=pending_count,
+            precedes_report=self.report and self.has_local_jobs and pending_count == 1,
             has_current_verdicts=kind == "report"
             and all(other.verdict and other.verdict.passed for other in self.jobs),
             size=job.size if is_job else None,

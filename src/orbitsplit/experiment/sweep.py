@@ -133,6 +133,7 @@ def run_sweep(
             is_sweep=True,
             process_limit=process_limit,
             verify=verify,
+            report=report,
             progress_callback=table.update,
             has_local_jobs=cluster is None,
         )

@@ -32,6 +32,8 @@ MAX_REASON_LENGTH = 4000
 
 def preload_inputs(task: Task) -> None:
     """Load the data set, and PyTorch if the model needs it, so that forked tasks share them."""
+    if task.kind == "verify":
+        importlib.import_module("orbitsplit.verify")
     if task.kind not in ("check", "job"):
         return
     with contextlib.suppress(Exception):  # The task itself raises the error again.
@@ -39,6 +41,13 @@ def preload_inputs(task: Task) -> None:
         load_dataset(scenario)
         if scenario.model.factory is not None or not kernels.is_available():
             importlib.import_module("orbitsplit.learning.torch_model")
+
+
+def preload_report() -> None:
+    """Import Matplotlib while the last job runs, so that the report need not wait for that."""
+    with contextlib.suppress(Exception):  # The report raises the error again.
+        for name in ("orbitsplit.experiment.report", "matplotlib.backends.backend_pdf"):
+            importlib.import_module(name)
 
 
 def run_hosts(task: Task, host_count: int, directory: Path) -> None:

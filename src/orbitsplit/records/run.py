@@ -11,6 +11,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import msgspec
+
 from orbitsplit.errors import InputError
 from orbitsplit.records.events import (
     DiskChanged,
@@ -88,8 +90,8 @@ class Run:
     def status(self) -> dict[str, Any] | None:
         """The content of `status.json`, or None if it is absent or a power loss has damaged it."""
         try:
-            return _read_json(self.path / STATUS_FILE)
-        except InputError:
+            return msgspec.json.decode((self.path / STATUS_FILE).read_bytes(), type=dict[str, Any])
+        except (OSError, msgspec.DecodeError):
             return None
 
     @property
