@@ -39,6 +39,7 @@ class Grant(Frame):
     time_us: int
     horizon_us: int  # no fault touches a relay or sensor before this time
     tokens: list[int]  # the batches that must have arrived first
+    parcels: list[bytes]  # from other hosts' reports
 
 
 class PeerChanged(Frame):
@@ -54,7 +55,8 @@ class PeerChanged(Frame):
 
 class Report(Frame):
     wake_us: int
-    batches: list[tuple[int, int]]  # destination host and earliest arrival
+    # Destination host, earliest arrival, and the encoded envelopes unless a batch carries them.
+    batches: list[tuple[int, int, bytes | None]]
     observations: list[tuple[int, Observation]]  # with the node that made each
     cpu_time_s: float = 0.0  # that the host has spent on this job, in the reply to commands
 

@@ -123,6 +123,8 @@ class Envelope(Frame):
 class Delivery(Envelope):
     """`message` has arrived from `peer`."""
 
+    kind: TrafficKind = "control"
+
 
 class Undelivered(Envelope):
     """The link layer has no acknowledgement of `message` from `peer`."""

@@ -273,5 +273,6 @@ class SatelliteLinks(Links):
                         destination,
                         source,
                         transfer.message,
+                        transfer.kind,
                     )
                 )
