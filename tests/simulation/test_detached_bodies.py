@@ -6,7 +6,7 @@ import pytest
 import orbitsplit
 from orbitsplit.backends.detached_bodies import MIN_DETACHED_BYTES, DetachedBodies
 from orbitsplit.backends.frames import EnvelopeBatch
-from orbitsplit.protocol.messages import BlobPart, Branch, DetachedBody, Packet
+from orbitsplit.protocol.messages import BlobPart, Branch, Packet
 from orbitsplit.simulation.control import Delivery
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import build_world
@@ -62,7 +62,7 @@ def scenario_path(repository_directory):
 def test_batch_waits_for_its_body(scenario_path):
     hosts = Hosts(scenario_path)
     (_, batch), (host, body) = hosts.send_packet()
-    assert isinstance(batch.envelopes[0].message.body, DetachedBody)
+    assert isinstance(batch.envelopes[0].message.body, bytes)
     assert host == 2
     hosts.deliver_packet(batch)
     assert hosts.accepted == []

@@ -17,9 +17,9 @@ from msgspec.structs import replace
 from orbitsplit.backends.exchanges import PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, PacketBody, PeerFrame
 from orbitsplit.backends.transport import Buffer
-from orbitsplit.protocol.messages import DetachedBody, Packet, SatelliteMessage
+from orbitsplit.protocol.messages import Packet, SatelliteMessage
 from orbitsplit.simulation.conditions import get_link_quality
-from orbitsplit.simulation.control import Delivery
+from orbitsplit.simulation.control import Delivery, DetachedBody, decode_detached_body
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.world import World
 
@@ -62,12 +62,12 @@ class DetachedBodies:
                     and packet.kind != "control"  # which may go on in a parcel
                 ):
                     target = self._find_destination_host(packet)
-                    if target is None or target == host or isinstance(packet.body, DetachedBody):
+                    if target is None or target == host or isinstance(packet.body, bytes):
                         continue
                     if self._is_shared(target):
                         key = DetachedBody(envelope.creator, envelope.created_us, envelope.counter)
                         self._unsent.append((target, PacketBody(key, packet.body)))
-                        envelope.message = replace(packet, body=key)
+                        envelope.message = replace(packet, body=msgspec.msgpack.encode(key))
         self._send_frame(host, frame, buffers)
 
     def flush_bodies(self) -> None:
@@ -137,10 +137,11 @@ class DetachedBodies:
             if not (
                 isinstance(envelope, Delivery)
                 and isinstance(packet, Packet)
-                and isinstance(key := packet.body, DetachedBody)
+                and isinstance(packet.body, bytes)
                 and self._find_destination_host(packet) == self._index
             ):
                 continue
+            key = decode_detached_body(packet.body)
             if body := self.find_body(key):
                 envelope.message = replace(packet, body=body)
                 self._bodies.pop(key, None)

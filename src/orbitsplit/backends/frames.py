@@ -1,9 +1,9 @@
 """Frames between a job's coordinator and its hosts, and between hosts."""
 
-from orbitsplit.protocol.messages import DetachedBody, SatelliteMessage
+from orbitsplit.protocol.messages import SatelliteMessage
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.simulation.cell import Deliveries, Replies
-from orbitsplit.simulation.control import AnyEnvelope, Command, Frame
+from orbitsplit.simulation.control import AnyEnvelope, Command, DetachedBody, Frame
 
 TOKEN_SENDER_BITS = 16
 Parcel = bytes | tuple[int, int]  # encoded envelopes, or their range in shared memory

@@ -9,14 +9,11 @@ import msgspec
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT, decode_manifest
-from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.stored import (
     Reader,
     StoredVersion,
     parse_version_keys,
     read_archived_info,
-    read_blob,
-    read_record,
     read_version,
 )
 from orbitsplit.records.disk_reader import find_disk_file, open_disk
@@ -29,6 +26,7 @@ from orbitsplit.records.partial_versions import (
     compute_digest,
     is_partial_version,
 )
+from orbitsplit.simulation.cold_start import find_highest_record
 from orbitsplit.units import to_seconds
 
 
@@ -37,20 +35,6 @@ def list_satellite_disks(run_directory: Path) -> list[Reader]:
     return [
         functools.partial(_read_value, directory) for directory in _list_directories(run_directory)
     ]
-
-
-def find_highest_record(disks: list[Reader]) -> Write | None:
-    """Return the highest record on `disks` whose blobs all survive, with those blobs."""
-    records = [(record, disk) for disk in disks if (record := read_record(disk))]
-    for record, disk in sorted(records, key=lambda entry: entry[0].get_position(), reverse=True):
-        blobs = {}
-        for digest in record.list_blob_digests():
-            copies = (read_blob(source, digest) for source in (disk, *disks))
-            if (blob := next((copy for copy in copies if copy is not None), None)) is not None:
-                blobs[digest] = blob
-        if len(blobs) == len(record.list_blob_digests()):
-            return Write(record, blobs)
-    return None
 
 
 def read_versions(disks: list[Reader], last_archived: int = 0) -> Iterator[StoredVersion]:

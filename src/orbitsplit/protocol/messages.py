@@ -296,20 +296,12 @@ class ManifestReply(Message, frozen=True):
 HolderMessage = ArchivePoll | ArchiveQuery | ArchiveCopy | ArchiveMiss | ManifestQuery
 
 
-class DetachedBody(Message, frozen=True):
-    """The key of a body that the simulator has sent ahead of its packet. No role receives it."""
-
-    creator: int
-    created_us: int
-    counter: int
-
-
 SatelliteMessage = (
     UploadPart | CancelUpload | Submission | BootQuery | Replies | VersionQuery | VersionReply
     | Announcement | AggregatorQuery
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
     | BlobPart | BlobQuery | LinkTest | LinkTestReply | Resignation | Handoff
-    | HolderMessage | ArchiveStatus | ManifestReply | DetachedBody
+    | HolderMessage | ArchiveStatus | ManifestReply
 )  # fmt: skip
 
 
@@ -325,7 +317,7 @@ class Packet(Message, frozen=True):
     """A message between satellites, on one hop. `branch` is rooted at the hop's receiver."""
 
     source: int
-    body: SatelliteMessage
+    body: SatelliteMessage | bytes  # opaque, except at a destination
     kind: TrafficKind
     byte_count: int
     branch: Branch

@@ -10,6 +10,7 @@ from orbitsplit.protocol.consensus.record import Member
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.consensus.transfer import split_blobs
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.invariants import InvariantError
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.records.events import HandoffArrived
@@ -39,6 +40,8 @@ class Satellite:
     def handle_message(self, sender: int, message: m.LinkMessage) -> None:
         if isinstance(message, m.Packet):
             if self._network.receive_packet(sender, message):
+                if isinstance(message.body, bytes):
+                    raise InvariantError("a packet reached its destination without its body")
                 self._dispatch_message(message.source, message.body)
         elif isinstance(message, m.RelayMessage):
             self._gateway.handle_message(sender, message)

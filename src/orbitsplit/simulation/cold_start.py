@@ -21,7 +21,7 @@ from orbitsplit.protocol.consensus.record import (
 )
 from orbitsplit.protocol.consensus.succession import NO_REGION, rank_passes
 from orbitsplit.protocol.messages import Write
-from orbitsplit.protocol.stored import StoredVersion
+from orbitsplit.protocol.stored import Reader, StoredVersion, read_blob, read_record
 from orbitsplit.records.events import (
     ContributionAcknowledged,
     ContributionRefused,
@@ -33,6 +33,20 @@ from orbitsplit.records.names import format_contribution_id
 from orbitsplit.simulation.world import World
 
 UNRECORDED_MESSAGE = "a client saw {}, which no surviving satellite's disk records"
+
+
+def find_highest_record(disks: list[Reader]) -> Write | None:
+    """Return the highest record on `disks` whose blobs all survive, with those blobs."""
+    records = [(record, disk) for disk in disks if (record := read_record(disk))]
+    for record, disk in sorted(records, key=lambda entry: entry[0].get_position(), reverse=True):
+        blobs = {}
+        for digest in record.list_blob_digests():
+            copies = (read_blob(source, digest) for source in (disk, *disks))
+            if (blob := next((copy for copy in copies if copy is not None), None)) is not None:
+                blobs[digest] = blob
+        if len(blobs) == len(record.list_blob_digests()):
+            return Write(record, blobs)
+    return None
 
 
 def create_first_write(world: World) -> Write:

@@ -4,13 +4,24 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from orbitsplit.protocol.messages import DetachedBody, LinkMessage, TrafficKind, Write
+from orbitsplit.protocol.messages import LinkMessage, TrafficKind, Write
 
 NodeRanges = list[tuple[int, int]]  # half-open ranges of node numbers
 
 
 class Frame(msgspec.Struct, array_like=True, gc=False, tag=True):
     pass
+
+
+class DetachedBody(msgspec.Struct, array_like=True, frozen=True):
+    """Names a packet's body that a backend has sent ahead. The hops carry it in encoded form."""
+
+    creator: int
+    created_us: int
+    counter: int
+
+
+decode_detached_body = msgspec.msgpack.Decoder(DetachedBody).decode
 
 
 def pack_nodes(nodes: Iterable[int]) -> NodeRanges:

@@ -4,7 +4,6 @@ from collections.abc import Callable, Iterable
 from operator import itemgetter
 from typing import Protocol
 
-from orbitsplit.backends.recovery import find_highest_record
 from orbitsplit.errors import JobError
 from orbitsplit.protocol import observations as o
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE
@@ -18,6 +17,7 @@ from orbitsplit.simulation.cold_start import (
     check_against_history,
     check_latest_version,
     create_first_write,
+    find_highest_record,
 )
 from orbitsplit.simulation.drain import Drain
 from orbitsplit.simulation.faults import FaultSchedule, get_trigger

@@ -17,7 +17,8 @@ from typing import Any, Protocol
 import msgspec
 import numpy as np
 
-from orbitsplit.protocol.messages import DetachedBody
+from orbitsplit.protocol.messages import Packet
+from orbitsplit.simulation.control import DetachedBody, decode_detached_body
 from orbitsplit.simulation.world import World
 
 # Any class of these packages is state. Of other packages, only the value types are.
@@ -119,6 +120,8 @@ class _Encoder:
         if (index := self._indices.get(id(value))) is not None:
             return [_REPEAT, index]
         self._indices[id(value)] = len(self._indices)
+        if kind is Packet and type(value.body) is bytes:
+            value = msgspec.structs.replace(value, body=decode_detached_body(value.body))
         return self._encode_object(value, kind)
 
     def _encode_items(self, items: Any) -> list[Any]:

@@ -12,9 +12,10 @@ import msgspec
 
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import compute_digest
-from orbitsplit.protocol.messages import DetachedBody, SatelliteMessage
+from orbitsplit.protocol.messages import SatelliteMessage
 from orbitsplit.protocol.stored import parse_blob_keys
 from orbitsplit.records.layout import CHECKPOINT_BLOB_DIRECTORY
+from orbitsplit.simulation.control import DetachedBody
 from orbitsplit.simulation.state_codec import (
     MIN_BLOB_BYTE_COUNT,
     EncodedState,
