@@ -98,31 +98,20 @@ def run_sweep(
     incomplete jobs may change. It cannot lose a job, or change the inputs of a complete one except
     to raise a limit or target of `[stop]`, which extends that job.
     """
-    if not isinstance(sweep, Sweep):
-        sweep, overrides = load_sweep(Path(sweep), overrides), ()
     check_process_limit(process_limit)
     directory = Path(output_directory).absolute()
-    scenarios = [
-        apply_overrides(job.scenario, overrides) if overrides else job.scenario
-        for job in sweep.jobs
-    ]
-    format_version = FORMAT_VERSION
-    if os.path.isfile(directory / SWEEP_FILE):
-        format_version = read_json(directory / SWEEP_FILE, SweepRecord).format_version
-    if format_version == 1:
-        scenarios = [
-            build_format_1_continuation(scenario, job.assigned_keys, str(directory))
-            for job, scenario in zip(sweep.jobs, scenarios, strict=True)
-        ]
-    jobs = [
-        ScheduledJob(job.name, scenario, directory / JOB_DIRECTORY / job.name, job.settings)
-        for job, scenario in zip(sweep.jobs, scenarios, strict=True)
-    ]
-    table = _ResultTable(directory / RESULTS_FILE, progress_callback)
-    with (
-        contextlib.closing(create_executor(cluster, is_sweep=True, verify=verify)) as executor,
-        open_output_directory(directory, SWEEP_FILE, "; it is not a sweep") as cache_directory,
-    ):
+    with contextlib.ExitStack() as stack:
+        # The executor's processes start while the scenarios load.
+        executor = create_executor(cluster, is_sweep=True, verify=verify)
+        stack.callback(executor.close)
+        format_version = FORMAT_VERSION
+        if os.path.isfile(directory / SWEEP_FILE):
+            format_version = read_json(directory / SWEEP_FILE, SweepRecord).format_version
+        jobs = _load_jobs(sweep, overrides, directory, format_version)
+        table = _ResultTable(directory / RESULTS_FILE, progress_callback)
+        cache_directory = stack.enter_context(
+            open_output_directory(directory, SWEEP_FILE, "; it is not a sweep")
+        )
         record = SweepRecord(
             {job.name: JobRecord(job.settings, job.inputs) for job in jobs}, format_version
         )
@@ -188,6 +177,26 @@ class _ResultTable:
             write_table(self._path, [format_row(job) for job in jobs])
         if self._progress_callback is not None:
             self._progress_callback(jobs)
+
+
+def _load_jobs(
+    sweep: Sweep | PathLike, overrides: Overrides, directory: Path, format_version: int
+) -> list[ScheduledJob]:
+    if not isinstance(sweep, Sweep):
+        sweep, overrides = load_sweep(Path(sweep), overrides), ()
+    scenarios = [
+        apply_overrides(job.scenario, overrides) if overrides else job.scenario
+        for job in sweep.jobs
+    ]
+    if format_version == 1:
+        scenarios = [
+            build_format_1_continuation(scenario, job.assigned_keys, str(directory))
+            for job, scenario in zip(sweep.jobs, scenarios, strict=True)
+        ]
+    return [
+        ScheduledJob(job.name, scenario, directory / JOB_DIRECTORY / job.name, job.settings)
+        for job, scenario in zip(sweep.jobs, scenarios, strict=True)
+    ]
 
 
 def _combine_verdicts(directory: Path, jobs: Sequence[ScheduledJob]) -> "SweepVerdict":
