@@ -6,7 +6,6 @@ from orbitsplit.simulation.cell import Deliveries, Replies
 from orbitsplit.simulation.control import AnyEnvelope, Command, DetachedBody, Frame
 
 TOKEN_SENDER_BITS = 16
-Parcel = bytes | tuple[int, int]  # encoded envelopes, or their range in shared memory
 INLINE = -1  # instead of an offset in shared memory: the bytes follow the frame's header
 
 
@@ -40,7 +39,7 @@ class Grant(Frame):
     time_us: int
     horizon_us: int  # no fault touches a relay or sensor before this time
     tokens: list[int]  # the batches that must have arrived first
-    parcels: list[Parcel]  # from other hosts' reports
+    parcels: list[bytes]  # from other hosts' reports
 
 
 class PeerChanged(Frame):
@@ -57,7 +56,7 @@ class PeerChanged(Frame):
 class Report(Frame):
     wake_us: int
     # Destination host, earliest arrival, and the encoded envelopes unless a batch carries them.
-    batches: list[tuple[int, int, Parcel | None]]
+    batches: list[tuple[int, int, bytes | None]]
     observations: list[tuple[int, Observation]]  # with the node that made each
     cpu_time_s: float = 0.0  # that the host has spent on this job, in the reply to commands
 

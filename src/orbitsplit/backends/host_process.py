@@ -18,11 +18,10 @@ from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.peers import PeerHandler, Peers
 from orbitsplit.backends.round_permits import RoundPermits
 from orbitsplit.backends.shared_buffers import Region
-from orbitsplit.backends.shared_parcels import SharedParcels
 from orbitsplit.backends.storage import DiskLostError
 from orbitsplit.backends.transport import Buffer, Connection, Poller
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.simulation.control import AnyEnvelope, CommandLog, EndJob
+from orbitsplit.simulation.control import AnyEnvelope, CommandLog
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.units import NEVER_US
 
@@ -73,13 +72,6 @@ class HostedJob:
             peers.is_local,
         )
         self.exchanges = self._runner.exchanges
-        self._parcels = SharedParcels(region)
-        if (
-            self._is_shared
-            and world.scenario.runtime.shared_memory
-            and __import__("os").environ.get("X_SHM")
-        ):
-            self._runner.shared_parcels = self._parcels
         self.requests: deque[frames.Grant | frames.CommandBatch] = deque()
         self._received_tokens: set[int] = set()
         self._has_begun = False  # the first of `requests`
@@ -135,11 +127,7 @@ class HostedJob:
                     return False
             received.difference_update(grant.tokens)
             for parcel in grant.parcels:
-                runner.host.add_envelopes(
-                    _decode_parcel(parcel)
-                    if isinstance(parcel, bytes)
-                    else self._parcels.read_parcel(*parcel)
-                )
+                runner.host.add_envelopes(_decode_parcel(parcel))
             runner.begin_slot(grant.time_us, grant.horizon_us)
             self._has_begun = True
         if not runner.is_ready():
@@ -155,8 +143,6 @@ class HostedJob:
         if not self._has_begun:
             self._runner.apply_commands(batch.time_us, batch.commands)
             self._has_begun = True
-            if any(isinstance(command, EndJob) for command in batch.commands):
-                self._parcels.release_parcels()
         # The reply lets the coordinator kill or replace this process, but never a shared one.
         if not self._is_shared and self._peers.has_backlog():
             return False

@@ -4,10 +4,9 @@ import msgspec
 
 from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.exchanges import Exchanges, PeerSender
-from orbitsplit.backends.frames import EnvelopeBatch, Parcel, Report, create_token
+from orbitsplit.backends.frames import EnvelopeBatch, Report, create_token
 from orbitsplit.backends.round_permits import RoundPermits
 from orbitsplit.backends.shared_buffers import Region
-from orbitsplit.backends.shared_parcels import SharedParcels
 from orbitsplit.simulation.control import (
     AnyEnvelope,
     Command,
@@ -42,7 +41,6 @@ class HostRunner:
     ) -> None:
         self._node_hosts = placement.node_hosts
         self._index = index
-        self.shared_parcels: SharedParcels | None = None
         self._uses_parcels = uses_parcels and not __import__("os").environ.get("X_NOPARCEL")
         self._peers = peers
         self._storage = storage
@@ -84,13 +82,7 @@ class HostRunner:
             self._write_effects()
         batches = []
         for host, envelopes in list(unsent.items()):
-            parcel: Parcel | None = None
-            if is_written and _is_control(envelopes):
-                parcel = _encode(envelopes)
-            elif is_written and self.shared_parcels:
-                parcel = self.shared_parcels.write_parcel(envelopes)
-            if parcel:
-                del unsent[host]
+            parcel = _encode(unsent.pop(host)) if is_written and _is_control(envelopes) else None
             batches.append((host, min([envelope.arrival_us for envelope in envelopes]), parcel))
         return Report(self.host.get_wake_us(), batches, slot.observations)
 

@@ -41,7 +41,7 @@ class ProcessBackend:
         self._wake_times = [NEVER_US] * placement.host_count
         self._wake_heap: list[tuple[int, int]] = []
         self._tokens: list[list[int]] = [[] for _ in range(placement.host_count)]
-        self._parcels: dict[int, list[frames.Parcel]] = {}
+        self._parcels: dict[int, list[bytes]] = {}
         self._time_us = 0
         self._awaited: set[int] = set()
         self._observations: list[tuple[int, Observation]] = []
