@@ -41,7 +41,7 @@ class HostRunner:
     ) -> None:
         self._node_hosts = placement.node_hosts
         self._index = index
-        self._uses_parcels = uses_parcels and not __import__("os").environ.get("X_NOPARCEL")
+        self._uses_parcels = uses_parcels
         self._peers = peers
         self._storage = storage
         self.host = Host(world, placement, index, storage, command_log)

@@ -14,9 +14,7 @@ from orbitsplit.backends.transport import Poller
 from orbitsplit.system_limits import count_cores
 
 PIPE_NAME = "permits"
-PERMITS_PER_CORE = float(
-    os.environ.get("X_PERMITS", 1.5)
-)  # a round also waits for sensor hosts that serve other rounds
+PERMITS_PER_CORE = 1.5  # a round also waits for sensor hosts that serve other rounds
 
 
 class PermitPipe:

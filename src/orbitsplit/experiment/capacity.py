@@ -31,7 +31,7 @@ MIN_PROCESS_COUNT = 6
 # each core, and one job's training fills the others' serial phases.
 JOBS_PER_CORE = 3
 # On standing hosts, a job needs no processes, so as many run as keep the cores busy.
-SHARED_JOB_CORE_COUNT = float(__import__("os").environ.get("X_CORES", 2))
+SHARED_JOB_CORE_COUNT = 2.0
 
 MIB = 1 << 20
 TASK_BYTE_COUNT = 300 * MIB
