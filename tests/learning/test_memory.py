@@ -10,12 +10,12 @@ import pytest
 pytestmark = pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="requires glibc")
 
 PROGRAM = """
-from orbitsplit.learning.memory import limit_memory_growth, read_anonymous_memory
+from orbitsplit.learning.memory import HeapLimit, read_anonymous_memory
 
-initial_byte_count = read_anonymous_memory()
+limit, initial_byte_count = HeapLimit(), read_anonymous_memory()
 blocks = [b"x" * 2**20 for _ in range({mebibyte_count})]
 del blocks
-limit_memory_growth(initial_byte_count)
+limit.release_growth()
 print((read_anonymous_memory() - initial_byte_count) / 2**20)
 """
 

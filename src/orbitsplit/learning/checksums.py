@@ -11,7 +11,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitsplit.learning.layout import Array
+from orbitsplit.learning.layout import CACHED_VALUE_COUNT, Array
 
 CHECKSUM_COUNT = 2
 CHECKSUM_MODULUS = 2**64
@@ -27,8 +27,15 @@ def generate_coefficients(value_count: int) -> NDArray[np.uint64]:
 
 def compute_checksums(values: Array) -> tuple[int, ...]:
     """Return the checksums of a vector of signed integers, each in [0, CHECKSUM_MODULUS)."""
-    unsigned_values = values.astype(np.int64, copy=False).view(np.uint64)
-    return tuple(np.dot(generate_coefficients(len(values)), unsigned_values).tolist())
+    coefficients, checksums = (
+        generate_coefficients(len(values)),
+        np.zeros(CHECKSUM_COUNT, np.uint64),
+    )
+    for start in range(0, len(values), CACHED_VALUE_COUNT):
+        part = slice(start, start + CACHED_VALUE_COUNT)
+        unsigned_values = values[part].astype(np.int64, copy=False).view(np.uint64)
+        checksums += [np.dot(row[part], unsigned_values) for row in coefficients]
+    return tuple(checksums.tolist())
 
 
 def combine_checksums(terms: Iterable[tuple[int, Sequence[int]]]) -> tuple[int, ...]:

@@ -13,6 +13,8 @@ Array = NDArray[Any]
 FloatArray = NDArray[np.float32]
 Tensors = dict[str, Array]
 
+CACHED_VALUE_COUNT = 1 << 16  # Temporaries of this length stay in the cache.
+
 
 def parse_tensors(file: Buffer) -> Tensors:
     """Return the tensors of a safetensors `file`, sorted by name."""

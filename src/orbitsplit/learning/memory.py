@@ -10,13 +10,19 @@ import mmap
 import os
 from collections.abc import Iterator
 
+from orbitsplit.units import round_up
+
 MAX_RETAINED_BYTE_COUNT = 12 << 20
+MIN_LARGE_VERSION_BYTE_COUNT = 2 << 20  # A node's freed messages then outweigh its other memory.
+_EXTENSION_BYTE_COUNT = 768 << 20  # below a job's MALLOC_TRIM_THRESHOLD_, so `free` keeps it
+_M_MMAP_MAX = -4  # a parameter of mallopt(3)
 _FILLER_BYTE_COUNTS = (65536, 4096, 1024, 256, 64, 24)
 
 _libc = ctypes.CDLL(None)
 _is_glibc = hasattr(_libc, "malloc_trim")
 _libc.malloc.restype = _libc.sbrk.restype = ctypes.c_size_t
 _libc.malloc.argtypes = _libc.sbrk.argtypes = _libc.free.argtypes = [ctypes.c_size_t]
+_libc.madvise.argtypes = [ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int]
 
 
 def read_anonymous_memory() -> int:
@@ -29,10 +35,31 @@ def read_anonymous_memory() -> int:
     return (int(resident_count) - int(shared_count)) * mmap.PAGESIZE
 
 
-def limit_memory_growth(initial_byte_count: int) -> None:
-    """Release free memory if the process has grown much since `read_anonymous_memory`."""
-    if _is_glibc and read_anonymous_memory() - initial_byte_count > MAX_RETAINED_BYTE_COUNT:
-        _libc.malloc_trim(ctypes.c_size_t(0))
+class HeapLimit:
+    """Returns free memory to the system once the heap has grown much.
+
+    That memory is soon faulted in again, so the heap uses huge pages, which cost a seventh as much.
+    """
+
+    def __init__(self) -> None:
+        _extend_heap()
+        self._byte_count = read_anonymous_memory()
+
+    def release_growth(self) -> None:
+        if _is_glibc and read_anonymous_memory() - self._byte_count > MAX_RETAINED_BYTE_COUNT:
+            _libc.malloc_trim(ctypes.c_size_t(0))
+            _extend_heap()
+            self._byte_count = read_anonymous_memory()
+
+
+def _extend_heap() -> None:
+    """Add untouched huge pages to the heap, which then serves allocations of any size."""
+    if _is_glibc:
+        _libc.mallopt(_M_MMAP_MAX, 0)
+        if address := _libc.malloc(_EXTENSION_BYTE_COUNT):
+            start = round_up(address, mmap.PAGESIZE)
+            _libc.madvise(start, _EXTENSION_BYTE_COUNT - mmap.PAGESIZE, mmap.MADV_HUGEPAGE)
+            _libc.free(address)
 
 
 @contextlib.contextmanager

@@ -135,9 +135,10 @@ class Merger:
     def encode_change(self, change: FloatArray) -> Update:
         """Quantise `change`, a vector in the order of `layout`."""
         with np.errstate(all="ignore"):
-            scaled = np.rint(change * self._scales)
+            scaled = change * self._scales
+            np.rint(scaled, out=scaled)
         defect = None
-        if not float(np.abs(scaled).max()) <= MAX_FIXED_POINT_VALUE:
+        if not float(np.maximum(scaled.max(), -scaled.min())) <= MAX_FIXED_POINT_VALUE:
             defect = "out_of_range" if np.isfinite(change).all() else "non_finite"
             scaled[:] = 0
         payload = self._codec.encode_values(scaled.astype(np.int32))

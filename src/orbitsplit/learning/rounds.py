@@ -11,11 +11,7 @@ from typing import Any
 from orbitsplit.learning.fused import FusedBack, FusedFronts
 from orbitsplit.learning.layout import Array, Buffer
 from orbitsplit.learning.learner import Learner, Update
-from orbitsplit.learning.memory import (
-    MAX_RETAINED_BYTE_COUNT,
-    limit_memory_growth,
-    read_anonymous_memory,
-)
+from orbitsplit.learning.memory import MAX_RETAINED_BYTE_COUNT, HeapLimit
 from orbitsplit.learning.sessions import FrontSession, TrainingSetup
 from orbitsplit.units import round_up
 
@@ -100,7 +96,7 @@ class RelayRound:
         self._slots = slots
         plan = learner.back_plan
         is_small = plan and plan.max_byte_count < MAX_RETAINED_BYTE_COUNT
-        self._initial_byte_count = None if is_small else read_anonymous_memory()
+        self._heap_limit = None if is_small else HeapLimit()
         self._session = (
             FusedBack(plan, version_file) if plan else learner.start_back(version_file, seed)
         )
@@ -133,6 +129,7 @@ class RelayRound:
                 for sensor, clip_count in clip_counts.items()
             ]
         )
-        if self._initial_byte_count is not None:
-            limit_memory_growth(self._initial_byte_count)
+        if self._heap_limit:
+            del self._session, base
+            self._heap_limit.release_growth()
         return update

@@ -17,7 +17,14 @@ import numpy as np
 
 from orbitsplit.learning import fused
 from orbitsplit.learning.codecs import ActivationCodec, Float32ActivationCodec
-from orbitsplit.learning.layout import Array, Buffer, FloatArray, parse_tensors, view_bytes
+from orbitsplit.learning.layout import (
+    CACHED_VALUE_COUNT,
+    Array,
+    Buffer,
+    FloatArray,
+    parse_tensors,
+    view_bytes,
+)
 from orbitsplit.learning.losses import compute_logit_gradient, compute_logit_offsets
 from orbitsplit.learning.merge import Merger, Update
 from orbitsplit.learning.optimizers import Optimizer
@@ -221,8 +228,10 @@ def _average_change(base: FloatArray, terms: Sequence[tuple[FloatArray, int]]) -
     """Return the mean of `weights - base` over the (weights, clip count) `terms`."""
     total_count = max(sum(count for _, count in terms), 1)
     change = np.zeros_like(base)
-    for weights, count in terms:
-        change += (weights - base) * (count / total_count)
+    for start in range(0, len(base), CACHED_VALUE_COUNT):
+        part = slice(start, start + CACHED_VALUE_COUNT)
+        for weights, count in terms:
+            change[part] += (weights[part] - base[part]) * (count / total_count)
     if np.isnan(change).any():  # An unchanged infinite buffer, such as a mask, is no defect.
         change[np.all([weights == base for weights, _ in terms], axis=0)] = 0
     return change
