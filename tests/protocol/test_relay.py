@@ -77,3 +77,19 @@ def test_every_version_reaches_a_relay_while_all_of_them_train(tmp_path):
         number = published.version.info.number
         first_us = min(row.time_us for row in adoptions if row.version >= number)
         assert first_us - published.time_us < WINDOW_S * SECOND_US
+
+
+@pytest.mark.parametrize(("satellite_kbit_s", "is_direct"), [(768, True), (0.2, False)])
+def test_an_upload_needs_a_grant_only_if_the_relays_can_fill_the_uplink(
+    tmp_path, satellite_kbit_s, is_direct
+):
+    overrides = {"links.satellite_uplink_kbit_s": satellite_kbit_s}
+    scenario = create_ring_scenario(
+        tmp_path, relay_count=1, overrides=overrides, ground_kbit_s=0.25
+    )
+    trial = run_job(scenario, 1500)
+    parts = select_rows(trial.read_history(), events.UploadSent)
+    assert bool(trial.world.branch_counts["upload_without_grant"]) == is_direct
+    assert any(part.offset for part in parts)
+    if is_direct:  # No part missed the end of its pass.
+        assert len({(part.base_version, part.offset) for part in parts}) == len(parts)

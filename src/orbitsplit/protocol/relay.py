@@ -8,6 +8,7 @@ After a round without a completed step, it trains again on the version that it h
 learns of a later one first. A relay that is busy when a later version is due asks to prefetch it.
 """
 
+from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.contribution import (
     create_contribution,
@@ -15,6 +16,7 @@ from orbitsplit.protocol.access.contribution import (
     load_contribution,
     store_contribution,
 )
+from orbitsplit.protocol.access.direct_upload import DirectUpload
 from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.access.gateway_selection import GatewaySelector
 from orbitsplit.protocol.aggregation.ledger import SUPERSEDED, UNKNOWN
@@ -46,6 +48,7 @@ class Relay:
         self._gateway: int | None = None  # holds this relay's request
         self._selector = GatewaySelector(context, self._relay)
         self._download = Download()
+        self._direct_upload = DirectUpload(context)
         self._next_version_us = 0  # no version after the adopted one is scheduled before it
         self._job: TrainingJob | None = None
         self._job_started_us = 0
@@ -85,6 +88,7 @@ class Relay:
         if isinstance(message, m.DownloadRequest) and message.is_prefetch:
             self._schedule_prefetch()
         elif isinstance(message, m.UploadPart):
+            self._direct_upload.cancel_part(destination)
             if self.contribution is None or message.header != self.contribution.header:
                 return
             self._offset = min(self._offset, message.offset)
@@ -170,10 +174,33 @@ class Relay:
                     self.contribution.checksums,
                 )
             )
+        if isinstance(request, m.UploadRequest) and (grant := self._grant_upload(contact, request)):
+            context.count_branch("upload_without_grant")
+            self._upload_part(satellite, grant)
+            return
         context.send(satellite, request)
         context.set_timer(
             self._send_request,
             min(contact.end_us, context.now_us + context.timing.request_timeout_us),
+        )
+
+    def _grant_upload(self, contact: Contact, request: m.UploadRequest) -> m.UploadGrant | None:
+        """Return a grant of the relay's own, if the upload needs none from the gateway."""
+        context = self._context
+        max_staleness = context.environment.scenario.round.max_staleness_versions
+        # The base was the latest version when the job started.
+        fresh_until_us = max(
+            request.fresh_until_us, self._job_started_us + max_staleness * context.timing.round_us
+        )
+        if not self._direct_upload.is_allowed(contact, request, fresh_until_us):
+            return None
+        known_version = max(self._download.version, self._held.info.number if self._held else -1)
+        if known_version - request.header.base_version > max_staleness:
+            return None
+        prefetch_byte_count = m.measure_message(self._create_download_request())
+        is_version_due = self._next_version_us < contact.end_us
+        return self._direct_upload.create_grant(
+            contact, request, prefetch_byte_count * is_version_due
         )
 
     def _create_request(self) -> m.RelayMessage | None:
@@ -226,10 +253,15 @@ class Relay:
         contact, retry_us = self._selector.choose_gateway()
         if contact:
             request = self._create_download_request()
-            context.send(contact.destination, request)
-            airtime_us = compute_transmission_us(m.measure_message(request), contact.kbit_s)
-            period_us = max(context.timing.request_timeout_us, airtime_us * PREFETCH_PERIOD_FACTOR)
-            retry_us = min(contact.end_us, context.now_us + period_us)
+            byte_count = m.measure_message(request)
+            retry_us = self._direct_upload.book_request(byte_count)
+            if retry_us == context.now_us:
+                context.send(contact.destination, request)
+                period_us = max(
+                    context.timing.request_timeout_us,
+                    compute_transmission_us(byte_count, contact.kbit_s) * PREFETCH_PERIOD_FACTOR,
+                )
+                retry_us = min(contact.end_us, context.now_us + period_us)
         if retry_us != NEVER_US:  # one slot later, so that an upload's request goes first
             context.set_timer(self._send_prefetch, retry_us + context.timing.slot_us)
 

@@ -6,11 +6,17 @@ from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.timing import RATE_MARGIN
+from orbitsplit.scenario import Scenario
 from orbitsplit.units import compute_transmission_us
 
 MIN_SPARE_LINK_COUNT = 8  # for the relays that ask later
 PART_HEADER_BYTE_COUNT = 192  # at most; on the slowest links it outlasts the margin
 UPLOAD_HEADER_BYTE_COUNT = 96
+
+
+def has_lossy_links(scenario: Scenario) -> bool:
+    links = scenario.links
+    return any([links.loss_fraction, *(item.loss_fraction for item in links.impairments)])
 
 
 @dataclass(order=True, slots=True)
@@ -29,10 +35,7 @@ class Budget:
     def __init__(self, context: NodeContext, kbit_s: float) -> None:
         self._context = context
         self.kbit_s = kbit_s
-        links = context.environment.scenario.links
-        self._is_lossy = any(
-            [links.loss_fraction, *(item.loss_fraction for item in links.impairments)]
-        )
+        self._is_lossy = has_lossy_links(context.environment.scenario)
         self.booked_until_us = 0
         self.waiting: dict[int, WaitingRelay] = {}
 

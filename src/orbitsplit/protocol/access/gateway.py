@@ -17,7 +17,7 @@ from collections import deque
 from typing import NamedTuple
 
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.access.budget import Budget, WaitingRelay
+from orbitsplit.protocol.access.budget import PART_HEADER_BYTE_COUNT, Budget, WaitingRelay
 from orbitsplit.protocol.access.submitter import Submitter
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.context import NodeContext
@@ -292,6 +292,7 @@ class Gateway:
         if self._due_version <= self._latest_version:
             return False
         timing, byte_count = self._context.timing, len(self._versions[self._latest_version][1])
+        byte_count += PART_HEADER_BYTE_COUNT
         kbit_s = min(relay.kbit_s, self._downlink.kbit_s)
         latest_start_us = relay.pass_end_us - compute_transmission_us(byte_count, kbit_s)
         rest_us = compute_transmission_us(byte_count - request.offset, kbit_s)
