@@ -120,6 +120,14 @@ class Network:
         routes = context.environment.router.find_routes(context.node, others, context.now_us, 0)
         return sorted(routes, key=lambda satellite: (routes[satellite].arrival_us, satellite))
 
+    def find_unreachable(self, destinations: set[int]) -> set[int]:
+        """Return the destinations whose messages are dropped, because the plan has no route in W."""
+        context, remote = self._context, destinations - {self._context.node}
+        routes = context.environment.router.find_routes(
+            context.node, remote, context.now_us, 0, horizon_us=context.timing.pass_window_us
+        )
+        return remote.difference(routes)
+
     def has_slow_link(self) -> bool:
         """Return whether the queue to some neighbor drains far more slowly than planned."""
         backlog = self._context.device.get_link_backlog()

@@ -16,6 +16,8 @@ import heapq
 from collections import deque
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.budget import PART_HEADER_BYTE_COUNT, Budget, WaitingRelay
 from orbitsplit.protocol.access.submitter import Submitter
@@ -295,7 +297,7 @@ class Gateway:
         byte_count += PART_HEADER_BYTE_COUNT
         kbit_s = min(relay.kbit_s, self._downlink.kbit_s)
         latest_start_us = relay.pass_end_us - compute_transmission_us(byte_count, kbit_s)
-        rest_us = compute_transmission_us(byte_count - request.offset, kbit_s)
+        rest_us = compute_transmission_us(byte_count - self._choose_version(request)[1], kbit_s)
         finish_us = self._context.now_us + rest_us + 2 * timing.link_timeout_us
         arrival_us = self._current_until_us + timing.write_us + timing.round_trip_us
         return arrival_us < latest_start_us < finish_us
@@ -352,14 +354,16 @@ class Gateway:
         backlog_us += (len(expected) + len(self._uplink.waiting)) * self._upload_us
         return backlog_us > timing.training_us + 4 * timing.tick_us
 
+    def _choose_version(self, request: m.DownloadRequest) -> tuple[int, int]:
+        """Return the version that answers `request`, and the offset from which to send it."""
+        number = request.partial_version
+        if number in self._versions and number >= request.minimum_version:
+            return number, request.offset
+        return self._latest_version, 0
+
     def _start_download(self, relay: WaitingRelay, request: m.DownloadRequest) -> int:
         """Return when the transfer ends, or 0 if too little of the pass is left."""
-        number, offset = self._latest_version, 0
-        if (
-            request.partial_version in self._versions
-            and request.partial_version >= request.minimum_version
-        ):
-            number, offset = request.partial_version, request.offset
+        number, offset = self._choose_version(request)
         info, file = self._versions[number]
         context, previous = self._context, self._downloads.get(relay.node)
         link_free_us = previous.finish_us if previous else 0
@@ -375,11 +379,13 @@ class Gateway:
         if end_offset == offset:
             return 0
         sent_offset = end_offset + len(tail)
-        self._downloads[relay.node] = ActiveDownload(request, number, sent_offset, finish_us)
         if sent_offset == len(file):
             self._delivered_version = max(self._delivered_version, number)
         next_version_us = self._current_until_us if number == self._latest_version else 0
         part = m.VersionPart(info, len(file), offset, file[offset:end_offset], next_version_us)
+        header_count = m.measure_message(replace(part, data=b""))
+        link_free_us = finish_us + compute_transmission_us(header_count, relay.kbit_s)
+        self._downloads[relay.node] = ActiveDownload(request, number, sent_offset, link_free_us)
         context.send(relay.node, part, "version")
         if tail:
             context.send(relay.node, m.VersionTail(number, tail), "version")

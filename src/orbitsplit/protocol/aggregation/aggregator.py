@@ -76,6 +76,7 @@ class Aggregator:
         self._succession = Succession(context, self._monitor, campaign.handoff)
         self._schedule = RoundSchedule(environment)
         self.responder = Responder(context, network, self._ledger, self._schedule, self._archive)
+        self._uninformed_satellites = set(range(environment.plan.satellite_count))
         self._is_writing = False
         self._is_dirty = False  # the ledger, or a nonce, needs a write
         self._write_started_us = self._next_write_us = 0
@@ -153,6 +154,7 @@ class Aggregator:
             return
         if confirmed := self.responder.confirmed:
             self._archive.poll_holders(confirmed)
+            self._announce_term(confirmed)
         has_new_holders = record.archive != self._archive.archive
         if self._can_write_at_tick() and (self._is_dirty or has_new_holders):
             self._write_changes(record.members)
@@ -160,6 +162,15 @@ class Aggregator:
             self._replicator.send_heartbeat()
             context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
             self._advance_round()
+
+    def _announce_term(self, confirmed: Record) -> None:
+        """Tell each satellite once. One in a planned partition is told when it has a route."""
+        if satellites := self._uninformed_satellites:
+            self._uninformed_satellites = self._network.find_unreachable(satellites)
+            replicas = tuple(member.satellite for member in confirmed.members)
+            self._network.multicast(
+                satellites - self._uninformed_satellites, Announcement(self.term, replicas)
+            )
 
     def _can_write_at_tick(self) -> bool:
         """A handoff's last write is final, so that the successor can catch up with it."""
@@ -316,9 +327,7 @@ class Aggregator:
                     succession.pass_end_us,
                 )
             )
-            self._network.multicast(
-                range(context.environment.plan.satellite_count), Announcement(self.term, replicas)
-            )
+            self._announce_term(record)
         elif previous.old_members:
             context.emit_observation(ReplicasChanged(context.now_us, list(replicas)))
             retired = {member.satellite for member in previous.old_members}.difference(replicas)
