@@ -53,6 +53,8 @@ def test_contact_plan_that_ends_during_the_job_fails_without_a_violation(tmp_pat
         pytest.param(623, id="close_without_a_handoff"),
         pytest.param(759, id="upload_longer_than_a_pass"),
         pytest.param(2170, id="upload_in_the_last_seconds_of_a_pass"),
+        pytest.param(3271, id="upload_that_spans_two_passes"),
+        pytest.param(3462, id="gateway_that_rejoins_after_a_planned_partition"),
         *(pytest.param(seed, id=f"little_slack_{seed}") for seed in (45, 55, 59, 69, 81, 83, 116)),
     ],
 )
