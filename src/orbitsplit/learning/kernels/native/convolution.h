@@ -111,10 +111,15 @@ FUNCTION bool prepare_convolution(const ConvolutionCall *call, Convolution *plan
     return true;
 }
 
+INLINE bool can_pair_channels(const ConvolutionCall *call, Index left_channels, Index right_channels) {
+    return __BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__ && call->group_count == 1 && left_channels % 2 == 0 &&
+           right_channels <= LANE_COUNT;
+}
+
 /* Compute product for every group of channels. */
 INLINE void multiply_groups(const ConvolutionCall *call, const Convolution *plan, Product product,
                             Index left_channels, Index right_channels) {
-    product.is_depthwise = plan->is_depthwise;
+    product.kind = plan->is_depthwise ? DEPTHWISE : product.kind;
     product.column_count = plan->is_depthwise ? call->group_count : right_channels;
     for (Index group = 0; group < (plan->is_depthwise ? 1 : call->group_count); group++) {
         compute_product(product);
@@ -162,6 +167,10 @@ FUNCTION void compute_convolution_output(const ConvolutionCall *call, const Conv
     product.term_count = list_input_offsets(call, plan, plan->tables[0], plan->tables[1]);
     list_offsets(plan->tables[2], 0, 1, 0, 1, 0, plan->chunk_size * plan->pixel_count, call->output_channels);
     list_offsets(plan->tables[3], 0, 1, 0, 1, 0, product.term_count, plan->output_stride);
+    if (can_pair_channels(call, call->input_channels, call->output_channels)) {
+        product.kind = PAIRED_TERMS;
+        transpose_pairs(plan->packed, product.term_count);
+    }
     for (Index first = 0; first < tensors->sample_count; first += plan->chunk_size) {
         const Index count = get_minimum(plan->chunk_size, tensors->sample_count - first);
         fill_frame(&plan->inputs, tensors->inputs + first, count);
@@ -181,6 +190,7 @@ FUNCTION void compute_convolution_parameter_gradients(const ConvolutionCall *cal
         .right_offsets = plan->tables[2], .output_offsets = plan->tables[3],
         .left = plan->inputs.values, .right = gradients->values, .output = plan->packed,
         .adds_to_output = true,
+        .kind = can_pair_channels(call, call->input_channels, call->output_channels) ? PAIRED_ROWS : DENSE,
     };
     product.row_count = list_input_offsets(call, plan, plan->tables[0], plan->tables[1]);
     list_offsets(plan->tables[2], get_frame_origin(gradients), plan->chunk_size,
@@ -206,6 +216,8 @@ FUNCTION void compute_convolution_parameter_gradients(const ConvolutionCall *cal
             store_lanes(total, load_lanes(total, lane_count) + sum, lane_count);
         }
     }
+    if (product.kind == PAIRED_ROWS)
+        transpose_pairs(plan->packed, product.row_count);
     const Convolution sizes = *plan;
     if (tensors->weight_gradient)
         FOR_EACH_WEIGHT(call, &sizes, FORWARD_INDEX(&sizes), tensors->weight_gradient[index] = *packed);
@@ -250,6 +262,9 @@ FUNCTION bool compute_convolution_input_gradient(const ConvolutionCall *call, co
                     ((tap - group) * sizes.group_outputs + output) * sizes.input_stride +
                         group * sizes.group_inputs + input,
                     *packed = tensors->weight[index]);
+    const bool is_paired = can_pair_channels(call, call->output_channels, call->input_channels);
+    if (is_paired)
+        transpose_pairs(plan->packed, plan->tap_count * call->output_channels);
     const Index column_count = get_minimum(call->stride[1], call->input_size[1]);
     const Index phase_count = get_minimum(call->stride[0], call->input_size[0]) * column_count;
     Product *phases = malloc(phase_count * sizeof(Product));
@@ -259,7 +274,7 @@ FUNCTION bool compute_convolution_input_gradient(const ConvolutionCall *call, co
         phases[phase] = (Product){
             .row_offsets = plan->tables[0] + row_count, .output_offsets = plan->tables[1] + row_count,
             .left_offsets = plan->tables[2] + term_count, .right_offsets = plan->tables[3] + term_count,
-            .left = plan->gradients.values, .right = plan->packed,
+            .left = plan->gradients.values, .right = plan->packed, .kind = is_paired ? PAIRED_TERMS : DENSE,
         };
         plan_input_phase(call, plan, (Index[]){phase / column_count, phase % column_count}, phases + phase);
         row_count += plan->chunk_size * phases[phase].row_count;
