@@ -7,6 +7,7 @@ from orbitsplit.backends.exchanges import Exchanges, PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, Report, create_token
 from orbitsplit.backends.round_permits import RoundPermits
 from orbitsplit.backends.shared_buffers import Region
+from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, HeapLimit
 from orbitsplit.simulation.control import (
     AnyEnvelope,
     Command,
@@ -48,6 +49,8 @@ class HostRunner:
         self.exchanges = Exchanges(world, placement, index, self.host, peers, region, permits)
         self._unsettled: list[RelayDriver] = []
         self._is_settling = False
+        is_large = len(world.learner.initial_version) >= MIN_LARGE_VERSION_BYTE_COUNT
+        self._heap_limit = HeapLimit() if is_large else None
         self._slot = SlotResult([], [], [])
         self._unsent: dict[int, list[AnyEnvelope]] = {}
 
@@ -93,6 +96,8 @@ class HostRunner:
         for host, envelopes in self._unsent.items():
             self._peers.send_frame(host, EnvelopeBatch(token, envelopes), ())
         self._unsent.clear()
+        if self._heap_limit:
+            self._heap_limit.release_growth()
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> Report:
         for command in commands:
