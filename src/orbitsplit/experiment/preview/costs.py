@@ -5,6 +5,7 @@ which the constants below were fitted.
 """
 
 import math
+import time
 from typing import Any
 
 import numpy as np
@@ -19,19 +20,20 @@ from orbitsplit.experiment.capacity import (
     limit_process_count,
 )
 from orbitsplit.experiment.executor import JobSize
+from orbitsplit.learning import kernels
 from orbitsplit.protocol.timing import LABEL_BYTES, STEP_HEADER_BYTES
 from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.simulation.placement import count_default_processes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import format_bytes, to_seconds
 
-# Dense FLOPs of training per core-second.
-NATIVE_FLOPS_PER_S = 220e9
-PYTORCH_FLOPS_PER_S = 35e9
+NATIVE_FLOPS_PER_S = 220e9  # of the built-in model, per core. A user's model is timed instead.
+MAX_TIMED_CLIP_COUNT = 128
 STEP_CPU_S = 200e-6  # one sensor's step, apart from the arithmetic
 CONTRIBUTION_CPU_S = 10e-3  # download, upload, replication and merge
+CONTRIBUTION_CPU_S_PER_BYTE = 12e-9
 SATELLITE_CPU_S = 5e-3  # in each version
-SERIAL_FRACTION = 0.2  # of the three costs above
+SERIAL_FRACTION = 0.2  # of the four costs above
 START_S = 5.0
 PYTORCH_START_S = 10.0
 
@@ -72,7 +74,7 @@ def measure_job_size(world: World) -> JobSize:
         default_process_count=count_default_processes(names.satellite_count, names.relay_count),
         activation_byte_count=4 * math.prod(model["activation_shape"]),
         step_clip_count=count_step_clips(world.scenario),
-        uses_pytorch="torch" in model["front_stages"] + model["back_stages"],
+        uses_pytorch=world.scenario.model.factory is not None or not kernels.is_available(),
         is_central=world.scenario.training.scheme == "central",
         pass_window_us=world.timing.pass_window_us,
         max_crosslink_kbit_s=world.timing.max_crosslink_kbit_s,
@@ -151,13 +153,27 @@ def _estimate_version_cpu_s(world: World, size: JobSize) -> tuple[float, float]:
     clip_flops = model["front_flops_per_clip"] + model["back_flops_per_clip"]
     # An evaluation has no backward pass, which leaves a third of the FLOPs.
     clip_count = step_count * world.scenario.training.batch_size
-    flop_count = (clip_count + len(world.dataset.test_labels) / 3) * clip_flops
+    clip_s = _measure_clip_cpu_s(world) if size.uses_pytorch else clip_flops / NATIVE_FLOPS_PER_S
+    contribution_s = CONTRIBUTION_CPU_S + size.version_byte_count * CONTRIBUTION_CPU_S_PER_BYTE
     return (
-        flop_count / (PYTORCH_FLOPS_PER_S if size.uses_pytorch else NATIVE_FLOPS_PER_S),
-        step_count * STEP_CPU_S
-        + size.relay_count * CONTRIBUTION_CPU_S
-        + size.satellite_count * SATELLITE_CPU_S,
+        (clip_count + len(world.dataset.test_labels) / 3) * clip_s,
+        step_count * STEP_CPU_S + size.relay_count * contribution_s + size.satellite_count * SATELLITE_CPU_S,
     )
+
+
+def _measure_clip_cpu_s(world: World) -> float:
+    """Time a relay's step. FLOPs predict little for normalizations, recurrences and the like."""
+    learner, training = world.learner, world.scenario.training
+    count = min(training.sensors_per_round, math.ceil(MAX_TIMED_CLIP_COUNT / training.batch_size))
+    sensor = int(world.partition.clip_counts.argmax())
+    back = learner.start_back(learner.initial_version, 0)
+    fronts = [learner.start_front(back.front, sensor, seed) for seed in range(count)]
+    for _ in range(2):  # The first step faults its memory in.
+        start_s = time.process_time()
+        batches = [(index, *front.forward()) for index, front in enumerate(fronts)]
+        for front, gradient in zip(fronts, back.step(batches), strict=True):
+            front.backward(gradient)
+    return (time.process_time() - start_s) / (count * training.batch_size)
 
 
 def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tuple[int, int]:
