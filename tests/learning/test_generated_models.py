@@ -60,6 +60,22 @@ def add_shortcut(self, inputs):
     return functional.silu(self.parts[0](inputs) + self.parts[1](inputs))
 
 
+def gate_channels(self, inputs):
+    clip_count, channel_count, _, _ = inputs.size()
+    gate = torch.sigmoid(self.parts[0](inputs.mean((2, 3)))).view(clip_count, channel_count, 1, 1)
+    return inputs * gate.expand_as(inputs)
+
+
+def draw_joining_block(generator, count):
+    return generator.choice(
+        [
+            Block(gate_channels, nn.Linear(count, count)),
+            Block(lambda self, x: self.parts[0](x).tanh() * x * x, nn.Conv2d(count, 1, 1)),
+            Block(lambda self, x: torch.cat([self.parts[0](x), x], 1), nn.Conv2d(count, 3, 1)),
+        ]
+    )
+
+
 def draw_pair(generator, low, high):
     return generator.randint(low, high), generator.randint(low, high)
 
@@ -118,7 +134,8 @@ def draw_model(generator, shape):
     """Return a model and its cut. Raises if an image becomes too small for a layer."""
     layers, values = [], torch.zeros(2, *shape)
     kinds = [draw_convolution, draw_normalization, draw_activation, draw_pooling]
-    for draw_layer in [draw_convolution, *generator.choices([*kinds, draw_residual_block], k=4)]:
+    kinds += [draw_residual_block, draw_joining_block]
+    for draw_layer in [draw_convolution, *generator.choices(kinds, k=4)]:
         layers.append(draw_layer(generator, values.shape[1]))
         values = layers[-1](values)
     layers.append(
@@ -255,6 +272,8 @@ def test_kernels_refuse_wrong_sizes():
         lambda self, x: self.parts[0](x) + functional.relu(x, inplace=True),
         lambda self, x: self.parts[0](x) + self.parts[0].bias.sum(),
         lambda self, x: self.parts[0](x) + 1,
+        lambda self, x: self.parts[0](x) * 2,
+        lambda self, x: functional.dropout(self.parts[0](x)),
         lambda self, x: torch.add(self.parts[0](x), x, alpha=2),
         lambda self, x: self.parts[0](x) + x.mean((2, 3), keepdim=True),
         lambda self, x: setattr(self, "last", x) or self.parts[0](x),
@@ -265,3 +284,17 @@ def test_a_module_that_is_no_fixed_graph_of_kernels_runs_in_pytorch(function):
     model = nn.Sequential(nn.Conv2d(1, 2, 1), block, nn.Flatten(), nn.Linear(18, CLASS_COUNT))
     stages = TracedModel(model, 1, (1, 3, 3), CLASS_COUNT).split(Division(True, True)).back.stages
     assert isinstance(stages[0], TorchStage)
+
+
+@pytest.mark.parametrize(
+    "dropout",
+    [nn.Dropout2d(), Block(lambda self, x: functional.dropout(x, 0.3, self.training))],
+    ids=["module", "function"],
+)
+def test_dropout_draws_the_masks_of_pytorch(dropout):
+    model = nn.Sequential(nn.Conv2d(1, 4, 1), dropout, nn.Dropout(), nn.Flatten(), nn.Linear(36, 3))
+    traced, images = TracedModel(model, 1, (1, 3, 3), 3), torch.randn(4, 1, 3, 3).numpy()
+    native, plain = (traced.split(Division(uses_kernels, True)) for uses_kernels in (True, False))
+    assert not any(isinstance(stage, TorchStage) for stage in native.back.stages)
+    gradient = torch.randn(4, 3).numpy()
+    assert are_close(*(take_step(split, images, gradient, 1) for split in (native, plain)), 1e-5)

@@ -49,8 +49,11 @@ class HostRunner:
         self.exchanges = Exchanges(world, placement, index, self.host, peers, region, permits)
         self._unsettled: list[RelayDriver] = []
         self._is_settling = False
-        is_large = len(world.learner.initial_version) >= MIN_LARGE_VERSION_BYTE_COUNT
-        self._heap_limit = HeapLimit() if is_large else None
+        byte_count = len(world.learner.initial_version)
+        is_large = byte_count >= MIN_LARGE_VERSION_BYTE_COUNT
+        self._heap_limit = (
+            HeapLimit(byte_count // 2 + MIN_LARGE_VERSION_BYTE_COUNT) if is_large else None
+        )
         self._slot = SlotResult([], [], [])
         self._unsent: dict[int, list[AnyEnvelope]] = {}
 

@@ -9,8 +9,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.backends.forking import count_forkers
+from orbitsplit.backends.round_permits import PERMITS_PER_CORE
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.learning.memory import MAX_RETAINED_BYTE_COUNT, MIN_LARGE_VERSION_BYTE_COUNT
 from orbitsplit.scenario import Scenario
 from orbitsplit.system_limits import (
     MAX_PROCESS_COUNT,
@@ -38,10 +40,12 @@ TASK_BYTE_COUNT = 300 * MIB
 # journal/plan-estimates.md has the runs to which these were fitted.
 PROCESS_BYTE_COUNT = 7 * MIB
 ACTIVATION_COPIES_PER_STEP = 3
-PYTORCH_ACTIVATION_COPIES_PER_STEP = 8
+PYTORCH_ACTIVATION_COPIES_PER_STEP = 24  # with those of the sensors, and of inner layers
 # Nodes of one process share the bytes of the models that they send each other.
 MIN_MODEL_COPIES_PER_NODE = 2
 MAX_MODEL_COPIES_PER_NODE = 12
+MAX_LARGE_MODEL_COPIES_PER_NODE = 3  # Its freed copies are returned to the system.
+MODEL_COPIES_PER_ROUND = 8
 USABLE_MEMORY_FRACTION = 0.85
 
 
@@ -101,14 +105,20 @@ def estimate_job_resources(size: JobSize, process_count: int, machine: Resources
     """Return what a job occupies with its nodes in `process_count` processes."""
     if size.is_central:
         return Resources(JOB_SERVICE_PROCESS_COUNT, 1.0, TASK_BYTE_COUNT)
+    is_large = size.version_byte_count >= MIN_LARGE_VERSION_BYTE_COUNT
+    max_copy_count = MAX_LARGE_MODEL_COPIES_PER_NODE if is_large else MAX_MODEL_COPIES_PER_NODE
     copies_per_node = MIN_MODEL_COPIES_PER_NODE + (
-        MAX_MODEL_COPIES_PER_NODE - MIN_MODEL_COPIES_PER_NODE
+        max_copy_count - MIN_MODEL_COPIES_PER_NODE
     ) * math.sqrt(process_count / size.default_process_count)
     model_count = round(copies_per_node * (size.satellite_count + size.relay_count))
     copy_count = (
         PYTORCH_ACTIVATION_COPIES_PER_STEP if size.uses_pytorch else ACTIVATION_COPIES_PER_STEP
     )
     step_byte_count = copy_count * size.step_clip_count * size.activation_byte_count
+    relay_host_count = min(process_count, size.relay_count)
+    round_count = min(relay_host_count, math.ceil(PERMITS_PER_CORE * machine.core_count))
+    # An idle relay keeps only a small heap.
+    retained_byte_count = min(step_byte_count, MAX_RETAINED_BYTE_COUNT // 2)
     return Resources(
         process_count
         + JOB_SERVICE_PROCESS_COUNT
@@ -116,7 +126,8 @@ def estimate_job_resources(size: JobSize, process_count: int, machine: Resources
         max(1.0, min(process_count, size.relay_count, machine.core_count) / JOBS_PER_CORE),
         TASK_BYTE_COUNT
         + process_count * PROCESS_BYTE_COUNT
-        + min(process_count, size.relay_count) * step_byte_count
+        + round_count * (step_byte_count + MODEL_COPIES_PER_ROUND * size.version_byte_count)
+        + (relay_host_count - round_count) * retained_byte_count
         + model_count * size.version_byte_count,
     )
 

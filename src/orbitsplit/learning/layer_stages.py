@@ -46,13 +46,13 @@ class Normalization(NamedTuple):
     momentum: float = 0
 
 
-def _order_shape(shape: Shape) -> Shape:
+def order_shape(shape: Shape) -> Shape:
     return (*shape[1:], shape[0])
 
 
 def _get_image_shape(shape: Shape) -> Shape:
     """Return the height, width and channel count. A vector is an image of one pixel."""
-    return (1, 1, *_order_shape(shape))[-3:]
+    return (1, 1, *order_shape(shape))[-3:]
 
 
 class NativeStage:
@@ -60,8 +60,8 @@ class NativeStage:
 
     def __init__(self, prefix: str, input_shape: Shape, output_shape: Shape) -> None:
         self._weight_name, self._bias_name = f"{prefix}.weight", f"{prefix}.bias"
-        self._input_shape = _order_shape(input_shape)
-        self._output_shape = _order_shape(output_shape)
+        self._input_shape = order_shape(input_shape)
+        self._output_shape = order_shape(output_shape)
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
         return self.evaluate(inputs, tensors), (inputs, tensors)
@@ -164,9 +164,9 @@ class PointwiseStage(NativeStage):
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> FloatArray:
-        return self.backward_with_addend(context, gradient, gradients)[0]
+        return self.backward_to_sources(context, gradient, gradients)[0]
 
-    def backward_with_addend(
+    def backward_to_sources(
         self, context: Any, gradient: Batch, gradients: Tensors
     ) -> tuple[FloatArray, FloatArray]:
         """Return the gradients of the input and of the addend, which may be one array."""
@@ -224,60 +224,3 @@ class FlattenStage:
 def _transpose_clips(batch: Batch, row_count: int, column_count: int) -> FloatArray:
     matrices = concatenate_batch(batch, (row_count, column_count))
     return matrices.transpose(0, 2, 1).copy().reshape(len(matrices), -1)
-
-
-class GraphNode(NamedTuple):
-    """`sources` index the values: 0 is the graph's input, and i + 1 is the output of node i."""
-
-    stage: Any
-    sources: tuple[int, ...]  # of the input, and of the addend if there is one
-    is_trained: bool
-
-
-@dataclass
-class GraphStage:
-    """Stages with shortcuts between them. The output is that of the last node."""
-
-    nodes: list[GraphNode]
-
-    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
-        values: list[Any] = [inputs]
-        contexts = []
-        for stage, (source, *addends), _ in self.nodes:
-            addend = [values[index] for index in addends]
-            output, context = stage.forward(values[source], tensors, seed, *addend)
-            values.append(output)
-            contexts.append(context)
-        return values[-1], contexts
-
-    @np.errstate(all="ignore")
-    def backward(
-        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
-    ) -> Batch | None:
-        is_required = [needs_input_gradient]
-        for _, sources, is_trained in self.nodes:
-            is_required.append(is_trained or any(is_required[index] for index in sources))
-        totals: dict[int, Any] = {len(self.nodes): gradient}
-        for stage, sources, _ in reversed(self.nodes):
-            index, saved = len(context), context.pop()
-            if not is_required[index]:
-                continue
-            if len(sources) == 1:
-                parts = [
-                    stage.backward(saved, totals.pop(index), gradients, is_required[sources[0]])
-                ]
-            else:
-                parts = stage.backward_with_addend(saved, totals.pop(index), gradients)
-            for source, part in zip(sources, parts, strict=True):
-                if is_required[source]:
-                    total = totals.get(source)
-                    totals[source] = part if total is None else total + part.reshape(total.shape)
-        return totals.get(0)
-
-    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
-        values: list[Any] = [inputs]
-        for stage, (source, *addends), _ in self.nodes:
-            addend = [values[index] for index in addends]
-            values.append(stage.evaluate(values[source], tensors, *addend))
-        output: FloatArray = values[-1]
-        return output

@@ -36,20 +36,39 @@ def read_anonymous_memory() -> int:
 
 
 class HeapLimit:
-    """Returns free memory to the system once the heap has grown much.
+    """Returns the heap's free memory to the system once `max_byte_count` more of it are resident.
 
     That memory is soon faulted in again, so the heap uses huge pages, which cost a seventh as much.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, max_byte_count: int = MAX_RETAINED_BYTE_COUNT) -> None:
+        self._max_byte_count = min(max_byte_count, MAX_RETAINED_BYTE_COUNT)
         _extend_heap()
-        self._byte_count = read_anonymous_memory()
+        self._unused_byte_count = _count_unused_bytes()
 
     def release_growth(self) -> None:
-        if _is_glibc and read_anonymous_memory() - self._byte_count > MAX_RETAINED_BYTE_COUNT:
+        if _count_unused_bytes() - self._unused_byte_count > self._max_byte_count:
             _libc.malloc_trim(ctypes.c_size_t(0))
             _extend_heap()
-            self._byte_count = read_anonymous_memory()
+            self._unused_byte_count = _count_unused_bytes()
+
+
+class _HeapStatistics(ctypes.Structure):
+    """The result of mallinfo2(3)."""
+
+    _fields_ = (
+        ("_before", ctypes.c_size_t * 7),
+        ("allocated", ctypes.c_size_t),
+        ("_after", ctypes.c_size_t * 2),
+    )
+
+
+def _count_unused_bytes() -> int:
+    """Return the resident memory that malloc has not handed out or, before glibc 2.33, all of it."""
+    if not hasattr(_libc, "mallinfo2"):
+        return read_anonymous_memory() if _is_glibc else 0
+    _libc.mallinfo2.restype = _HeapStatistics
+    return read_anonymous_memory() - int(_libc.mallinfo2().allocated)
 
 
 def _extend_heap() -> None:

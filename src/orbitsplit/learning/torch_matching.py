@@ -9,11 +9,10 @@ from typing import Any
 from torch import nn
 
 from orbitsplit.learning import kernels
+from orbitsplit.learning.graph_stage import GraphNode, GraphStage, JoinStage
 from orbitsplit.learning.layer_stages import (
     Activation,
     FlattenStage,
-    GraphNode,
-    GraphStage,
     Normalization,
     PointwiseStage,
 )
@@ -25,9 +24,9 @@ from orbitsplit.learning.torch_layers import (
     describe_normalization,
 )
 from orbitsplit.learning.torch_stage import DropoutStage, Layer, TorchStage, is_customized
-from orbitsplit.learning.torch_tracing import Sum, trace_module
+from orbitsplit.learning.torch_tracing import Join, Sum, trace_module
 
-Match = tuple[Stage, int]  # a kernel's stage, and the number of layers that it replaces
+Match = tuple[Any, int]  # a kernel's stage, and the number of layers that it replaces
 
 _TENSOR_NAMES = {"weight", "bias", "running_mean", "running_var", "num_batches_tracked"}
 
@@ -96,6 +95,8 @@ def _match_layers(layers: Sequence[Layer]) -> Match | None:
     layer = layers[0]
     if stage := create_convolution(layer) or create_pooling(layer):
         return stage, 1
+    if isinstance(layer.module, Join):
+        return JoinStage(layer.module.shapes, layer.module.is_product), 1
     if _starts_with_flatten(layers):
         return FlattenStage(layer.input_shape), 1
     if type(layer.module) in (nn.Dropout, nn.Dropout2d) and layer.module.training:

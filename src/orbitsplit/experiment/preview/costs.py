@@ -157,7 +157,9 @@ def _estimate_version_cpu_s(world: World, size: JobSize) -> tuple[float, float]:
     contribution_s = CONTRIBUTION_CPU_S + size.version_byte_count * CONTRIBUTION_CPU_S_PER_BYTE
     return (
         (clip_count + len(world.dataset.test_labels) / 3) * clip_s,
-        step_count * STEP_CPU_S + size.relay_count * contribution_s + size.satellite_count * SATELLITE_CPU_S,
+        step_count * STEP_CPU_S
+        + size.relay_count * contribution_s
+        + size.satellite_count * SATELLITE_CPU_S,
     )
 
 
