@@ -6,9 +6,12 @@ would then hold its peak, although only some train at a time.
 
 import contextlib
 import ctypes
+import functools
 import mmap
 import os
+import resource
 from collections.abc import Iterator
+from pathlib import Path
 
 from orbitsplit.units import round_up
 
@@ -73,12 +76,22 @@ def _count_unused_bytes() -> int:
 
 def _extend_heap() -> None:
     """Add untouched huge pages to the heap, which then serves allocations of any size."""
-    if _is_glibc:
+    if _is_glibc and _are_untouched_pages_free():
         _libc.mallopt(_M_MMAP_MAX, 0)
         if address := _libc.malloc(_EXTENSION_BYTE_COUNT):
             start = round_up(address, mmap.PAGESIZE)
             _libc.madvise(start, _EXTENSION_BYTE_COUNT - mmap.PAGESIZE, mmap.MADV_HUGEPAGE)
             _libc.free(address)
+
+
+@functools.cache
+def _are_untouched_pages_free() -> bool:
+    """Return False under a limit on addresses: strict overcommit, `ulimit -v` or `ulimit -d`."""
+    limits = {resource.getrlimit(name)[0] for name in (resource.RLIMIT_AS, resource.RLIMIT_DATA)}
+    with contextlib.suppress(OSError):
+        is_strict = Path("/proc/sys/vm/overcommit_memory").read_bytes().startswith(b"2")
+        return not is_strict and limits == {resource.RLIM_INFINITY}
+    return False
 
 
 @contextlib.contextmanager
