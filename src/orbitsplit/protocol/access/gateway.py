@@ -144,6 +144,8 @@ class Gateway:
     def restart_version_query(self) -> None:
         """Ask a new aggregator again, because it has not inherited this gateway's query."""
         self._next_query_us, self._is_query_unanswered = 0, False
+        if not self._environment.scenario.round.handoff:  # no close is scheduled
+            self._current_until_us = 0
         if self._downlink.waiting or self._uplink.waiting or self._prefetches:
             self._context.set_timer(self._serve_relays, self._context.now_us)
 

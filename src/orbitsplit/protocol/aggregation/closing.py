@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from orbitsplit.contacts.capacity import GroundLinks
 from orbitsplit.contacts.rows import Rows, select_rows
 from orbitsplit.fleet.geodesy import FloatArray
+from orbitsplit.protocol.access.budget import has_lossy_links
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.timing import RATE_MARGIN
@@ -42,6 +43,7 @@ class Forecast:
     # the time of the (i + 1)th of them.
     delivery_s: FloatArray
     is_fetch_timely: NDArray[np.bool_]  # a relay has it within W of when half of them could
+    is_repeated_fetch_timely: NDArray[np.bool_]  # also if a lossy link loses it once
 
     def delay_samples(self, delay_us: int) -> NDArray[np.intp]:
         """Return the index of the close that is `delay_us` later than each one, or the last."""
@@ -195,7 +197,8 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
     covered_counts, has_cycle = np.zeros(len(times_s)), np.zeros(len(times_s), dtype=bool)
     first_merge_s = np.full(len(times_s), np.inf)
     delivery_s = np.full((RECEIVER_COUNT + 1, len(times_s)), np.inf)
-    ideal_fetches_s, first_fetch_s = [], np.full(len(times_s), np.inf)
+    attempt_counts = (1, 2) if has_lossy_links(environment.scenario) else (1,)
+    ideal_fetches_s, first_fetch_s = [], np.full((len(attempt_counts), len(times_s)), np.inf)
     for relay in range(relay_count):
         uplink, downlink = (links.build_capacity(relay) for links in ideal_links)
         ideal_fetches_s.append(downlink.compute_end_s(times_s, version_bytes))
@@ -213,9 +216,10 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
         merge_s += submission_s
         first_merge_s = np.minimum(first_merge_s, merge_s)
         # A busy relay asks only once the version is due, and its gateway must then ask for it.
-        prefetch_s = downlink.compute_end_s(
-            times_s + 2 * publication_s, version_bytes / RATE_MARGIN
-        )
+        prefetch_s = [
+            downlink.compute_end_s(times_s + 2 * publication_s, count * version_bytes / RATE_MARGIN)
+            for count in attempt_counts
+        ]
         first_fetch_s = np.minimum(first_fetch_s, prefetch_s)
         next_fetch_s = downlink.compute_end_s(
             merge_s[:1] + publication_s, version_bytes / RATE_MARGIN
@@ -230,10 +234,12 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
     next_close_s = times_s + to_seconds(timing.round_us)
     next_closes = np.searchsorted(times_s, next_close_s).clip(max=len(times_s) - 1)
     first_fetch_s = np.where(
-        first_fetch_s > next_close_s, first_fetch_s[next_closes], first_fetch_s
+        first_fetch_s > next_close_s, first_fetch_s[:, next_closes], first_fetch_s
     )
-    is_fetch_timely = first_fetch_s <= half_fetch_s + window_s
-    return Forecast(times_s, deadline_s, first_merge_s, delivery_s[:-1], is_fetch_timely)
+    is_timely = first_fetch_s <= half_fetch_s + window_s
+    return Forecast(
+        times_s, deadline_s, first_merge_s, delivery_s[:-1], is_timely[0], is_timely[-1]
+    )
 
 
 def choose_close(
@@ -266,6 +272,7 @@ def choose_close(
     for condition in (
         is_always_safe,
         *is_safe,
+        forecast.is_repeated_fetch_timely,
         _is_next_round_timely(environment, forecast, timing.takeover_us),
         _is_next_round_timely(environment, forecast, 2 * timing.takeover_us),
         *is_delivered,

@@ -24,6 +24,7 @@ from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.observations import OutcomesReleased, VersionPublished
 from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.records.events import DEFECTS
+from orbitsplit.units import NEVER_US
 
 RepliesByGateway = dict[int, list[OutcomeReply | BootReply]]
 
@@ -46,7 +47,8 @@ class Responder:
         self.confirmed_blobs: dict[bytes, bytes] = {}
         self._requests: list[tuple[int, ContributionHeader | BootQuery]] = []
         self._unconfirmed_replies: RepliesByGateway = {}
-        self._subscribers: set[int] = set()
+        # By gateway, until when it must be sent the next version without another query.
+        self._subscriptions_us: dict[int, int] = {}
 
     def add_request(self, gateway: int, request: ContributionHeader | BootQuery) -> None:
         self._requests.append((gateway, request))
@@ -69,9 +71,9 @@ class Responder:
         info = self.confirmed.round.versions[-1]
         has_latest = query.known_version >= info.number
         # During a commit's write, the reply is outdated before its gateway would ask again.
-        if has_latest or self._ledger.get_latest() != info:
-            self._subscribers.add(gateway)
         self._send_version(info, [gateway], includes_file=not has_latest)
+        if has_latest or self._ledger.get_latest() != info:
+            self._subscriptions_us[gateway] = NEVER_US
 
     def get_version(self, number: int) -> StoredVersion | None:
         """Return version `number` if the confirmed record still holds it."""
@@ -90,8 +92,9 @@ class Responder:
                 context.now_us, context.node, version, merged_sum, blobs[state.state_digest]
             )
         )
-        subscribers, self._subscribers = self._subscribers, set()
-        self._send_version(version.info, sorted(subscribers), includes_file=True)
+        subscriptions_us, self._subscriptions_us = self._subscriptions_us, {}
+        gateways = [node for node, end_us in subscriptions_us.items() if context.now_us < end_us]
+        self._send_version(version.info, sorted(gateways), includes_file=True)
         return version
 
     def _load_version(self, info: VersionInfo) -> StoredVersion:
@@ -103,11 +106,21 @@ class Responder:
         current_until_us = context.now_us + context.timing.round_trip_us + context.timing.tick_us
         close_us = self._schedule.get_earliest_close_us(info)
         is_scheduled = context.environment.scenario.round.handoff and context.now_us < close_us
+        is_closed = self._ledger.get_latest() != info
         if is_scheduled:
             current_until_us = close_us
+        elif is_closed:
+            current_until_us = context.now_us + context.timing.write_us
+        else:  # The next version can commit while the gateways still take this one as current.
+            for gateway in gateways:
+                end_us = self._subscriptions_us.get(gateway, 0)
+                self._subscriptions_us[gateway] = max(end_us, current_until_us)
         file = self.confirmed_blobs[info.digest] if includes_file else None
         reply = VersionReply(
-            info, file, current_until_us, is_scheduled and bool(self._ledger.manifest)
+            info,
+            file,
+            current_until_us,
+            is_closed or (is_scheduled and bool(self._ledger.manifest)),
         )
         self._network.multicast(gateways, reply, "version" if file else "control")
 
