@@ -1,7 +1,11 @@
 """Jobs that share one set of host processes."""
 
 import contextlib
+import shutil
 import signal
+import subprocess
+import sys
+import time
 from pathlib import Path
 
 import psutil
@@ -21,6 +25,7 @@ from orbitsplit.units import SECOND_US
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 TINY_SCENARIO_PATH = REPOSITORY_DIRECTORY / "tests" / "scenarios" / "tiny.toml"
 HOST_COUNT = 52
+EXIT_TIMEOUT_S = 20
 FAILING_POLICY = """
 class Policy:
     def get_priority(self, option):
@@ -149,6 +154,42 @@ def test_signal_loses_the_jobs_and_leaves_no_process(runner, tmp_path, victim, s
     assert [result.outcome for result in runner.wait_for_results(tasks)] == ["lost", "lost"]
     assert not any(map(is_alive, [coordinator, *hosts]))
     assert runner.run_jobs([])[0]["final_digest"] == run_separate_job([], tmp_path / "alone")
+
+
+def test_job_that_starts_after_its_hosts_directory_is_removed_is_lost(tmp_path, monkeypatch):
+    (temporary_directory := tmp_path / "tmp").mkdir()
+    monkeypatch.setenv("TMPDIR", str(temporary_directory))
+    with contextlib.closing(LocalExecutor()) as executor:
+        runner = JobRunner(executor, tmp_path)
+        (expected,) = runner.run_jobs([])
+        shutil.rmtree(*temporary_directory.iterdir())
+        (result,) = runner.wait_for_results([task := runner.start_job([])])
+        assert (result.outcome, Run(Path(task.directory)).summary) == ("lost", None)
+        assert runner.run_jobs([])[0]["final_digest"] == expected["final_digest"]
+
+
+@pytest.mark.parametrize("is_server_stopped", [False, True])
+def test_killed_launcher_leaves_no_process_and_no_socket(tmp_path, monkeypatch, is_server_stopped):
+    (temporary_directory := tmp_path / "tmp").mkdir()
+    monkeypatch.setenv("TMPDIR", str(temporary_directory))
+    path = tmp_path / "sweep.toml"
+    path.write_text(f"base = '{TINY_SCENARIO_PATH}'\ngrid.seed = [1, 2]\nstop.max_versions = 5000")
+    command = [sys.executable, "-m", "orbitsplit", "sweep", path, f"--output={tmp_path}/out"]
+    with subprocess.Popen([*command, "--processes=16"]) as launcher:
+        while not (Run(tmp_path / "out/jobs/seed-1").status or {}).get("version"):
+            assert launcher.poll() is None
+            time.sleep(0.05)
+        (server,) = psutil.Process(launcher.pid).children()
+        processes = [server, *server.children(recursive=True)]
+        if is_server_stopped:
+            server.suspend()
+        launcher.kill()
+    deadline_s = time.monotonic() + EXIT_TIMEOUT_S
+    while (survivors := list(filter(is_alive, processes))) and time.monotonic() < deadline_s:
+        time.sleep(0.05)
+    if survivors:
+        server.kill()
+    assert (survivors, list(temporary_directory.iterdir())) == ([], [])
 
 
 def test_every_kind_of_input_file_reaches_standing_hosts(runner, tmp_path):

@@ -100,14 +100,15 @@ class StandingSpawner:
         self._assignment = assignment
         job_id = int.from_bytes(os.urandom(7))
         self.start_request = StartJob(job_id, f"assignment-{job_id}")
-        write_assignment(directory / self.start_request.assignment_path, assignment)
+        with _require_directory():
+            write_assignment(directory / self.start_request.assignment_path, assignment)
         self.poller = Poller()
         self._streams: list[socket.socket] = []
         self._descriptions: list[dict[str, Any]] = []
 
     def start_hosts(self, hosts: list[int], command_log: CommandLog) -> Iterator[socket.socket]:
         world, placement, _ = self._assignment
-        with open_short_path(self._directory) as directory:
+        with _require_directory(), open_short_path(self._directory) as directory:
             for host in hosts:
                 self._streams.append(stream := _connect_host(directory / f"jobs-{host}"))
                 credentials = stream.getsockopt(
@@ -141,6 +142,15 @@ class StandingSpawner:
                     pass
         self.poller.close()
         (self._directory / self.start_request.assignment_path).unlink(missing_ok=True)
+
+
+@contextlib.contextmanager
+def _require_directory() -> Iterator[None]:
+    """The fork server removes the directory of lost hosts before it kills their jobs."""
+    try:
+        yield
+    except FileNotFoundError as error:
+        raise HostsLostError(f"the standing hosts have exited: {error}") from error
 
 
 def _connect_host(path: Path) -> socket.socket:

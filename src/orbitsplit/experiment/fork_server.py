@@ -86,7 +86,8 @@ class ForkServer:
             while not self._launcher.is_closed:
                 self._poller.dispatch_events(None)
         finally:
-            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            for signal_number in (signal.SIGTERM, signal.SIGCONT):
+                signal.signal(signal_number, signal.SIG_IGN)
             for key in list(self._hosts):
                 self._stop_hosts(key)
             for pid in self._children:
@@ -137,7 +138,7 @@ class ForkServer:
         def run_group(stream: socket.socket) -> None:
             os.setpgid(0, 0)
             signal.set_wakeup_fd(-1)
-            for signal_number in (signal.SIGCHLD, signal.SIGTERM):
+            for signal_number in (signal.SIGCHLD, signal.SIGTERM, signal.SIGCONT):
                 signal.signal(signal_number, signal.SIG_DFL)
             main(stream)
 
@@ -209,6 +210,11 @@ def _reap_group(group_id: int) -> None:
             os.waitpid(-group_id, 0)
 
 
+def _check_launcher(launcher_pid: int) -> None:
+    if os.getppid() != launcher_pid:
+        raise KeyboardInterrupt
+
+
 def main() -> NoReturn:
     descriptor, launcher_pid = map(int, sys.argv[1:3])
     die_with_parent(launcher_pid)
@@ -219,8 +225,9 @@ def main() -> NoReturn:
     sys.path.append(os.getcwd())  # For "module:function" factories; last, so it shadows nothing.
     # From here on it outlives a killed launcher for long enough to remove the sockets.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    die_with_parent(launcher_pid, signal.SIGTERM)
+    signal.signal(signal.SIGCONT, lambda *_: _check_launcher(launcher_pid))
     try:
+        die_with_parent(launcher_pid, signal.SIGCONT)  # SIGTERM would not wake a stopped server.
         server.serve_tasks()
     except KeyboardInterrupt:
         os.kill(os.getpid(), signal.SIGKILL)  # A launcher that is alive restarts it.

@@ -59,7 +59,7 @@ class _RunningTask:
 
 
 class LocalExecutor:
-    """The `Executor` for one machine. Use it from one thread: the server dies with that thread."""
+    """The `Executor` for one machine. Use it from one thread."""
 
     def __init__(self, machine: Resources | None = None) -> None:
         self._running: dict[Task, _RunningTask] = {}
