@@ -73,6 +73,14 @@ def test_job_resumes_exactly_on_other_placements(expected_directory, tmp_path):
     assert_same_record(directory, expected_directory)
 
 
+@pytest.mark.parametrize("time_s", [0, 481])
+def test_checkpoint_holds_the_messages_to_idle_hosts(expected_directory, tmp_path, time_s):
+    run_until_killed(tmp_path / "run", time_s + 1, [time_s], process_limit=1000)
+    assert len(list_checkpoint_paths(tmp_path / "run")) == 1
+    resume_job(tmp_path / "run")
+    assert_same_record(tmp_path / "run", expected_directory)
+
+
 def test_packets_with_detached_bodies_are_restored(expected_directory, tmp_path):
     directory = tmp_path / "run"
     pattern = "checkpoints/*/body-*"

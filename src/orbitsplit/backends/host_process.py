@@ -146,7 +146,7 @@ class HostedJob:
         # The reply lets the coordinator kill or replace this process, but never a shared one.
         if not self._is_shared and self._peers.has_backlog():
             return False
-        wake_us = self._runner.host.get_wake_us()
+        wake_us = self._runner.get_wake_us(batch.time_us)
         self._coordinator.send_frame(frames.Report(wake_us, [], [], self.cpu_time_s))
         return True
 

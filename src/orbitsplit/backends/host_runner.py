@@ -102,7 +102,7 @@ class HostRunner:
         if self._heap_limit:
             self._heap_limit.release_growth()
 
-    def apply_commands(self, time_us: int, commands: list[Command]) -> Report:
+    def apply_commands(self, time_us: int, commands: list[Command]) -> None:
         for command in commands:
             self.host.apply_commands(time_us, [command])
             self.exchanges.remove_stopped_cells()
@@ -114,7 +114,10 @@ class HostRunner:
                 case RestoreState():
                     for entry in self.host.list_open_rounds(command.directory):
                         self.exchanges.recompute_round(*entry)
-        return Report(time_us if self._is_settling else self.host.get_wake_us(), [], [])
+
+    def get_wake_us(self, now_us: int) -> int:
+        """Before a checkpoint, every host needs a slot to collect its envelopes and settle."""
+        return now_us if self._is_settling else self.host.get_wake_us()
 
     def _write_effects(self) -> None:
         for driver, effects in self._slot.effects:
