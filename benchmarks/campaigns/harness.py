@@ -234,12 +234,14 @@ class Campaign:
         if not job.has_failure:
             shutil.rmtree(directory, ignore_errors=True)
 
-    def resume_job(self, job: Job, settings: Sequence[str], is_cold: bool = False) -> Job:
+    def resume_job(
+        self, job: Job, settings: Sequence[str], is_cold: bool = False, options: Sequence[str] = ()
+    ) -> Job:
         """With `is_cold`, it continues from its disks and logs, as after a replay that failed."""
         if is_cold:
             (job.directory / DIVERGENCE_FILE).parent.mkdir(exist_ok=True)
             (job.directory / DIVERGENCE_FILE).write_text("the campaign asked for a cold start")
-        command = self.format_command(job.directory, settings, ["--resume"])
+        command = self.format_command(job.directory, settings, ["--resume", *options])
         return Job(job.directory, command, self.timeout_s)
 
     def expect_kill(self, job: Job, version: float) -> bool:

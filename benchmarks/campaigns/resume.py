@@ -2,7 +2,7 @@
 
 The first kills fall in start-up. Each kill must end a running job. The record is verified after
 each, no version that was written before a kill may change, and the final history must be that of
-an uninterrupted job.
+an uninterrupted job. Each resume draws its number of processes.
 """
 
 import random
@@ -18,6 +18,7 @@ from harness import (
 )
 
 START_UP_FILES = ("scenario.toml", "run.json")  # a kill follows the creation of each
+PROCESS_LIMITS = (1, 2, 5, 16, 1000)
 MAX_KILL_PROGRESS = 0.6  # of the job's versions, which leaves the last kill time to arrive
 
 
@@ -39,7 +40,8 @@ def run_job(campaign: Campaign, kill_count: int, version_count: int, seed: int) 
                 campaign.expect_no_violation(first_job)
                 seen_digests.append(job.read_digests())
             first_job.has_failure |= job.has_failure
-            job = campaign.resume_job(job, settings)
+            options = [f"--processes={generator.choice(PROCESS_LIMITS)}"]
+            job = campaign.resume_job(job, settings, options=options)
         expected_count = len(START_UP_FILES) + kill_count
         campaign.expect(landed_count == expected_count, f"{landed_count} kills landed", first_job)
         if not campaign.expect_success(job):
@@ -57,6 +59,7 @@ def run_job(campaign: Campaign, kill_count: int, version_count: int, seed: int) 
 
 def main() -> None:
     parser = create_parser(__doc__, TINY_SCENARIO_PATH)
+    parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--seeds", type=int, default=10)
     parser.add_argument("--versions", type=int, default=30, help="of each job")
     parser.add_argument("--kills", type=int, default=20, help="of each job, after start-up")
@@ -64,7 +67,8 @@ def main() -> None:
     arguments.set += ["stop.target_macro_recall=0", f"stop.max_versions={arguments.versions}"]
     with open_campaign(arguments) as campaign:
         run_seed = partial(run_job, campaign, arguments.kills, arguments.versions)
-        campaign.map_jobs(run_seed, range(1, arguments.seeds + 1))
+        first_seed = arguments.first_seed
+        campaign.map_jobs(run_seed, range(first_seed, first_seed + arguments.seeds))
 
 
 if __name__ == "__main__":

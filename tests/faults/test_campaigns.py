@@ -105,3 +105,8 @@ def test_job_resumes_without_a_violation_after_its_unsynced_bytes_are_cut_or_zer
 def test_replay_after_a_power_loss_gives_an_uninterrupted_history(run_campaign):
     jobs = run_campaign("power_loss", "--replay", "--seeds=2", "--versions=20", "--losses=2")
     assert [(job["loss_count"], job["unconfirmed_count"]) for job in jobs] == [(2, 0), (2, 0)]
+
+
+def test_sweep_on_standing_hosts_gives_undisturbed_histories_after_signals(run_campaign):
+    *_, total = run_campaign("sweep_kills", "--sweeps=1", "--jobs=4", "--processes=16")
+    assert total == {"signal_count": 4, "failure_count": 0}
