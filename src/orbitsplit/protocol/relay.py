@@ -91,7 +91,9 @@ class Relay:
             self._direct_upload.cancel_part(destination)
             if self.contribution is None or message.header != self.contribution.header:
                 return
-            self._offset = min(self._offset, message.offset)
+            # An assembler that took under half of the upload may be slow, so the next replaces it.
+            is_slow = destination == self._assembler and 2 * message.offset < len(self._payload)
+            self._offset = 0 if is_slow else min(self._offset, message.offset)
             self._schedule_request(0)
         elif destination == self._gateway:
             self._schedule_request(0)

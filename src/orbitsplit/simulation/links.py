@@ -7,15 +7,20 @@ does a download from a long queue at its relay. Their events then share slots.
 
 The link layer acknowledges each message. A sender whose message was lost, or whose peer is down
 or cut off, notices the missing acknowledgement after a timeout and cannot tell which it was.
+Of a part of a version or upload whose contact ends, the bytes that had crossed are delivered.
 """
 
 import math
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from orbitsplit.protocol.messages import (
     TRAFFIC_PRIORITIES,
     LinkMessage,
     TrafficKind,
+    UploadPart,
+    VersionPart,
     measure_message,
 )
 from orbitsplit.protocol.policies import create_generator
@@ -246,16 +251,28 @@ class SatelliteLinks(Links):
             contact.delay_us,
         )
 
+    def _split_part(self, transfer: Transfer) -> tuple[LinkMessage | None, LinkMessage]:
+        """Return what had crossed of a part when its contact ended, if anything, and the rest."""
+        part = transfer.message
+        if isinstance(part, VersionPart | UploadPart):
+            count = len(part.data) - max(math.ceil(transfer.remaining_bytes), 1)
+            if count > 0 and self._conditions.get_rate_factor(
+                transfer.source, transfer.destination
+            ):
+                rest = replace(part, offset=part.offset + count, data=part.data[count:])
+                return replace(part, data=part.data[:count]), rest
+        return None, part
+
     def _complete_transfers(self, now_us: int, completions: list[Completion]) -> None:
         for transfer, finish_us, is_complete in completions:
             source, destination = transfer.source, transfer.destination
-            delays_us = (
-                self._get_quality(source, destination).draw_delays_us(self._generator)
-                if is_complete
-                else []
-            )
-            if not delays_us:
-                self._report_undelivered(now_us, source, destination, transfer.message)
+            crossed, rest = (transfer.message, None) if is_complete else self._split_part(transfer)
+            quality = self._get_quality(source, destination)
+            delays_us = quality.draw_delays_us(self._generator) if crossed else []
+            if undelivered := rest if delays_us else transfer.message:
+                self._report_undelivered(now_us, source, destination, undelivered)
+            if crossed is None:
+                continue
             is_polled = transfer.kind == "upload" and source >= self._satellite_count
             period_us = self._get_poll_us(finish_us) if is_polled else self._slot_us
             if transfer.is_polled:
@@ -272,7 +289,7 @@ class SatelliteLinks(Links):
                         self._counter,
                         destination,
                         source,
-                        transfer.message,
+                        crossed,
                         transfer.kind,
                     )
                 )
