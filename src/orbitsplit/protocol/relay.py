@@ -91,8 +91,8 @@ class Relay:
             self._direct_upload.cancel_part(destination)
             if self.contribution is None or message.header != self.contribution.header:
                 return
-            # An assembler that took under half of the upload may be slow, so the next replaces it.
-            is_slow = destination == self._assembler and 2 * message.offset < len(self._payload)
+            # An assembler that took under half of its bytes may be slow, so the next replaces it.
+            is_slow = destination == self._assembler and message.offset < len(message.data)
             self._offset = 0 if is_slow else min(self._offset, message.offset)
             self._schedule_request(0)
         elif destination == self._gateway:

@@ -58,8 +58,11 @@ class Budget:
         booked_us = max(self.booked_until_us, self._context.now_us)
         start_us = max(booked_us, link_free_us)
         link_kbit_s = min(relay.kbit_s, self.kbit_s)
-        kbit_s = link_kbit_s * self._get_rate_margin(relay)
-        available_us = relay.pass_end_us - start_us - 2 * timing.link_timeout_us
+        margin = self._get_rate_margin(relay)
+        kbit_s = link_kbit_s * margin
+        # A download starts at once, but an upload only after its grant has arrived.
+        is_exact = margin == 1 and isinstance(relay.request, m.DownloadRequest)
+        available_us = relay.pass_end_us - start_us - (not is_exact) * 2 * timing.link_timeout_us
         available_us -= compute_transmission_us(PART_HEADER_BYTE_COUNT, kbit_s)
         if compute_transmission_us(byte_count, kbit_s) > available_us:
             whole_us = compute_transmission_us(byte_count, link_kbit_s)

@@ -6,7 +6,6 @@ its link's rate and the end of the pass, so it sizes a part to end with the pass
 
 from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.access.budget import has_lossy_links
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.units import compute_transmission_us
 
@@ -27,7 +26,7 @@ class DirectUpload:
         if contact.kbit_s * environment.relays.count > links.satellite_uplink_kbit_s:
             return False
         downlink = environment.plan.get_contact(contact.destination, context.node, context.now_us)
-        if downlink is None or has_lossy_links(environment.scenario):
+        if downlink is None:
             return False
         extra_count = request.header.byte_count - request.offset - m.measure_message(request)
         return context.now_us < fresh_until_us or (
