@@ -383,7 +383,8 @@ class Gateway:
         sent_offset = end_offset + len(tail)
         if sent_offset == len(file):
             self._delivered_version = max(self._delivered_version, number)
-        next_version_us = self._current_until_us if number == self._latest_version else 0
+        is_scheduled = number == self._latest_version and self._environment.scenario.round.handoff
+        next_version_us = self._current_until_us if is_scheduled else 0
         part = m.VersionPart(info, len(file), offset, file[offset:end_offset], next_version_us)
         header_count = m.measure_message(replace(part, data=b""))
         link_free_us = finish_us + compute_transmission_us(header_count, relay.kbit_s)
