@@ -11,6 +11,7 @@ from tests.seeded.fakes import MemoryFiles
 from tests.seeded.trial import Trial
 
 from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.access.direct_upload import DirectUpload
 from orbitsplit.protocol.aggregation.ledger import Ledger
 from orbitsplit.protocol.archive.outcome_lookup import OutcomeLookup
 from orbitsplit.protocol.consensus.record import (
@@ -306,8 +307,9 @@ def test_relay_keeps_its_contribution_across_a_restart(world):
     assert restarted.contribution.header.payload_digest == compute_digest(update.payload)
 
 
-def test_relay_uploads_nothing_before_it_has_asked_to(world):
+def test_relay_uploads_nothing_before_it_has_asked_to(world, monkeypatch):
     """A late copy of a grant for an earlier, identical payload can arrive at any time."""
+    monkeypatch.setattr(DirectUpload, "is_allowed", lambda *_: False)  # the link needs grants
     context = create_context(world, MemoryFiles(None), world.names.satellite_count, 0)
     relay = Relay(context, is_provisioned=True)
     file = world.learner.initial_version
