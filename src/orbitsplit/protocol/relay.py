@@ -323,7 +323,7 @@ class Relay:
             return
         if self._assembler is None or grant.offset == 0:
             self._assembler = satellite
-        # A message is lost whole if the pass ends first, so the tail is a part of its own.
+        # The tail may not fit the pass, so it is a part of its own.
         for byte_count in filter(None, (grant.byte_count, grant.tail_byte_count)):
             data = self._payload[self._offset : self._offset + byte_count]
             self._send_part(satellite, m.UploadPart(header, self._assembler, self._offset, data))

@@ -375,7 +375,7 @@ class Gateway:
         if byte_count < rest_count and (
             tail_us := self._downlink.book_margin(relay, byte_count, rest_count, link_free_us)
         ):
-            # A message is lost whole if the pass ends first, so the tail is a message of its own.
+            # The tail may not fit the pass, so it is a message of its own.
             end_offset, finish_us = end_offset if byte_count else len(file), tail_us
             tail = file[end_offset:]
         if end_offset == offset:
