@@ -32,15 +32,38 @@ The two handoff cases without faults, with FedAdam and 12 versions, where the re
 
 At 25 kbit/s the round with FedAdam's state takes 347 s of a 468 s pass on one link, and commits keep that link busy.
 
+## A second pass
+
+Each row names the geometries (under 10,000) and seeded trials that passed after it. Rows of one group were run together.
+
+| Group | Cause | Change | Cleared |
+|---|---|---|---|
+| 1 | An upload over two passes paid for two requests, two grants and a margin, and an early request preempted its part. | Where all relays together cannot fill a satellite's uplink, a relay needs no grant and sizes its part to end with the pass. | 361, 839, 3271, 3470, and 6 of 11 seeds |
+| 2 | A term was announced once, and a satellite without a route within W never heard of it. | The aggregator tells it at a tick once it has a route. | 3013, 3462 |
+| 2 | The end of a download was estimated without its header, so the gateway sent it twice. | The estimate includes the header. | None by itself |
+| 3 | During a commit's write, a gateway began the old version's download. | The reply says that the commit is due. | 2100994 |
+| 3 | Without a scheduled close, a gateway took a version as current for a round trip and a tick. | The aggregator sends it any commit in that time. | 4022075, 4024655 |
+| 3 | A close left just enough of a pass for one fetch, and a lossy link lost it. | The close prefers time for two. | 4035112, 4036573, 4042650, 4062276, 4064164 |
+| 4 | Lossy links still needed grants. | They no longer do. A lost message then hits another transfer, so some of these passed by chance. | 4001241, 4015594, 4024707, 4037588, 4055220 |
+| 5 | A download stopped 2 s before the end of its pass. | An uncontended one fills the pass. | 4048947 |
+| 6 | Without `round.handoff`, a relay delayed its prefetch until a close that was only a guess. | It asks at once. | 2048705 |
+
+Wrong guess: 2100994 seemed to need a download that a later version preempts. It needed only to wait 2 s more.
+
+Rejected: sending the whole rest of every transfer, now that a link delivers the bytes that had crossed. The relay's request to
+the next gateway leaves before it learns how many did, so that gateway would send or take the wrong range. This was not measured.
+
 ## What remains
 
-- A transfer that spans two passes needs a second request and header, and the cycle counts one (839).
-- A request's reply crosses the slow downlink, and the cycle charges the round trip at the uplink's rate (361, by 0.9 s).
-  Charging both directions would have cleared nothing by itself, so the checker is unchanged.
+- On crosslinks that take tens of seconds for a write, a resumed upload goes through its assembler and commits a few
+  seconds late (2106213, 4003813, 4067967), and a version reaches a gateway behind the replicas' copies (4013154).
 - With `max_staleness_versions = 0`, a relay that finishes stale work in a gap cannot train again before its refusal (860).
   It could refuse the work itself, but an outcome would then have two sources, also after a rolled-back disk.
-- A download is one message, so a later version cannot preempt it (seeded 2100994).
-- A gateway that missed an announcement in a planned partition searches only after its query's timeout (876).
+- A lossy link can lose more than the mean that the cycle allows (2071026).
+- A transfer fits its pass by under a second in the cycle, and not in the protocol (876, 2113926, 3188, 4039760). These were
+  not all traced.
+- At 25 kbit/s, a commit is always due before a handoff can start, so one term lasted 3,239 s. The refusal stays at 12 kbit/s,
+  because no higher bound was shown to hold for every protocol.
 
 Geometries whose crosslinks never join, or whose first cycle needs more than `stop.max_commit_gap_s`, fail at that limit
 without a violation. They are not refused: the limit is the user's, and the promises hold. Only a plan without five
