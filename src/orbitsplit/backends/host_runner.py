@@ -114,6 +114,8 @@ class HostRunner:
                 case RestoreState():
                     for entry in self.host.list_open_rounds(command.directory):
                         self.exchanges.recompute_round(*entry)
+        if self._heap_limit:
+            self._heap_limit.release_growth()
 
     def get_wake_us(self, now_us: int) -> int:
         """Before a checkpoint, every host needs a slot to collect its envelopes and settle."""
