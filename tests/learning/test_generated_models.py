@@ -25,7 +25,7 @@ from orbitsplit.learning.layer_stages import (
 )
 from orbitsplit.learning.stages import Division
 from orbitsplit.learning.torch_model import TracedModel
-from orbitsplit.learning.torch_stage import TorchStage
+from orbitsplit.learning.torch_stage import LargeConvolutionStage, TorchStage
 
 pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
 
@@ -298,3 +298,25 @@ def test_dropout_draws_the_masks_of_pytorch(dropout):
     assert not any(isinstance(stage, TorchStage) for stage in native.back.stages)
     gradient = torch.randn(4, 3).numpy()
     assert are_close(*(take_step(split, images, gradient, 1) for split in (native, plain)), 1e-5)
+
+
+@pytest.mark.parametrize(
+    ("size", "geometry"),
+    [
+        ((5, 4), (3, 2, 1)),
+        ((1, 2), (3, 1, 1)),
+        ((2, 1), (5, 1, 2)),
+        ((1, 3), (5, 2, 4, 2)),
+        ((1, 2), (4, 3, 3)),
+    ],
+)
+def test_a_large_convolution_equals_autograd(size, geometry):
+    torch.manual_seed(0)
+    large = nn.Conv2d(256, 200, *geometry, groups=2, bias=size[0] == 1)
+    head = nn.Linear(large(torch.zeros(1, 256, *size)).numel(), 3)
+    model = nn.Sequential(nn.Conv2d(1, 256, 1), large, nn.Tanh(), nn.Flatten(), head)
+    images, gradient = torch.randn(4, 1, *size).numpy(), torch.randn(4, 3).numpy()
+    expected = take_autograd_step(copy.deepcopy(model).double(), images, gradient)
+    split = TracedModel(model, 1, (1, *size), 3).split(Division(True, True))
+    assert isinstance(split.back.stages[0], LargeConvolutionStage)
+    assert are_close(take_step(split, images, gradient, 2), expected, 1e-4)

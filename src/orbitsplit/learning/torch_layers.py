@@ -16,7 +16,7 @@ from orbitsplit.learning.layer_stages import (
     Window,
     WindowStage,
 )
-from orbitsplit.learning.torch_stage import Layer
+from orbitsplit.learning.torch_stage import LargeConvolutionStage, Layer
 
 # The kernel reorders the weights in every pass. Beyond this, PyTorch's convolution is faster.
 MAX_WEIGHT_COUNT = 200_000
@@ -68,16 +68,19 @@ def describe_normalization(layer: Layer) -> Normalization | None:
     return Normalization(prefix, statistics, 1, module.eps, module.momentum)
 
 
-def create_convolution(layer: Layer) -> ConvolutionStage | None:
+def create_convolution(layer: Layer) -> ConvolutionStage | LargeConvolutionStage | None:
     prefix, _, input_shape, output_shape = layer
     module: Any = layer.module
     expected_type: Any = nn.Conv2d if len(layer.input_shape) == 3 else nn.Linear
-    if type(module) is not expected_type or module.weight.numel() > MAX_WEIGHT_COUNT:
+    if type(module) is not expected_type:
         return None
+    is_large = module.weight.numel() > MAX_WEIGHT_COUNT
     if expected_type is nn.Linear:
-        return ConvolutionStage(prefix, input_shape, output_shape)
+        return None if is_large else ConvolutionStage(prefix, input_shape, output_shape)
     if module.padding_mode != "zeros":
         return None
+    if is_large and not isinstance(module.padding, str):
+        return LargeConvolutionStage(layer)
     left, _, top, _ = module._reversed_padding_repeated_twice
     geometry = (module.kernel_size, module.stride, module.dilation, (top, left), module.groups)
     return ConvolutionStage(prefix, input_shape, output_shape, *geometry)

@@ -163,6 +163,61 @@ class TorchStage:
         return values
 
 
+class LargeConvolutionStage:
+    """A `Conv2d` on PyTorch's operators. Like a kernel's stage, it needs no module or autograd."""
+
+    def __init__(self, layer: Layer) -> None:
+        module: Any = layer.module
+        self._weight_name, self._bias_name = f"{layer.prefix}.weight", f"{layer.prefix}.bias"
+        self._input_shape, self._output_shape = layer.input_shape, layer.output_shape
+        # On the small images of deep layers, the outer taps meet only padding.
+        taps, paddings = [], []
+        for axis, size in enumerate(module.kernel_size):
+            padding, dilation = module.padding[axis], module.dilation[axis]
+            last_start = (layer.output_shape[1 + axis] - 1) * module.stride[axis] - padding
+            overhang = (size - 1) * dilation - padding - layer.input_shape[1 + axis] + 1
+            count = (
+                max(min(-last_start, overhang, padding, (size - 1) * dilation // 2), 0) // dilation
+            )
+            taps.append(slice(count, size - count))
+            paddings.append(padding - count * dilation)
+        self._taps: Any = (..., *taps)
+        self._geometry = (module.stride, paddings, module.dilation, False, (0, 0), module.groups)
+
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+        values, bias = _convert_to_torch(inputs, self._input_shape), tensors.get(self._bias_name)
+        weight = torch.from_numpy(tensors[self._weight_name])[self._taps]
+        weight = weight.clone(memory_format=torch.channels_last)
+        output = torch.ops.aten.convolution(
+            values, weight, None if bias is None else torch.from_numpy(bias), *self._geometry
+        )
+        return _convert_to_numpy(output), (values, weight)
+
+    def backward(
+        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
+    ) -> FloatArray | None:
+        values = _convert_to_torch(gradient, self._output_shape)
+        selection = [
+            needs_input_gradient,
+            self._weight_name in gradients,
+            self._bias_name in gradients,
+        ]
+        result, weight_gradient, bias_gradient = torch.ops.aten.convolution_backward(
+            values, *context, self._output_shape[:1], *self._geometry, selection
+        )
+        if self._weight_name in gradients:
+            target = torch.from_numpy(gradients[self._weight_name])
+            (target if target.shape == weight_gradient.shape else target.zero_())[self._taps] = (
+                weight_gradient
+            )
+        if self._bias_name in gradients:
+            gradients[self._bias_name][...] = bias_gradient.numpy()
+        return _convert_to_numpy(result) if needs_input_gradient else None
+
+    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        return self.forward(inputs, tensors, 0)[0]
+
+
 class DropoutStage:
     """Multiplies by the mask that the module draws, without autograd."""
 

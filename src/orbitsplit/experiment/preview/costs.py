@@ -21,6 +21,7 @@ from orbitsplit.experiment.capacity import (
 )
 from orbitsplit.experiment.executor import JobSize
 from orbitsplit.learning import kernels
+from orbitsplit.protocol.consensus.record import REPLICA_COUNT
 from orbitsplit.protocol.timing import LABEL_BYTES, STEP_HEADER_BYTES
 from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.simulation.placement import count_default_processes
@@ -181,8 +182,12 @@ def _measure_clip_cpu_s(world: World) -> float:
 def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tuple[int, int]:
     """Return the size of the run directory at the job's end, and its peak before that."""
     model_bytes, node_count = size.version_byte_count, size.satellite_count + size.relay_count
+    frozen_bytes = (version_count + 1 + REPLICA_COUNT) * len(
+        world.learner.version_format.frozen_part
+    )
     if size.is_central:
-        return (version_count + 1) * model_bytes, (version_count + 1) * model_bytes
+        final_bytes = (version_count + 1) * model_bytes + frozen_bytes
+        return final_bytes, final_bytes
     payload_bytes = 4 * model_bytes if world.scenario.record.payloads else 0  # float64, twice
     version_bytes = (
         STORED_COPIES_PER_VERSION * model_bytes
@@ -190,7 +195,7 @@ def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tupl
         + size.relay_count * (LOG_BYTES_PER_CONTRIBUTION + payload_bytes)
     )
     final_bytes = version_count * version_bytes + STORED_COPIES_PER_JOB * model_bytes
-    final_bytes += node_count * DATABASE_BYTES
+    final_bytes += node_count * DATABASE_BYTES + frozen_bytes
     working_bytes = min(version_count, WORKING_COPIES_PER_NODE) * (model_bytes + 2 * BLOCK_BYTES)
     return final_bytes, final_bytes + node_count * working_bytes
 
