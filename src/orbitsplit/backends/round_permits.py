@@ -1,7 +1,7 @@
-"""Limits how many relays of one machine train at once, to a little more than its cores.
+"""Limits how many relays of one machine train at once, to a few for each core.
 
-More would only evict each other's activations from the caches, hold memory, and delay the
-satellites for which the clock waits. A permit is a byte in a named pipe. No result depends on it.
+More would only hold memory, and delay the satellites for which the clock waits.
+A permit is a byte in a named pipe. No result depends on it.
 """
 
 import contextlib
@@ -11,16 +11,22 @@ import select
 from pathlib import Path
 
 from orbitsplit.backends.transport import Poller
+from orbitsplit.scenario import Scenario
 from orbitsplit.system_limits import count_cores
 
 PIPE_NAME = "permits"
-PERMITS_PER_CORE = 1.5  # a round also waits for sensor hosts that serve other rounds
+
+
+def count_permits(core_count: float, is_builtin_model: bool) -> int:
+    """A round also waits for sensor hosts that serve others. A user's model holds more memory."""
+    return math.ceil(core_count * (3 if is_builtin_model else 1.5))
 
 
 class PermitPipe:
     """Holds the permits for the hosts whose sockets are in `directory`."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, scenario: Scenario) -> None:
+        self._permit_count = count_permits(count_cores(), scenario.model.factory is None)
         os.mkfifo(directory / PIPE_NAME)
         self._descriptor = os.open(directory / PIPE_NAME, os.O_RDWR | os.O_NONBLOCK)
         self.refill_permits()
@@ -29,7 +35,7 @@ class PermitPipe:
         """Call this when a host has died, since it may have held some."""
         with contextlib.suppress(BlockingIOError):
             os.read(self._descriptor, select.PIPE_BUF)
-        os.write(self._descriptor, bytes(math.ceil(PERMITS_PER_CORE * count_cores())))
+        os.write(self._descriptor, bytes(self._permit_count))
 
     def close(self) -> None:
         os.close(self._descriptor)

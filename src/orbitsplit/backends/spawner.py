@@ -48,7 +48,7 @@ class ForkSpawner:
         world, placement, _ = self._assignment = assignment
         self._children = ChildTable()
         self._socket_directory = SocketDirectory()
-        self._permit_pipe = PermitPipe(self._socket_directory.path)
+        self._permit_pipe = PermitPipe(self._socket_directory.path, world.scenario)
         self._arena = Arena(placement.host_count, measure_region(world, placement))
         self.poller = Poller()
         self.start_request = StartJob()

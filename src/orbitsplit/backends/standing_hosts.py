@@ -46,7 +46,7 @@ def run_standing_hosts(world: World, placement: Placement, directory: Path) -> N
     """Start the hosts of jobs like `world`, with sockets in `directory`. Return when one exits."""
     arena = Arena(placement.host_count, MAX_JOB_COUNT * measure_region(world, placement))
     serve_jobs = partial(_serve_jobs, world, placement.host_count, directory, arena)
-    with contextlib.closing(PermitPipe(directory)):
+    with contextlib.closing(PermitPipe(directory, world.scenario)):
         with occupy_free_heap():
             for _, stream in fork_children(range(placement.host_count), serve_jobs):
                 stream.close()
@@ -74,6 +74,9 @@ def _serve_jobs(
         return assignment, storage, []
 
     stream.close()
+    # Other jobs have work for every core, so a message need not preempt a step of training.
+    with contextlib.suppress(OSError):  # A container may forbid it.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     poller = Poller()
     with open_short_path(directory) as short_directory:
         create_peers = partial(UnixPeers, short_directory, index, poller, descriptor_count)

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.backends.forking import count_forkers
-from orbitsplit.backends.round_permits import PERMITS_PER_CORE
+from orbitsplit.backends.round_permits import count_permits
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.learning.memory import MAX_RETAINED_BYTE_COUNT, MIN_LARGE_VERSION_BYTE_COUNT
@@ -33,7 +33,7 @@ MIN_PROCESS_COUNT = 6
 # each core, and one job's training fills the others' serial phases.
 JOBS_PER_CORE = 3
 # On standing hosts, a job needs no processes, so as many run as keep the cores busy.
-SHARED_JOB_CORE_COUNT = 2.0
+SHARED_JOB_CORE_COUNT = 1.6
 
 MIB = 1 << 20
 TASK_BYTE_COUNT = 300 * MIB
@@ -116,7 +116,7 @@ def estimate_job_resources(size: JobSize, process_count: int, machine: Resources
     )
     step_byte_count = copy_count * size.step_clip_count * size.activation_byte_count
     relay_host_count = min(process_count, size.relay_count)
-    round_count = min(relay_host_count, math.ceil(PERMITS_PER_CORE * machine.core_count))
+    round_count = min(relay_host_count, count_permits(machine.core_count, not size.uses_pytorch))
     # An idle relay keeps only a small heap.
     retained_byte_count = min(step_byte_count, MAX_RETAINED_BYTE_COUNT // 2)
     return Resources(
