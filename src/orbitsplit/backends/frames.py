@@ -26,6 +26,11 @@ class StartJob(Frame):
 
     job: int = 0
     assignment_path: str = ""
+    mailbox_path: str = ""
+
+
+class Doorbell(Frame):
+    """There is a grant in the mailbox or, to the coordinator, every report is in its own."""
 
 
 class CommandBatch(Frame):
@@ -105,6 +110,6 @@ class SensorReplies(Frame):
 
 
 PeerFrame = EnvelopeBatch | PacketBody | SensorBatch | SensorReplies
-CoordinatorRequest = StartJob | CommandBatch | Grant | PeerChanged
+CoordinatorRequest = StartJob | Doorbell | CommandBatch | Grant | PeerChanged
 HostFrame = CommandBatch | Grant | PeerChanged | PeerFrame
-CoordinatorFrame = Report | HostFailure
+CoordinatorFrame = Report | Doorbell | HostFailure
