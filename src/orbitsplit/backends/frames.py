@@ -26,11 +26,6 @@ class StartJob(Frame):
 
     job: int = 0
     assignment_path: str = ""
-    mailbox_path: str = ""
-
-
-class Doorbell(Frame):
-    """There is a grant in the mailbox or, to the coordinator, every report is in its own."""
 
 
 class CommandBatch(Frame):
@@ -110,6 +105,6 @@ class SensorReplies(Frame):
 
 
 PeerFrame = EnvelopeBatch | PacketBody | SensorBatch | SensorReplies
-CoordinatorRequest = StartJob | Doorbell | CommandBatch | Grant | PeerChanged
+CoordinatorRequest = StartJob | CommandBatch | Grant | PeerChanged
 HostFrame = CommandBatch | Grant | PeerChanged | PeerFrame
-CoordinatorFrame = Report | Doorbell | HostFailure
+CoordinatorFrame = Report | HostFailure

@@ -7,7 +7,6 @@ import time
 import traceback
 from collections import deque
 from collections.abc import Callable, Sequence
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -16,7 +15,6 @@ from orbitsplit.backends import frames
 from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.host_runner import HostRunner
-from orbitsplit.backends.mailboxes import Mailboxes
 from orbitsplit.backends.peers import PeerHandler, Peers
 from orbitsplit.backends.round_permits import RoundPermits
 from orbitsplit.backends.shared_buffers import Region
@@ -57,7 +55,6 @@ class HostedJob:
         self.job_id = start.job
         self._is_shared = bool(start.assignment_path)
         self._coordinator = coordinator
-        self.mailboxes = Mailboxes(Path(start.mailbox_path)) if start.mailbox_path else None
         self._peers = peers
         self.shares_memory = peers.shares_memory
         self._index = index
@@ -135,11 +132,7 @@ class HostedJob:
             self._has_begun = True
         if not runner.is_ready():
             return False
-        report, mailboxes = runner.run_slot(), self.mailboxes
-        if not (mailboxes and mailboxes.write_frame(self._index, report)):
-            self._coordinator.send_frame(report)
-        if mailboxes and mailboxes.clear_flag(self._index):
-            self._coordinator.send_frame(frames.Doorbell())
+        self._coordinator.send_frame(runner.run_slot())
         # A committed version must reach the observer before anything that follows from it.
         self._coordinator.flush_backlog()
         runner.flush_slot()
@@ -193,8 +186,6 @@ class HostProcess:
                 self._call_guarded(connection, self._start_job, connection, frame)
             elif job := self._coordinators[connection]:
                 self._active[job.job_id] = job
-                if isinstance(frame, frames.Doorbell) and job.mailboxes:
-                    frame = _decode(job.mailboxes.read_frame(self._index))
                 self._call_guarded(connection, job.handle_frame, frame, payload)
 
         connection = Connection(

@@ -10,13 +10,11 @@ import heapq
 import time
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from orbitsplit.backends import frames
-from orbitsplit.backends.mailboxes import Mailboxes
 from orbitsplit.backends.spawner import Spawner
 from orbitsplit.backends.transport import Connection
 from orbitsplit.errors import JobError
@@ -44,9 +42,6 @@ class ProcessBackend:
         self._wake_heap: list[tuple[int, int]] = []
         self._tokens: list[list[int]] = [[] for _ in range(placement.host_count)]
         self._parcels: dict[int, list[bytes]] = {}
-        path = spawner.start_request.mailbox_path
-        self._mailboxes = Mailboxes(Path(path)) if path else None
-        self._granted: list[int] = []  # the hosts whose mailbox has not been read
         self._time_us = 0
         self._awaited: set[int] = set()
         self._observations: list[tuple[int, Observation]] = []
@@ -67,21 +62,15 @@ class ProcessBackend:
 
     def run_slot(self, time_us: int, horizon_us: int) -> list[tuple[int, Observation]]:
         self._time_us = time_us
-        mailboxes, due = self._mailboxes, []
         while self.get_wake_us() <= time_us:
             _, host = heapq.heappop(self._wake_heap)
             self._wake_times[host] = NEVER_US
-            if host in self._connections:
-                due.append(host)
-                if mailboxes:
-                    mailboxes.memory[host] = 1
-        self._awaited.update(due)
-        self._granted = due
-        for host in due:
-            tokens, self._tokens[host] = self._tokens[host], []
-            grant = frames.Grant(time_us, horizon_us, tokens, self._parcels.pop(host, []))
-            is_written = mailboxes and mailboxes.write_frame(host, grant)
-            self._connections[host].send_frame(frames.Doorbell() if is_written else grant)
+            if connection := self._connections.get(host):
+                tokens, self._tokens[host] = self._tokens[host], []
+                self._awaited.add(host)
+                connection.send_frame(
+                    frames.Grant(time_us, horizon_us, tokens, self._parcels.pop(host, []))
+                )
         self._collect_reports()
         observations, self._observations = self._observations, []
         return observations
@@ -190,9 +179,6 @@ class ProcessBackend:
         frame = _decode(header)
         if isinstance(frame, frames.HostFailure):
             raise JobError(frame.message)
-        if isinstance(frame, frames.Doorbell):
-            self._read_mailboxes()
-            return
         self._awaited.discard(host)
         self._schedule_host(host, frame.wake_us)
         if frame.cpu_time_s:
@@ -205,19 +191,7 @@ class ProcessBackend:
             self._schedule_host(destination, arrival_us)
         self._observations += frame.observations
 
-    def _read_mailboxes(self) -> None:
-        mailboxes = self._mailboxes
-        if mailboxes and not any(mailboxes.memory[host] for host in self._granted):
-            granted, self._granted = self._granted, []
-            for host in granted:
-                if host in self._awaited and (data := mailboxes.read_frame(host)):
-                    self._handle_frame(host, memoryview(data), memoryview(b""))
-
     def _handle_death(self, host: int) -> None:
-        if self._mailboxes and host in self._granted:
-            self._granted.remove(host)
-            self._mailboxes.clear_flag(host)
-            self._read_mailboxes()
         self._spawner.handle_death(host)
         del self._connections[host]
         self._awaited.discard(host)

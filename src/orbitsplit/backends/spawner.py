@@ -51,7 +51,7 @@ class ForkSpawner:
         self._permit_pipe = PermitPipe(self._socket_directory.path, world.scenario)
         self._arena = Arena(placement.host_count, measure_region(world, placement))
         self.poller = Poller()
-        self.start_request = StartJob(mailbox_path=str(self._socket_directory.path / "mailboxes"))
+        self.start_request = StartJob()
         self._descriptions: dict[int, dict[str, Any]] = {}
 
     def start_hosts(self, hosts: list[int], command_log: CommandLog) -> list[socket.socket]:

@@ -102,9 +102,7 @@ class StandingSpawner:
         self._directory = directory
         self._assignment = assignment
         job_id = int.from_bytes(os.urandom(7))
-        self.start_request = StartJob(
-            job_id, f"assignment-{job_id}", f"{directory}/mailboxes-{job_id}"
-        )
+        self.start_request = StartJob(job_id, f"assignment-{job_id}")
         with _require_directory():
             write_assignment(directory / self.start_request.assignment_path, assignment)
         self.poller = Poller()
