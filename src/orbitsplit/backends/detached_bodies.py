@@ -56,11 +56,7 @@ class DetachedBodies:
         if self._is_enabled and isinstance(frame, EnvelopeBatch):
             for envelope in frame.envelopes:
                 packet = envelope.message
-                if (
-                    isinstance(packet, Packet)
-                    and packet.byte_count >= MIN_DETACHED_BYTES
-                    and packet.kind != "control"  # which may go on in a parcel
-                ):
+                if isinstance(packet, Packet) and packet.byte_count >= MIN_DETACHED_BYTES:
                     target = self._find_destination_host(packet)
                     if target is None or target == host or isinstance(packet.body, bytes):
                         continue

@@ -39,7 +39,6 @@ class Grant(Frame):
     time_us: int
     horizon_us: int  # no fault touches a relay or sensor before this time
     tokens: list[int]  # the batches that must have arrived first
-    parcels: list[bytes]  # from other hosts' reports
 
 
 class PeerChanged(Frame):
@@ -55,8 +54,7 @@ class PeerChanged(Frame):
 
 class Report(Frame):
     wake_us: int
-    # Destination host, earliest arrival, and the encoded envelopes unless a batch carries them.
-    batches: list[tuple[int, int, bytes | None]]
+    batches: list[tuple[int, int]]  # destination host and earliest arrival
     observations: list[tuple[int, Observation]]  # with the node that made each
     cpu_time_s: float = 0.0  # that the host has spent on this job, in the reply to commands
 

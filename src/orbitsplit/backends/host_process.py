@@ -21,14 +21,13 @@ from orbitsplit.backends.shared_buffers import Region
 from orbitsplit.backends.storage import DiskLostError
 from orbitsplit.backends.transport import Buffer, Connection, Poller
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.simulation.control import AnyEnvelope, CommandLog
+from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.units import NEVER_US
 
 RESERVED_DESCRIPTOR_COUNT = 40
 COLLECTION_THRESHOLD = 20_000  # new objects; a running job creates hardly any cycles
 _decode = msgspec.msgpack.Decoder(frames.CoordinatorRequest).decode
-_decode_parcel = msgspec.msgpack.Decoder(list[AnyEnvelope]).decode
 # Returns a job's assignment, its storage, and its commands so far.
 JobFactory = Callable[[frames.StartJob], tuple[Assignment, Storage, CommandLog]]
 
@@ -61,15 +60,7 @@ class HostedJob:
         (world, placement, _), self._storage, command_log = create_job(start)
         self._bodies = DetachedBodies(world, placement, index, self, self._accept_batch)
         self._runner = HostRunner(
-            world,
-            placement,
-            index,
-            self._storage,
-            command_log,
-            self._bodies,
-            region,
-            permits,
-            peers.is_local,
+            world, placement, index, self._storage, command_log, self._bodies, region, permits
         )
         self.exchanges = self._runner.exchanges
         self.requests: deque[frames.Grant | frames.CommandBatch] = deque()
@@ -126,8 +117,6 @@ class HostedJob:
                 ):
                     return False
             received.difference_update(grant.tokens)
-            for parcel in grant.parcels:
-                runner.host.add_envelopes(_decode_parcel(parcel))
             runner.begin_slot(grant.time_us, grant.horizon_us)
             self._has_begun = True
         if not runner.is_ready():

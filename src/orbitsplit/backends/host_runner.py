@@ -1,7 +1,5 @@
 """Runs one job's `Host` in a process: it grants slots, and carries out what the host returns."""
 
-import msgspec
-
 from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.exchanges import Exchanges, PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, Report, create_token
@@ -15,7 +13,6 @@ from orbitsplit.simulation.control import (
     RestoreState,
     SaveBodies,
     SettleHost,
-    Undelivered,
 )
 from orbitsplit.simulation.drivers import RelayDriver
 from orbitsplit.simulation.host import Host, SlotResult
@@ -23,8 +20,6 @@ from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.state_files import format_body_name, write_checked
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
-
-_encode = msgspec.msgpack.Encoder().encode
 
 
 class HostRunner:
@@ -38,11 +33,9 @@ class HostRunner:
         peers: PeerSender,
         region: Region | None = None,
         permits: RoundPermits | None = None,
-        uses_parcels: bool = False,
     ) -> None:
         self._node_hosts = placement.node_hosts
         self._index = index
-        self._uses_parcels = uses_parcels
         self._peers = peers
         self._storage = storage
         self.host = Host(world, placement, index, storage, command_log)
@@ -80,25 +73,22 @@ class HostRunner:
             unsent.setdefault(self._node_hosts[envelope.destination], []).append(envelope)
         if self._index in unsent:
             self.host.add_envelopes(unsent.pop(self._index))
-        # A message may leave only after its stores and history. Without a sync, they cost little.
-        is_written = self._uses_parcels and not any(
-            effects.needs_sync for _, effects in slot.effects
-        )
-        if is_written:
-            self._write_effects()
-        batches = []
-        for host, envelopes in list(unsent.items()):
-            parcel = _encode(unsent.pop(host)) if is_written and _is_control(envelopes) else None
-            batches.append((host, min([envelope.arrival_us for envelope in envelopes]), parcel))
+        batches = [
+            (host, min([envelope.arrival_us for envelope in envelopes]))
+            for host, envelopes in unsent.items()
+        ]
         return Report(self.host.get_wake_us(), batches, slot.observations)
 
     def flush_slot(self) -> None:
         """Write the slot's history and stores, and then send."""
-        self._write_effects()
+        for driver, effects in self._slot.effects:
+            driver.write_effects(effects)
+            if isinstance(driver, RelayDriver) and effects.training_job:
+                self.exchanges.schedule_cell(driver)
         token = create_token(self._index, self.host.now_us)
         for host, envelopes in self._unsent.items():
             self._peers.send_frame(host, EnvelopeBatch(token, envelopes), ())
-        self._unsent.clear()
+        self._slot, self._unsent = SlotResult([], [], []), {}
         if self._heap_limit:
             self._heap_limit.release_growth()
 
@@ -121,21 +111,7 @@ class HostRunner:
         """Before a checkpoint, every host needs a slot to collect its envelopes and settle."""
         return now_us if self._is_settling else self.host.get_wake_us()
 
-    def _write_effects(self) -> None:
-        for driver, effects in self._slot.effects:
-            driver.write_effects(effects)
-            if effects.training_job and isinstance(driver, RelayDriver):
-                self.exchanges.schedule_cell(driver)
-        self._slot.effects.clear()
-
     def _save_bodies(self, command: SaveBodies) -> None:
         for key in command.keys:
             if isinstance(self._peers, DetachedBodies) and (body := self._peers.find_body(key)):
                 write_checked(self._storage, format_body_name(command.directory, key), body)
-
-
-def _is_control(envelopes: list[AnyEnvelope]) -> bool:
-    for envelope in envelopes:
-        if isinstance(envelope, Undelivered) or envelope.kind != "control":
-            return False
-    return True

@@ -17,8 +17,6 @@ decode_peer_frame = msgspec.msgpack.Decoder(PeerFrame).decode
 
 
 class Peers(ABC):
-    is_local = False  # whether every host is on this machine
-
     def __init__(
         self,
         listener: socket.socket,
@@ -84,8 +82,6 @@ def create_unix_listener(path: Path) -> socket.socket:
 
 class UnixPeers(Peers):
     """Unix sockets in a directory that only this user can enter."""
-
-    is_local = True
 
     def __init__(
         self,

@@ -2,8 +2,7 @@
 
 The coordinator wakes only the hosts that have events in a slot, and waits for their reports. It
 carries no payloads: a report names the batches that the host is about to send, and the next
-grant tells each receiver to wait for them. Only control messages that follow no sync travel in the
-report and the grant themselves, as a parcel, which saves their receiver a wake-up.
+grant tells each receiver to wait for them.
 """
 
 import heapq
@@ -41,7 +40,6 @@ class ProcessBackend:
         self._wake_times = [NEVER_US] * placement.host_count
         self._wake_heap: list[tuple[int, int]] = []
         self._tokens: list[list[int]] = [[] for _ in range(placement.host_count)]
-        self._parcels: dict[int, list[bytes]] = {}
         self._time_us = 0
         self._awaited: set[int] = set()
         self._observations: list[tuple[int, Observation]] = []
@@ -68,9 +66,7 @@ class ProcessBackend:
             if connection := self._connections.get(host):
                 tokens, self._tokens[host] = self._tokens[host], []
                 self._awaited.add(host)
-                connection.send_frame(
-                    frames.Grant(time_us, horizon_us, tokens, self._parcels.pop(host, []))
-                )
+                connection.send_frame(frames.Grant(time_us, horizon_us, tokens))
         self._collect_reports()
         observations, self._observations = self._observations, []
         return observations
@@ -135,7 +131,6 @@ class ProcessBackend:
             if connection := self._connections.pop(host, None):
                 connection.close()
             self._tokens[host], self._wake_times[host] = [], NEVER_US
-            self._parcels.pop(host, None)
         self._start_hosts(hosts)
         for host in hosts:
             if host in self._connections:
@@ -183,11 +178,8 @@ class ProcessBackend:
         self._schedule_host(host, frame.wake_us)
         if frame.cpu_time_s:
             self.cpu_times_s[host] = frame.cpu_time_s
-        for destination, arrival_us, parcel in frame.batches:
-            if parcel:
-                self._parcels.setdefault(destination, []).append(parcel)
-            else:
-                self._tokens[destination].append(frames.create_token(host, self._time_us))
+        for destination, arrival_us in frame.batches:
+            self._tokens[destination].append(frames.create_token(host, self._time_us))
             self._schedule_host(destination, arrival_us)
         self._observations += frame.observations
 

@@ -134,8 +134,6 @@ class Envelope(Frame):
 class Delivery(Envelope):
     """`message` has arrived from `peer`."""
 
-    kind: TrafficKind = "control"
-
 
 class Undelivered(Envelope):
     """The link layer has no acknowledgement of `message` from `peer`."""

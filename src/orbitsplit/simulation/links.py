@@ -290,6 +290,5 @@ class SatelliteLinks(Links):
                         destination,
                         source,
                         crossed,
-                        transfer.kind,
                     )
                 )
