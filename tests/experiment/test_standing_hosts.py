@@ -14,6 +14,7 @@ from sgp4.exporter import export_tle
 from sgp4.io import fix_checksum
 
 import orbitsplit
+from orbitsplit.backends.standing_hosts import JOBS_PER_COLLECTION
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import initialize_run_directory
@@ -117,10 +118,14 @@ def test_jobs_on_shared_hosts_give_the_digests_of_separate_ones(runner, tmp_path
 
 def test_hosts_keep_no_descriptor_of_an_earlier_job(runner):
     descriptor_counts = []
-    for _ in range(6):
+    for _ in range(3 * JOBS_PER_COLLECTION):  # the first period fills the caches
         runner.run_jobs(["stop.max_versions=1"])
         descriptor_counts.append(sum(host.num_fds() for host in runner.list_hosts()))
-    assert max(descriptor_counts[3:]) <= max(descriptor_counts[:3])
+    second, third = (
+        descriptor_counts[JOBS_PER_COLLECTION:-JOBS_PER_COLLECTION],
+        descriptor_counts[-JOBS_PER_COLLECTION:],
+    )
+    assert all(later <= earlier for earlier, later in zip(second, third, strict=True))
 
 
 def test_exception_in_one_job_does_not_disturb_another(runner, tmp_path):
