@@ -21,7 +21,7 @@ from orbitsplit.experiment.capacity import (
 )
 from orbitsplit.experiment.executor import JobSize
 from orbitsplit.learning import kernels
-from orbitsplit.protocol.consensus.record import REPLICA_COUNT
+from orbitsplit.protocol.consensus.record import ARCHIVE_COPY_COUNT, REPLICA_COUNT
 from orbitsplit.protocol.timing import LABEL_BYTES, STEP_HEADER_BYTES
 from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.simulation.placement import count_default_processes
@@ -41,6 +41,8 @@ PYTORCH_START_S = 10.0
 LOG_BYTES_PER_STEP = 60
 LOG_BYTES_PER_CONTRIBUTION = 3000
 STORED_COPIES_PER_VERSION = 7  # versions/, the int64 sum in audit/, and the archives
+# Each holder stores a version's manifest and index entry in a block each.
+ARCHIVE_BYTES_PER_VERSION = ARCHIVE_COPY_COUNT * 2 * BLOCK_BYTES
 STORED_COPIES_PER_JOB = 40  # the replicas' records
 DATABASE_BYTES = 6 * BLOCK_BYTES  # the directory, two roots and small values
 # Until the end of the job compacts it, a node's file also has the blocks of deleted values.
@@ -191,6 +193,7 @@ def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tupl
     payload_bytes = 4 * model_bytes if world.scenario.record.payloads else 0  # float64, twice
     version_bytes = (
         STORED_COPIES_PER_VERSION * model_bytes
+        + ARCHIVE_BYTES_PER_VERSION
         + _count_steps(world) * LOG_BYTES_PER_STEP
         + size.relay_count * (LOG_BYTES_PER_CONTRIBUTION + payload_bytes)
     )
