@@ -85,9 +85,9 @@ class ForkServer:
         try:
             while not self._launcher.is_closed:
                 self._poller.dispatch_events(None)
+            # A killed launcher's signal follows the close, and must not interrupt the clean-up.
+            _ignore_stop_signals()
         finally:
-            for signal_number in (signal.SIGTERM, signal.SIGCONT):
-                signal.signal(signal_number, signal.SIG_IGN)
             for key in list(self._hosts):
                 self._stop_hosts(key)
             for pid in self._children:
@@ -210,9 +210,19 @@ def _reap_group(group_id: int) -> None:
             os.waitpid(-group_id, 0)
 
 
+def _ignore_stop_signals() -> None:
+    for signal_number in (signal.SIGTERM, signal.SIGCONT):
+        signal.signal(signal_number, lambda *_: None)  # SIG_IGN would report a pending signal.
+
+
+def _interrupt_server() -> NoReturn:
+    _ignore_stop_signals()
+    raise KeyboardInterrupt
+
+
 def _check_launcher(launcher_pid: int) -> None:
     if os.getppid() != launcher_pid:
-        raise KeyboardInterrupt
+        _interrupt_server()
 
 
 def main() -> NoReturn:
@@ -224,7 +234,7 @@ def main() -> NoReturn:
     )
     sys.path.append(os.getcwd())  # For "module:function" factories; last, so it shadows nothing.
     # From here on it outlives a killed launcher for long enough to remove the sockets.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, lambda *_: _interrupt_server())
     signal.signal(signal.SIGCONT, lambda *_: _check_launcher(launcher_pid))
     try:
         die_with_parent(launcher_pid, signal.SIGCONT)  # SIGTERM would not wake a stopped server.
