@@ -6,12 +6,11 @@ import os
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import psutil
 import pytest
+from benchmarks.campaigns.harness import TINY_SCENARIO_PATH, is_alive
 
-TINY_SCENARIO_PATH = Path(__file__).resolve().parents[1] / "scenarios" / "tiny.toml"
 WAIT_TIMEOUT_S = 240
 
 
@@ -117,11 +116,6 @@ def read_digests():
 @pytest.fixture(scope="session")
 def wait_for_exit():
     """Return a function that waits until processes have exited; init need not reap them."""
-
-    def is_alive(process):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-        return False
 
     def wait_until_exited(processes):
         deadline_s = time.monotonic() + WAIT_TIMEOUT_S

@@ -6,7 +6,7 @@ import signal
 import subprocess
 import sys
 
-from orbitsplit import load_run, read_status
+from orbitsplit import load_run, read_status, run_job
 
 QUICK_OPTIONS = ("--no-verify", "--no-report")
 
@@ -62,7 +62,7 @@ def test_interrupted_launchers_leave_no_process_and_resume(
 
 
 def test_run_resumes_after_its_coordinator_or_fork_server_fails(
-    start_command, tiny_scenario_path, read_digests, wait_for_exit, tmp_path
+    start_command, tiny_scenario_path, read_digests, wait_for_exit, tmp_path, tmp_path_factory
 ):
     command = start_command(
         *("run", tiny_scenario_path, "--output", tmp_path, "--no-report", "--processes", 4),
@@ -81,6 +81,13 @@ def test_run_resumes_after_its_coordinator_or_fork_server_fails(
     assert command.stderr.count("restarting") == 3
     assert "runtime.hang_timeout_s = 2" in command.stderr
     assert load_run(tmp_path).summary["unplanned_faults"] == []
+    expected = run_job(
+        tmp_path / "scenario.toml",
+        tmp_path_factory.mktemp("uninterrupted"),
+        process_limit=1,
+        report=False,
+    )
+    assert read_digests(tmp_path) == read_digests(expected.path)
 
 
 def test_api_runs_in_a_thread_of_a_script_without_main_guard(tiny_scenario_path, tmp_path):

@@ -15,7 +15,7 @@ from orbitsplit import InputError, load_run, run_job, run_sweep, verify_run
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.experiment.job import checkpoints
 from orbitsplit.experiment.job.checkpoints import CheckpointStore
-from orbitsplit.records.events import GradientsSent
+from orbitsplit.records.events import GradientsSent, TrainingStopped
 
 FREQUENT_CHECKPOINTS = {"runtime.checkpoint_interval_s": 0.1}
 
@@ -126,6 +126,22 @@ def test_job_that_is_killed_during_its_replay_loses_nothing(
     assert read_versions(tmp_path) == read_versions(directory) == versions
     resume_job(directory)
     assert not (directory / "before-replay").exists()
+    assert_same_record(directory, expected_directory)
+
+
+@pytest.mark.parametrize("drain_fraction", [0.01, 0.5, None], ids=["start", "middle", "summary"])
+def test_job_that_is_killed_after_its_training_stops(directory, expected_directory, drain_fraction):
+    expected = load_run(expected_directory)
+    (stop,) = (row for row in expected.read_events() if isinstance(row, TrainingStopped))
+    if drain_fraction is None:  # The summary is the last file that a job writes.
+        resume_job(directory)
+        for name in ("summary.json", "verdict.json"):
+            (directory / name).unlink()
+    else:
+        stop_s, end_s = stop.time_us / 10**6, expected.summary["simulated_time_s"]
+        run_until_killed(directory, stop_s + drain_fraction * (end_s - stop_s), [stop_s])
+    assert verify_run(directory).passed
+    resume_job(directory)
     assert_same_record(directory, expected_directory)
 
 

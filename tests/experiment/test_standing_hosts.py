@@ -10,6 +10,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+from benchmarks.campaigns.harness import REPOSITORY_DIRECTORY, TINY_SCENARIO_PATH, is_alive
 from sgp4.exporter import export_tle
 from sgp4.io import fix_checksum
 
@@ -23,8 +24,6 @@ from orbitsplit.records.run import Run
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
 
-REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
-TINY_SCENARIO_PATH = REPOSITORY_DIRECTORY / "tests" / "scenarios" / "tiny.toml"
 HOST_COUNT = 52
 EXIT_TIMEOUT_S = 20
 FAILING_POLICY = """
@@ -92,12 +91,6 @@ def load_scenario(overrides):
 def run_separate_job(overrides, directory):
     run = orbitsplit.run_job(load_scenario(overrides), directory, process_limit=1, report=False)
     return run.summary["final_digest"]
-
-
-def is_alive(process):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return process.status() != psutil.STATUS_ZOMBIE
-    return False
 
 
 def test_jobs_on_shared_hosts_give_the_digests_of_separate_ones(runner, tmp_path):
@@ -195,6 +188,55 @@ def test_killed_launcher_leaves_no_process_and_no_socket(tmp_path, monkeypatch, 
     if survivors:
         server.kill()
     assert (survivors, list(temporary_directory.iterdir())) == ([], [])
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("victim", ["host", "parent", "server"])
+def test_signal_between_two_jobs_leaves_no_process_and_no_hang(runner, victim, signal_number):
+    expected_digest = runner.run_jobs([])[0]["final_digest"]
+    host = min(runner.list_hosts(), key=lambda process: process.pid)
+    server = host.parent().parent()
+    processes = [server, *server.children(recursive=True)]
+    {"host": host, "parent": host.parent(), "server": server}[victim].send_signal(signal_number)
+    task = runner.start_job([], hang_timeout_s=2)
+    (result,) = runner.wait_for_results([task])
+    if result.outcome != "lost":  # The server can notice a death before the job starts.
+        assert Run(Path(task.directory)).summary["final_digest"] == expected_digest
+    assert runner.run_jobs([])[0]["final_digest"] == expected_digest
+    runner.executor.close()
+    assert not psutil.wait_procs(filter(is_alive, processes), timeout=60)[1]
+
+
+@pytest.mark.parametrize(
+    "grid",
+    [
+        '"data.synthetic.noise_level" = [0.2, 0.5]',
+        '"data.standardize" = [true, false]',
+        '"training.batch_size" = [4, 16]',
+        '"training.scheme" = ["splitfed_v2", "central"]',
+        '"strategy.factory" = ["first.py:Strategy", "second.py:Strategy"]',
+    ],
+    ids=["data", "standardization", "batch_size", "scheme", "strategy"],
+)
+def test_jobs_of_a_sweep_inherit_no_setting_from_each_other(tmp_path, grid):
+    source = (REPOSITORY_DIRECTORY / "examples/strategy.py").read_text()
+    for name, learning_rate in (("first", 0.01), ("second", 0.02)):
+        (tmp_path / f"{name}.py").write_text(
+            f"{source}\nLEARNING_RATE, Strategy = {learning_rate}, FedAdagrad\n"
+        )
+    path = tmp_path / "sweep.toml"
+    path.write_text(f'base = "{TINY_SCENARIO_PATH}"\n[grid]\n{grid}\n')
+    digests, expected_digests = (
+        [
+            job.summary["final_digest"]
+            for job in orbitsplit.run_sweep(
+                path, tmp_path / name, process_limit=process_limit, report=False
+            ).jobs
+        ]
+        for name, process_limit in (("shared", None), ("separate", 1))
+    )
+    assert digests == expected_digests
+    assert len(set(digests)) == 2
 
 
 def test_every_kind_of_input_file_reaches_standing_hosts(runner, tmp_path):

@@ -86,6 +86,12 @@ class Trial:
         self.events.append(row)
         if isinstance(row, events.FaultFired) and row.fault_index >= 0 and row.kind == "crash":
             self._loss_times_us += [row.time_us for node in row.nodes if node in self._satellites]
+        if isinstance(row, events.TermStarted) and self.profile == "within_budget":
+            has_cause = self._loss_times_us or self.world.scenario.links.loss_fraction
+            require(
+                row.cause != "takeover" or has_cause,
+                f"handoff: a takeover without a lost satellite or message: {row}",
+            )
 
     def publish_version(self, published):
         info = published.version.info
