@@ -1,7 +1,6 @@
 """Parsers of HDTN's JSON, and of the text formats of pyCGR and A-SABR."""
 
 import functools
-import json
 import logging
 import math
 import re
@@ -10,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.errors import InputError
+from orbitsplit.orbits.text_files import decode_json
 from orbitsplit.tables.names import find_intended_column, normalize_column
 
 HDTN_UNLIMITED_KBIT_S = 1e6
@@ -35,10 +35,7 @@ class Entry(NamedTuple):
 
 
 def parse_hdtn(path: Path, text: str) -> list[Entry]:
-    try:
-        document = json.loads(text)
-    except (ValueError, RecursionError) as error:
-        raise InputError(f"{path}: invalid JSON: {error}") from None
+    document = decode_json(path, text)
     if not isinstance(document, dict) or not isinstance(document.get("contacts"), list):
         raise InputError(f'{path}: an HDTN plan is an object with a "contacts" array')
     entries, empty_indices = [], []

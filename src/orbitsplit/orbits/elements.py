@@ -3,7 +3,6 @@
 import dataclasses
 import datetime
 import functools
-import json
 import math
 import re
 from collections.abc import Mapping
@@ -13,7 +12,7 @@ from xml.etree import ElementTree
 from sgp4.api import WGS72, Satrec, jday
 
 from orbitsplit.errors import InputError
-from orbitsplit.orbits.text_files import read_text
+from orbitsplit.orbits.text_files import decode_json, read_text
 from orbitsplit.orbits.tle import Records, parse_tle
 from orbitsplit.tables.names import normalize_column
 from orbitsplit.tables.reader import read_table
@@ -192,10 +191,7 @@ def _parse_kvn(path: Path, text: str) -> Records:
 
 
 def _parse_json(path: Path, text: str) -> Records:
-    try:
-        document = json.loads(text)
-    except (ValueError, RecursionError) as error:
-        raise InputError(f"{path}: invalid JSON: {error}") from None
+    document = decode_json(path, text)
     for number, record in enumerate(document if isinstance(document, list) else [document], 1):
         if not isinstance(record, dict):
             raise InputError(f"{path}, record {number}: expected an OMM object")

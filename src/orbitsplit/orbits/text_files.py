@@ -1,6 +1,8 @@
 """Reading users' text files."""
 
+import json
 from pathlib import Path
+from typing import Any
 
 from orbitsplit.errors import InputError
 
@@ -21,3 +23,11 @@ def read_text(path: Path, max_byte_count: int) -> str:
         raise InputError(f"{path}, line {line}: the text is not UTF-8; save it as UTF-8") from None
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
+
+
+def decode_json(path: Path, text: str) -> Any:
+    """Return the document in `text`, the content of `path`."""
+    try:
+        return json.loads(text)
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"{path}: invalid JSON: {error}") from None
