@@ -41,6 +41,13 @@ of channels gave 155 to 160; that is not in the table. Layers with 8 channels st
 Winograd's transform was not built for general layers. Fronts were not batched, since a native front of three
 layers costs 15 to 45 us a clip. bf16 was not tried.
 
+Two models that nothing was tuned to, measured like the table: 2.13 for squeeze-and-excitation blocks with GroupNorm,
+and 1.32 for 7x3 convolutions with 12, 28 and 56 channels, GELU and overlapping pooling. A guess for the second was
+that loads stall behind masked stores. Summing in padded scratch memory gave 1.31 against 1.41 and was dropped.
+
+Above 200,000 weights a stage calls PyTorch's operator, without a module. ResNet-18's round stayed at 0.60 of the
+pool's speed. Its last layers see 1x1 images, so eight of nine taps meet only padding; omitting them gave 0.91.
+
 ## Frozen parameters
 
 A digest must be the SHA-256 of the whole model's file. Keeping a second digest would have touched the records,
@@ -70,4 +77,27 @@ Peak PSS with 2.4 million parameters, one run each:
 | Before | 18.8 |
 | Trimming after a slot that grew the process, with huge pages | 14.8 |
 | The limit on open rounds | 11.5 |
-| Trimming by the free bytes that are resident, not by growth | 12.6: a checkpoint's buffers were never trimmed |
+| Trimming by the free bytes that are resident, not by growth | 12.6, at the time of the first checkpoint |
+| Trimming after a checkpoint's commands too | 10.1, and 7.9 between checkpoints |
+
+ResNet-18 was not run on the whole fleet. Each relay's process holds the version, its payload and a frame of that,
+so 200 of them need about 27 GB, before the satellites and the open rounds. Sharing those bytes between processes
+was not built.
+
+## Standing hosts and `plan`
+
+Stages of kernels hold only numbers, so the coordinator pickles them. Another model is rebuilt once for each
+seed, without the checks. Until its first round a host spends 4 to 6 ms on the former, 15 ms on a GRU, and 0.4 ms on
+the built-in model. The coordinator's check costs 80 to 180 ms a job.
+
+`plan` now times one step of a user's model. Measured / estimated on three cores; the cost of a contribution's bytes
+was then raised by half:
+
+| Case | Memory, GiB | Core-seconds a version |
+|---|---|---|
+| `inverted` | 3.3 / 4.0 | 22 / 19 |
+| `mixed-pooling` | 5.6 / 4.2 | 22 / 19 |
+| `large` | 10.1 / 11.6 | 69 (an earlier build) / 41 |
+
+Reading every process's PSS took up to 10 s under this load, which delayed the CPU samples of the same script and
+gave figures a third of the true ones. CPU time and memory must come from separate runs.
