@@ -201,7 +201,7 @@ def are_close(results, expected, tolerance):
 
 
 @pytest.mark.filterwarnings("ignore:Using padding='same'")
-@settings(max_examples=80, deadline=None, derandomize=True)
+@settings(max_examples=80, derandomize=True)
 @given(st.integers(0, 2**32))
 def test_a_step_equals_autograd_and_ignores_the_division_into_buffers(seed):
     generator = random.Random(seed)

@@ -17,7 +17,7 @@ from orbitsplit.learning import kernels
 
 pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
 
-property_settings = settings(max_examples=60, deadline=None)
+property_settings = settings(max_examples=60)
 channel_counts = st.integers(1, 5) | st.integers(1, 50) | st.sampled_from([16, 32, 64, 100])
 # (height, width, input_channels, output_channels, channels_first_output)
 conv_shapes = st.tuples(

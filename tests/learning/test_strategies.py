@@ -4,12 +4,20 @@ import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from threadpoolctl import threadpool_limits
 
 from orbitsplit.learning.layout import format_tensors, parse_tensors
 from orbitsplit.learning.matrices import ROOT_DAMPING, compute_inverse_root, orthogonalize_matrix
 from orbitsplit.learning.preconditioners import infer_channel_shapes
 from orbitsplit.learning.strategies import RoundSummary, build_strategy
 from orbitsplit.scenario.sections.learning import Strategy
+
+
+@pytest.fixture(autouse=True, scope="module")
+def limit_blas_threads():
+    """Use one thread, as a job does. Several spin while other tests occupy the cores."""
+    with threadpool_limits(1):
+        yield
 
 
 def compute_steps(settings, changes, contribution_counts=None, staleness=0):

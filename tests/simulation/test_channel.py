@@ -18,7 +18,7 @@ def create_transfer(source, byte_count, priority=4, close_us=NEVER_US):
     )
 
 
-@settings(deadline=None, derandomize=True)
+@settings(derandomize=True)
 @given(
     st.sampled_from([100.0, 300.0, 2000.0]),
     st.lists(
