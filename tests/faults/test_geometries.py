@@ -68,6 +68,10 @@ def test_p5_drain_waits_for_a_pass_after_the_commit_timeout(tmp_path):
     assert (tmp_path / "run/summary.json").exists()
 
 
+def test_p5_drain_does_not_count_contacts_in_a_planned_partition(tmp_path):
+    assert run_geometry(draw_overrides(5093), tmp_path) == KEPT
+
+
 def test_f1_planned_partition_just_before_the_aggregator_sets_delays_its_handoff(tmp_path):
     assert run_geometry(draw_overrides(1096), tmp_path) == KEPT
     assert "the crosslinks are unreliable" in (tmp_path / "run/verdict.json").read_text()

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from orbitsplit.contacts.rows import Rows
 from orbitsplit.protocol.consensus.record import Member
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.supervisor import Supervisor
@@ -43,17 +44,32 @@ class Drain:
         return True
 
     def _is_awaiting_pass(self, now_us: int, since_us: int) -> bool:
-        """Return whether an undrained relay has had under 3W of planned contact since `since_us`."""
+        """Return whether an undrained relay has had under 3W of usable contact since `since_us`."""
         plan, nodes = self._world.plan, list(self._iterate_undrained_nodes())
         end_us = min(since_us + MAX_DRAIN_US, plan.get_coverage_end_us() or NEVER_US)
         if not nodes or now_us >= end_us or self._drained_us != NEVER_US:
             return False
         contacts = plan.list_ground_contacts(since_us, now_us)
-        durations_us = contacts["end_us"].clip(max=now_us) - contacts["start_us"].clip(since_us)
-        return any(
-            durations_us[contacts["source"] == node].sum() < 3 * plan.pass_window_us
+        return not all(
+            self._has_enough_contact(contacts[contacts["source"] == node], since_us, now_us)
             for node in nodes
         )
+
+    def _has_enough_contact(self, contacts: Rows, since_us: int, now_us: int) -> bool:
+        """A contact in a planned partition does not count: it may not reach the aggregator."""
+        world, total_us = self._world, 0
+        for contact in contacts:
+            satellite, start_us = (
+                int(contact["destination"]),
+                max(int(contact["start_us"]), since_us),
+            )
+            others = set(range(world.plan.satellite_count)) - {satellite}
+            routes = world.router.find_routes(satellite, others, start_us, 0, horizon_us=0)
+            if len(routes) == len(others):
+                total_us += min(int(contact["end_us"]), now_us) - start_us
+            if total_us >= 3 * world.plan.pass_window_us:
+                return True
+        return False
 
     def _iterate_undrained_nodes(self) -> Iterator[int]:
         first_relay, activities = self._world.names.satellite_count, self._progress.relay_activities
