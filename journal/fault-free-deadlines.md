@@ -75,6 +75,9 @@ linked satellites at the start is refused.
 |---|---|---|---|
 | 2,000 to 2,499 | 5 | 0 | 8 |
 | 3,000 to 3,499, after a relay also used the last 3 s of a pass (which cleared 2170 and 2430) | 3 | 2 | 5 |
+| 5,000 to 5,499, after the second pass | 6 | 3 | 2 |
 
-The target of none is missed. Of the last five, 3013, 3188, 3271 and 3470 have uplinks on which a contribution of 2.5 kB
-takes 80 s, and 3462 has partitioned crosslinks. Their causes were not traced further.
+The target of none is missed. 5124 and 5169 allow no staleness and train for longer than W, like 860.
+
+5093 violated P5 in that run: the drain counted a relay's contacts in a planned partition, and gave its work up as lost.
+It is clean now that the drain does not count them. The other 499 were not run again after that change.
