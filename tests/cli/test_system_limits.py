@@ -109,7 +109,8 @@ def test_sockets_are_outside_the_output_and_are_removed(
     start_command(*arguments, tmp_path / "short", **options).expect_exit(0)
     (socket_directory,) = temporary_directory.iterdir()
     assert socket_directory.stat().st_mode & 0o777 == 0o700
-    assert [path.is_socket() for path in socket_directory.iterdir()] == [True] * 3
+    entries = {path.name: path.is_socket() for path in socket_directory.iterdir()}
+    assert entries == {"0": True, "1": True, "2": True, "permits": False}
     assert not any(path.is_socket() for path in (tmp_path / "long").rglob("*"))
     command.process.terminate()
     command.expect_exit(130)
