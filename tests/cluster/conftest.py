@@ -24,3 +24,24 @@ def create_certificate(tmp_path):
         return str(certificate), str(key)
 
     return create_files
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    pytest.importorskip("distributed")
+    from tests.cluster.loopback import Cluster
+
+    clusters = []
+
+    def create_cluster(**options):
+        clusters.append(Cluster(tmp_path / "workers", **options))
+        return clusters[-1]
+
+    yield create_cluster
+    for cluster in clusters:
+        cluster.close()
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster()

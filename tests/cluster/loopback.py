@@ -29,7 +29,10 @@ def kill_tree(pid, signal_number=signal.SIGKILL):
 
 
 def read_json(path):
-    return json.loads(path.read_text()) if path.exists() else {}
+    try:
+        return json.loads(path.read_text())
+    except FileNotFoundError:
+        return {}
 
 
 def wait_for_version(run_directory, version):
@@ -67,7 +70,8 @@ class Cluster:
             log_path = directory / f"worker-{index}.log"
             wait_until(lambda path=log_path: "Registered to" in path.read_text())
 
-    def start_command(self, *arguments, **options):
+    def start_command(self, *arguments, span_machines="always", **options):
+        arguments = (*arguments, f"--set=runtime.span_machines={span_machines}")
         command = [sys.executable, "-m", "orbitsplit", *map(str, arguments), "--no-report"]
         options.setdefault("env", self.environment)
         self.processes.append(subprocess.Popen([*command, f"--cluster={self.address}"], **options))
@@ -76,6 +80,15 @@ class Cluster:
     def find_worker(self, pid):
         ancestors = {process.pid for process in psutil.Process(pid).parents()}
         return next(worker for worker in self.workers if worker.pid in ancestors)
+
+    def restart_worker(self, worker):
+        worker.wait()
+        log_name = f"restarted-{len(self.processes)}.log"
+        self.workers.append(self.start_dask(worker.args[3:], log_name))
+        wait_until(lambda: "Registered to" in (self.directory / log_name).read_text())
+
+    def list_scratch_paths(self):
+        return list(self.directory.glob("*/dask-scratch-space/orbitsplit/*"))
 
     def close(self):
         for process in self.processes:

@@ -17,7 +17,6 @@ import distributed
 import psutil
 from tests.cluster.loopback import (
     WAIT_TIMEOUT_S,
-    Cluster,
     kill_tree,
     read_json,
     wait_for_version,
@@ -26,24 +25,6 @@ from tests.cluster.loopback import (
 
 LONG_JOB = ["--set=stop.max_versions=25", "--set=runtime.hang_timeout_s=8", "--processes=12"]
 LARGE_MODEL = "--set=model.hidden_units=[96]"  # its packets' bodies are detached
-
-
-@pytest.fixture
-def start_cluster(tmp_path):
-    clusters = []
-
-    def create_cluster(**options):
-        clusters.append(Cluster(tmp_path / "workers", **options))
-        return clusters[-1]
-
-    yield create_cluster
-    for cluster in clusters:
-        cluster.close()
-
-
-@pytest.fixture
-def cluster(start_cluster):
-    return start_cluster()
 
 
 def find_aggregator_pid(status):
@@ -88,7 +69,7 @@ def test_spanning_job_has_the_digest_of_one_machine(
     assert summary["cold_start_count"] == cold_start_count
     assert summary["digests_may_differ"] is False
     assert summary["machine_count"] == 3
-    assert not list(cluster.directory.glob("**/orbitsplit/*/*/*"))
+    wait_until(lambda: not cluster.list_scratch_paths())
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["lost", "paused"])
@@ -97,12 +78,21 @@ def test_job_survives_the_aggregators_machine(cluster, scenario_path, tmp_path, 
         "run", scenario_path, "--output", tmp_path / "run", *LONG_JOB, LARGE_MODEL
     )
     status = wait_for_version(tmp_path / "run", 2)
-    kill_tree(cluster.find_worker(find_aggregator_pid(status)).pid, signal_number)
+    victim = cluster.find_worker(find_aggregator_pid(status))
+    kill_tree(victim.pid, signal_number)
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     summary = read_json(tmp_path / "run/summary.json")
     assert "empty" in {fault["disk"] for fault in summary["unplanned_faults"]}
     assert summary["cold_start_count"] == 0
     assert summary["lost_machine_count"] == 1
+    kill_tree(victim.pid)
+    assert cluster.list_scratch_paths()
+    cluster.restart_worker(victim)
+    later = cluster.start_command(
+        "run", scenario_path, "--output", tmp_path / "later", "--processes=3"
+    )
+    assert later.wait(WAIT_TIMEOUT_S) == 0
+    wait_until(lambda: not cluster.list_scratch_paths())
 
 
 def test_job_resumes_from_a_checkpoint_after_the_launcher_dies(cluster, scenario_path, tmp_path):
@@ -289,7 +279,13 @@ def test_adaptive_cluster_without_workers_starts_one(scenario_path, tmp_path, la
     ) as adaptive_cluster:
         adaptive_cluster.adapt(minimum=0, maximum=1, interval="100ms")
         address = adaptive_cluster.scheduler_address
-        result = launch(scenario_path, tmp_path / "out", cluster=address, report=False)
+        result = launch(
+            scenario_path,
+            tmp_path / "out",
+            overrides=["runtime.span_machines=always"],
+            cluster=address,
+            report=False,
+        )
         wait_until(lambda: not adaptive_cluster.scheduler.workers)
     summary = read_json(next((tmp_path / "out").glob("**/summary.json")))
     assert summary["status"] == "finished"

@@ -4,7 +4,7 @@ import bisect
 import functools
 import math
 import shutil
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -146,6 +146,13 @@ def fit_process_count(size: JobSize, process_limit: int | None, machine: Resourc
 def can_fit(demands: Iterable[Resources], machine: Resources) -> bool:
     totals = [sum(column) for column in zip(*demands, strict=True)]
     return all(total <= limit + 1e-6 for total, limit in zip(totals, machine, strict=True))
+
+
+def can_fit_jobs(jobs: Sequence[Task], machine: Resources) -> bool:
+    """Return whether `jobs` fit at once, with one set of standing hosts for each `hosts_key`."""
+    hosts = {job.hosts_key: estimate_hosts_resources(job, machine) for job in jobs if job.hosts_key}
+    demands = [estimate_shared_resources(job, machine) for job in jobs]
+    return can_fit([*hosts.values(), *demands], machine)
 
 
 def check_memory(size: JobSize, machine: Resources) -> None:

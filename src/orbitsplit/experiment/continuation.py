@@ -39,7 +39,8 @@ def is_job_extended(directory: Path, inputs: Mapping[str, str], summary: Mapping
 def find_last_checkpoint(directory: Path) -> str:
     """Return the name of the latest complete checkpoint, which may be damaged, or no text."""
     paths = directory.glob(f"{layout.CHECKPOINT_DIRECTORY}/*/{layout.CHECKPOINT_MANIFEST_FILE}")
-    return max((path.parent.name for path in paths), default="")
+    copies = directory.glob(f"{layout.CHECKPOINT_COPY_DIRECTORY}/*{layout.CHECKPOINT_COPY_SUFFIX}")
+    return max([*(path.parent.name for path in paths), *(path.stem for path in copies)], default="")
 
 
 def prepare_continuation(directory: Path, scenario: Scenario, inputs: Mapping[str, str]) -> None:

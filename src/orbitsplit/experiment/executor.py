@@ -4,7 +4,7 @@ from typing import Literal, Protocol
 
 import msgspec
 
-TaskKind = Literal["check", "plan", "job", "verify", "report"]
+TaskKind = Literal["check", "plan", "job", "verify", "report", "unpack"]
 TaskOutcome = Literal["completed", "invalid_input", "failed", "lost"]
 
 
@@ -33,6 +33,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     | `job` | scenario.toml | the run directory, with a live status.json |
     | `verify` | a run | verdict.json |
     | `report` | a run or a sweep | `TaskResult.report_path` |
+    | `unpack` | the archive from a cluster's worker | the run directory |
     """
 
     kind: TaskKind
@@ -59,6 +60,7 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     size: JobSize | None = None
     disk_byte_count: int = 0  # For a check: the least that the job's run directory will hold.
     report_path: str | None = None
+    has_current_verdict: bool = False  # For a job: its saved verdict was just checked.
 
 
 class Executor(Protocol):

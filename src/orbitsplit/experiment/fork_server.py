@@ -35,6 +35,10 @@ class StartTask(msgspec.Struct, tag=True):
     task: Task
 
 
+class CancelTask(msgspec.Struct, tag=True):
+    task: Task
+
+
 class StopHosts(msgspec.Struct, tag=True):
     hosts_key: str
 
@@ -96,11 +100,17 @@ class ForkServer:
             remove_orphaned_socket_directories()
 
     def _handle_request(self, header: memoryview, payload: memoryview) -> None:
-        request = msgspec.msgpack.decode(header, type=StartTask | StopHosts)
+        request = msgspec.msgpack.decode(header, type=StartTask | CancelTask | StopHosts)
         if isinstance(request, StopHosts):
             self._stop_hosts(request.hosts_key)
             return
         task = request.task
+        if isinstance(request, CancelTask):
+            for pid in [pid for pid, child in self._children.items() if child.task == task]:
+                # It is not lost, so its standing hosts go on with their other jobs.
+                self._children[pid].result = self._tasks.create_failure(task, "it was cancelled")
+                self._end_task(pid, "")
+            return
         self._tasks.preload_inputs(task)
         if task.kind == "job":
             self._reap_groups()  # The launcher no longer counts their processes.

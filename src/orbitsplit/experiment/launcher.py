@@ -96,7 +96,7 @@ def run_job(
     is_run = (directory / INPUTS_FILE).exists()
     hint = "; use --resume to continue its run" if is_run else "; it is not a run directory"
     with (
-        contextlib.closing(create_executor(cluster, is_sweep=False, verify=verify)) as executor,
+        contextlib.closing(create_executor(cluster, verify)) as executor,
         open_output_directory(directory, marker_name, hint) as cache_directory,
     ):
         job = ScheduledJob(directory.name, scenario, directory)
@@ -166,7 +166,7 @@ def plan_scenarios(
         }
 
 
-def create_executor(cluster: str | None, *, is_sweep: bool, verify: bool) -> Executor:
+def create_executor(cluster: str | None, verify: bool) -> Executor:
     """Return the executor for a Dask scheduler's address, or for this machine."""
     if cluster is None:
         return LocalExecutor()
@@ -174,7 +174,7 @@ def create_executor(cluster: str | None, *, is_sweep: bool, verify: bool) -> Exe
         from orbitsplit.experiment.cluster.executor import ClusterExecutor
     except ModuleNotFoundError as error:
         raise InputError(f"--cluster {cluster} needs the `cluster` extra: {error}") from error
-    return ClusterExecutor(cluster, spans_machines=not is_sweep, verify=verify)
+    return ClusterExecutor(cluster, verify)
 
 
 def check_process_limit(process_limit: int | None) -> None:

@@ -26,6 +26,7 @@ from orbitsplit.experiment.capacity import (
 )
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.fork_server import (
+    CancelTask,
     StartTask,
     StopHosts,
     TaskEnded,
@@ -61,7 +62,9 @@ class _RunningTask:
 class LocalExecutor:
     """The `Executor` for one machine. Use it from one thread."""
 
-    def __init__(self, machine: Resources | None = None) -> None:
+    def __init__(self, machine: Resources | None = None, keeps_idle_hosts: bool = False) -> None:
+        """With `keeps_idle_hosts`, standing hosts stop only when another task needs their room."""
+        self._keeps_idle_hosts = keeps_idle_hosts
         self._running: dict[Task, _RunningTask] = {}
         self._hosts: dict[str, Resources] = {}  # What standing hosts occupy, by key.
         self._results: list[TaskResult] = []
@@ -80,8 +83,13 @@ class LocalExecutor:
         self._running[task] = _RunningTask()
         self._connection.send_frame(StartTask(task))
 
+    def cancel_task(self, task: Task) -> None:
+        """Kill `task` if it is running. It still yields one result."""
+        self._connection.send_frame(CancelTask(task))
+
     def wait_for_results(self, timeout_s: float) -> list[TaskResult]:
-        self._stop_idle_hosts()
+        if not self._keeps_idle_hosts:
+            self._stop_idle_hosts()
         self._poller.dispatch_events(timeout_s)
         if self._connection.is_closed:
             self._restart_server()

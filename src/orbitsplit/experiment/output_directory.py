@@ -28,6 +28,9 @@ from orbitsplit.scenario.files import is_utf8_text
 
 Content = TypeVar("Content")
 
+# The entries of a run directory that the launcher writes, and not the job.
+LAUNCHER_NAMES = (LOCK_FILE, CACHE_DIRECTORY, INPUTS_FILE, SCENARIO_FILE)
+
 # `struct flock` for a write lock on the whole file. Open file description locks exclude other
 # threads too, end with their process, and can be queried without being acquired.
 _FLOCK = struct.Struct("hhqqi4x")
@@ -120,13 +123,18 @@ def clear_directory(directory: Path, kept_names: tuple[str, ...]) -> None:
             path.unlink()
 
 
+def clear_run_directory(directory: Path, kept_names: tuple[str, ...] = ()) -> None:
+    """Delete what an attempt has written, except `kept_names`."""
+    (directory / SUMMARY_FILE).unlink(missing_ok=True)  # First, so that no remainder is valid.
+    (directory / RUN_FILE).unlink(missing_ok=True)
+    clear_directory(directory, (*LAUNCHER_NAMES, *kept_names))
+
+
 def initialize_run_directory(
     directory: Path, scenario: Scenario, inputs: Mapping[str, str]
 ) -> None:
     """Discard any earlier attempt, and write the files that a job starts from."""
-    (directory / SUMMARY_FILE).unlink(missing_ok=True)  # First, so that no remainder is valid.
-    (directory / RUN_FILE).unlink(missing_ok=True)
-    clear_directory(directory, (LOCK_FILE, CACHE_DIRECTORY, INPUTS_FILE))
+    clear_run_directory(directory)
     write_json(directory / INPUTS_FILE, inputs)
     write_scenario(directory, scenario)
 

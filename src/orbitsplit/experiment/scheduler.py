@@ -36,6 +36,7 @@ from orbitsplit.experiment.output_directory import (
 )
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records.layout import (
+    CHECKPOINT_COPY_DIRECTORY,
     CHECKPOINT_DIRECTORY,
     REWIND_FILE,
     RUN_FILE,
@@ -132,7 +133,6 @@ class Scheduler:
     verify: bool
     report: bool = False
     progress_callback: ProgressCallback | None = None
-    has_local_jobs: bool = True  # A cluster's worker starts a sweep's job in an empty directory.
     _active: dict[Task, ScheduledJob] = field(default_factory=dict)
     _locks: dict[str, contextlib.ExitStack] = field(default_factory=dict)
     _verification_counts: dict[str, int] = field(default_factory=dict)
@@ -198,11 +198,10 @@ class Scheduler:
 
     def _can_resume_job(self, job: ScheduledJob) -> bool:
         if not self.is_sweep:
-            return any((job.directory / name).exists() for name in (RUN_FILE, REWIND_FILE))
-        return (
-            self.has_local_jobs
-            and bool(find_last_checkpoint(job.directory))
-            and can_continue_job(job.directory, job.inputs)
+            names = (RUN_FILE, REWIND_FILE, CHECKPOINT_COPY_DIRECTORY)
+            return any((job.directory / name).exists() for name in names)
+        return bool(find_last_checkpoint(job.directory)) and can_continue_job(
+            job.directory, job.inputs
         )
 
     def _measure_progress(self, job: ScheduledJob) -> tuple[int, str]:
@@ -315,18 +314,23 @@ class Scheduler:
                 return
             reason = f"{MAX_ATTEMPT_COUNT} attempts were interrupted; the last: {restart_reason}"
             summary = _create_failure_summary(reason)
-        self._end_job(job, summary)
+        self._end_job(job, summary, result.has_current_verdict)
 
-    def _end_job(self, job: ScheduledJob, summary: dict[str, Any]) -> None:
+    def _end_job(
+        self, job: ScheduledJob, summary: dict[str, Any], has_current_verdict: bool = False
+    ) -> None:
         if summary != Run(job.directory).summary:
             write_json(job.directory / SUMMARY_FILE, summary)
+            has_current_verdict = False
         if job.name in self._locks:
             self._locks.pop(job.name).close()
-        self._accept_summary(job, summary)
+        self._accept_summary(job, summary, has_current_verdict)
 
-    def _accept_summary(self, job: ScheduledJob, summary: dict[str, Any]) -> None:
+    def _accept_summary(
+        self, job: ScheduledJob, summary: dict[str, Any], has_current_verdict: bool = False
+    ) -> None:
         job.summary = summary
-        if load_saved_verdict(job.directory) is not None:
+        if has_current_verdict or load_saved_verdict(job.directory) is not None:
             job.verdict = _read_verdict(job.directory)
         needs_verdict = self.verify and job.verdict is None
         job.state = (

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -50,6 +51,7 @@ OPTIONAL_TABLE_GROUPS = (
     ("training",),
 )
 MAX_OPTIONAL_CHECK_COUNT = 16
+TABLE_INTERVAL_FACTOR = 10  # times the CPU time of the last rewrite of results.csv
 
 
 class JobRecord(msgspec.Struct):
@@ -102,7 +104,7 @@ def run_sweep(
     directory = Path(output_directory).absolute()
     with contextlib.ExitStack() as stack:
         # The executor's processes start while the scenarios load.
-        executor = create_executor(cluster, is_sweep=True, verify=verify)
+        executor = create_executor(cluster, verify)
         stack.callback(executor.close)
         format_version = FORMAT_VERSION
         if os.path.isfile(directory / SWEEP_FILE):
@@ -124,7 +126,6 @@ def run_sweep(
             verify=verify,
             report=report,
             progress_callback=table.update,
-            has_local_jobs=cluster is None,
         )
         if (directory / SWEEP_FILE).exists():
             _require_compatible_sweep(directory, record, jobs)
@@ -163,18 +164,21 @@ def select_checked_jobs(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:
 
 
 class _ResultTable:
-    """Rewrites results.csv whenever a job changes state."""
+    """Rewrites results.csv when a job changes state, within a tenth of the launcher's time."""
 
     def __init__(self, path: Path, progress_callback: ProgressCallback | None) -> None:
         self._path = path
         self._progress_callback = progress_callback
         self._states: list[str] = []
+        self._due_s = 0.0
 
     def update(self, jobs: Sequence[ScheduledJob]) -> None:
         states: list[str] = [job.state for job in jobs]
-        if states != self._states:
+        started_s, started_cpu_s = time.monotonic(), time.thread_time()
+        if states != self._states and (started_s >= self._due_s or set(states) == {"ended"}):
             self._states = states
             write_table(self._path, [format_row(job) for job in jobs])
+            self._due_s = started_s + TABLE_INTERVAL_FACTOR * (time.thread_time() - started_cpu_s)
         if self._progress_callback is not None:
             self._progress_callback(jobs)
 

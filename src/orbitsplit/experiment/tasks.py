@@ -11,6 +11,7 @@ from orbitsplit.backends.standing_hosts import run_standing_hosts
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError, JobError, RestartError
 from orbitsplit.experiment.capacity import Resources
+from orbitsplit.experiment.checkpoint_copy import restore_checkpoint_copy
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.experiment.job_limits import check_training_duration, fit_job
@@ -20,7 +21,8 @@ from orbitsplit.experiment.preview.costs import (
     estimate_disk_bytes,
     measure_job_size,
 )
-from orbitsplit.experiment.saved_verdict import save_verdict
+from orbitsplit.experiment.remote_result import unpack_result
+from orbitsplit.experiment.saved_verdict import load_saved_verdict, save_verdict
 from orbitsplit.learning import kernels
 from orbitsplit.records.layout import PLAN_FILE, SCENARIO_FILE
 from orbitsplit.scenario import Scenario, load_scenario
@@ -95,6 +97,8 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
             _execute_job_task(task, machine, hosts_directory)
         case "verify":
             save_verdict(directory)
+        case "unpack":
+            unpack_result(directory)
         case "report":
             from orbitsplit.experiment.report import write_report
 
@@ -107,6 +111,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         size=size,
         disk_byte_count=disk_byte_count,
         report_path=report_path,
+        has_current_verdict=task.kind == "unpack" and load_saved_verdict(directory) is not None,
     )
 
 
@@ -115,6 +120,8 @@ def _load_task_scenario(task: Task) -> Scenario:
 
 
 def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | None) -> None:
+    if task.resume:
+        restore_checkpoint_copy(Path(task.directory))
     execute_job(
         _load_task_scenario(task),
         Path(task.directory),

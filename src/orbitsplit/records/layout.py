@@ -37,6 +37,8 @@ WATERMARK_FILE = "watermark.json"
 CHECKPOINT_DIRECTORY = "checkpoints"
 CHECKPOINT_BLOB_DIRECTORY = f"{CHECKPOINT_DIRECTORY}/blobs"
 CHECKPOINT_MANIFEST_FILE = "manifest"
+CHECKPOINT_COPY_DIRECTORY = f"{CHECKPOINT_DIRECTORY}/copy"  # from a cluster's worker
+CHECKPOINT_COPY_SUFFIX = ".state"
 REWIND_FILE = "rewind.json"
 # Until a replay has caught up, this holds the interrupted job's `REPLAYED_ENTRIES`.
 BACKUP_DIRECTORY = "before-replay"
@@ -56,6 +58,8 @@ CLUSTER_AGENTS_FILE = "cluster-agents.json"
 LOCK_FILE = ".orbitsplit-lock"
 CACHE_DIRECTORY = ".orbitsplit-cache"
 TRASH_DIRECTORY = ".orbitsplit-trash"
+REMOTE_RESULT_FILE = ".orbitsplit-result"
+STAGING_DIRECTORY = ".orbitsplit-staging"
 
 SWEEP_FILE = "sweep.json"
 RESULTS_FILE = "results.csv"

@@ -19,15 +19,14 @@ def pack_files(directory: Path, names: Iterable[str]) -> Archive:
     while pending:
         name = pending.pop()
         try:
-            content = (directory / name).read_bytes()
-            archive[name] = zlib.compress(content, level=int(_is_compressible(content)))
+            archive[name] = compress_content((directory / name).read_bytes())
         except IsADirectoryError:
             archive[name] = None
             pending += [f"{name}/{entry}" for entry in os.listdir(directory / name)]
     return archive
 
 
-def unpack_files(directory: Path, archive: Archive, sync: bool = False) -> None:
+def unpack_files(directory: Path, archive: Archive, sync: bool = False, mode: str = "wb") -> None:
     """Write `archive` into `directory`. With `sync`, its files survive a power loss."""
     for name, content in archive.items():
         if name.startswith("/") or ".." in name.split("/"):
@@ -37,10 +36,10 @@ def unpack_files(directory: Path, archive: Archive, sync: bool = False) -> None:
         elif sync:
             write_atomically(directory / name, zlib.decompress(content), sync=True)
         else:
-            with open(f"{directory}/{name}", "wb") as stream:
+            with open(f"{directory}/{name}", mode) as stream:
                 stream.write(zlib.decompress(content))
 
 
-def _is_compressible(content: bytes) -> bool:
-    """Return whether a quarter of the bytes are zero, as in a database but not in weights."""
-    return content.count(0) > len(content) // 4
+def compress_content(content: bytes) -> bytes:
+    """Spend time only if a quarter of the bytes are zero, as in a database but not in weights."""
+    return zlib.compress(content, level=int(content.count(0) > len(content) // 4))

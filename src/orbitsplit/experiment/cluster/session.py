@@ -1,67 +1,88 @@
-"""What a Dask worker keeps between the jobs of one sweep: inputs, caches and fork servers."""
+"""What a Dask worker keeps for one launcher: its inputs, and the executor that all its jobs share."""
 
 import contextlib
+import queue
 import shutil
-import tempfile
 import threading
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+import time
+import uuid
+from collections.abc import Callable
+from concurrent.futures import Future
 from pathlib import Path
 
-from orbitsplit.experiment.executor import TaskKind
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
+from orbitsplit.experiment.output_directory import lock_directory
 
-IDLE_TIMEOUT_S = 5.0
+DIRECTORY_PREFIX = "session-"
+POLL_INTERVAL_S = 0.05
 
-_lock = threading.Lock()
-_sessions: dict[str, "Session"] = {}
-_parent_thread = ThreadPoolExecutor(1)  # a fork server dies with the thread that started it
+_directory_lock = threading.Lock()
 
 
 class Session:
+    """Any thread may submit and cancel tasks. They run while one thread is in `serve_tasks`."""
+
     def __init__(self, parent_directory: Path) -> None:
-        self.directory = Path(tempfile.mkdtemp(dir=parent_directory))
-        self.lock = threading.Lock()
-        self.active_count = 0
-        self.timer: threading.Timer | None = None
-        self._idle_executors: dict[TaskKind, list[LocalExecutor]] = {}
+        self.directory = parent_directory / f"{DIRECTORY_PREFIX}{uuid.uuid4().hex}"
+        self.input_lock = threading.Lock()
+        self.is_closed = False
+        self._requests: queue.SimpleQueue[tuple[Task, Future[TaskResult] | None]] = (
+            queue.SimpleQueue()
+        )
+        self._futures: dict[Task, Future[TaskResult]] = {}
+        self._waiting: list[Task] = []
+        self._stack = contextlib.ExitStack()
+        with _directory_lock:
+            self.directory.mkdir()
+            self._stack.enter_context(lock_directory(self.directory))
 
-    def take_executor(self, kind: TaskKind) -> LocalExecutor:
-        with self.lock:
-            if executors := self._idle_executors.get(kind):
-                return executors.pop()
-        return _parent_thread.submit(LocalExecutor).result()
+    def submit_task(self, task: Task) -> Future[TaskResult]:
+        future: Future[TaskResult] = Future()
+        self._requests.put((task, future))
+        return future
 
-    def return_executor(self, kind: TaskKind, executor: LocalExecutor) -> None:
-        with self.lock:
-            self._idle_executors.setdefault(kind, []).append(executor)
+    def cancel_task(self, task: Task) -> None:
+        """Its future gets a result once its process has ended."""
+        self._requests.put((task, None))
 
-    def close(self) -> None:
-        for executors in self._idle_executors.values():
-            for executor in executors:
-                executor.close()
-        shutil.rmtree(self.directory, ignore_errors=True)
+    def serve_tasks(self, should_continue: Callable[[], bool]) -> None:
+        """Run the submitted tasks. On return they are all killed, and their files deleted."""
+        with self._stack:
+            self._stack.callback(shutil.rmtree, self.directory, ignore_errors=True)
+            self._stack.callback(setattr, self, "is_closed", True)
+            while self._requests.empty():  # A job that spans machines submits none.
+                if not should_continue():
+                    return
+                time.sleep(POLL_INTERVAL_S)
+            executor = LocalExecutor(keeps_idle_hosts=True)
+            self._stack.callback(executor.close)
+            while should_continue():
+                self._handle_requests(executor)
+                for result in executor.wait_for_results(POLL_INTERVAL_S):
+                    self._futures.pop(result.task).set_result(result)
+
+    def _handle_requests(self, executor: LocalExecutor) -> None:
+        while not self._requests.empty():
+            task, future = self._requests.get()
+            if future is not None:
+                self._futures[task] = future
+                self._waiting.append(task)
+            elif task in self._waiting:
+                self._waiting.remove(task)
+                self._futures.pop(task).set_result(TaskResult(task=task, outcome="failed"))
+            else:
+                executor.cancel_task(task)
+        for task in list(self._waiting):
+            if executor.has_capacity(task):
+                self._waiting.remove(task)
+                executor.start_task(task)
 
 
-@contextlib.contextmanager
-def join_session(session_id: str, parent_directory: Path) -> Iterator[Session]:
-    """Yield the session. It is closed once no job has used it for `IDLE_TIMEOUT_S`."""
-    with _lock:
-        session = _sessions[session_id] = _sessions.get(session_id) or Session(parent_directory)
-        session.active_count += 1
-    try:
-        yield session
-    finally:
-        with _lock:
-            session.active_count -= 1
-            session.timer = threading.Timer(IDLE_TIMEOUT_S, _close_session, [session_id, session])
-            session.timer.daemon = True
-            session.timer.start()
-
-
-def _close_session(session_id: str, session: Session) -> None:
-    with _lock:
-        if session.active_count or session.timer is not threading.current_thread():
-            return
-        del _sessions[session_id]
-    session.close()
+def remove_orphaned_sessions(parent_directory: Path) -> None:
+    """Delete the directories that a killed worker has left."""
+    with _directory_lock:
+        for directory in parent_directory.glob(f"{DIRECTORY_PREFIX}*"):
+            with contextlib.suppress(InputError, OSError), lock_directory(directory):
+                shutil.rmtree(directory)

@@ -1,15 +1,14 @@
 """What a Dask worker runs. Inputs arrive as bytes, because no file system is shared."""
 
-import contextlib
 import os
+import shutil
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 import uuid
 from collections.abc import Callable
-from concurrent.futures import CancelledError
+from concurrent.futures import CancelledError, wait
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,36 +17,81 @@ import distributed
 import msgspec
 
 from orbitsplit.backends.cluster import wire
-from orbitsplit.backends.cluster.archive import pack_files
+from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
 from orbitsplit.backends.cluster.tls import TlsSettings
+from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.experiment.capacity import measure_machine
-from orbitsplit.experiment.cluster.session import Session, join_session
+from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessions
+from orbitsplit.experiment.continuation import find_last_checkpoint
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
+from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.scheduler import POLL_INTERVAL_S
 from orbitsplit.experiment.source_digest import compute_source_digest
 from orbitsplit.records.files import write_atomically
-from orbitsplit.records.layout import METRICS_FILE, SCENARIO_FILE, STATUS_FILE
+from orbitsplit.records.layout import METRICS_FILE, SCENARIO_FILE, STATUS_FILE, SUMMARY_FILE
+from orbitsplit.records.run import Run
 
 SCRATCH_NAME = "orbitsplit"
+HEARTBEAT_TOPIC = "orbitsplit-heartbeat"
+HEARTBEAT_INTERVAL_S = 0.5
 PROGRESS_TOPIC = "orbitsplit-progress"
 PROGRESS_INTERVAL_S = 2.0
+SESSION_POLL_INTERVAL_S = 0.01
 WORKER_LOSS_ERRORS = (OSError, KeyError, CancelledError, distributed.KilledWorker)
 PROGRESS_FILE_NAMES = (STATUS_FILE, METRICS_FILE)
 
-
 SOURCE_DIGEST = compute_source_digest()  # at import, so that it shows a worker that needs a restart
 
+_sessions: dict[tuple[str, str], Session] = {}  # by worker address and session id
 
-def measure_worker() -> tuple[str, tuple[float, ...]]:
+
+class JobRequest(msgspec.Struct):
+    task: Task
+    verify: bool
+    session_id: str
+    attempt_id: str
+    lost_machine_count: int | None  # for the summary of a job that is in no sweep
+
+
+class Progress(msgspec.Struct):
+    attempt_id: str
+    is_computed: bool = False  # only its verification and transfer are left
+    time_s: float = 0.0  # simulated
+    checkpoint_name: str = ""
+    files: dict[str, bytes] = {}
+
+
+def prepare_worker(ended_run_ids: list[str]) -> tuple[str, tuple[float, ...]]:
+    """Delete the files that no job needs. Return the source's digest and the machine's size."""
+    scratch_directory = _get_scratch_directory()
+    remove_orphaned_sessions(scratch_directory)
+    for name in set(os.listdir(scratch_directory)).intersection(ended_run_ids):
+        shutil.rmtree(scratch_directory / name, ignore_errors=True)
     return SOURCE_DIGEST, tuple(measure_machine())
 
 
-def hold_worker() -> None:
-    """Run until the launcher cancels it. An adaptive cluster retires only workers without a task."""
+def serve_session(session_id: str) -> None:
+    """Run the launcher's tasks and send it heartbeats, until it cancels this one.
+
+    An adaptive cluster retires only workers without a task.
+    """
     distributed.secede()
-    while not _is_cancelled():
-        time.sleep(POLL_INTERVAL_S)
+    worker, sent_s = distributed.get_worker(), 0.0
+
+    def should_continue() -> bool:
+        nonlocal sent_s
+        if time.monotonic() - sent_s >= HEARTBEAT_INTERVAL_S:
+            sent_s = time.monotonic()
+            worker.log_event(HEARTBEAT_TOPIC, worker.address)
+        return not _is_cancelled()
+
+    key = (worker.address, session_id)
+    _sessions[key] = session = Session(_get_scratch_directory())
+    try:
+        session.serve_tasks(should_continue)
+    finally:
+        del _sessions[key]
 
 
 def read_tls_settings(security: Any, role: str, address: str) -> TlsSettings | None:
@@ -66,35 +110,42 @@ def read_tls_settings(security: Any, role: str, address: str) -> TlsSettings | N
 
 
 def run_remote_job(
-    scenario_text: str,
-    inputs: dict[str, bytes],
-    encoded_task: bytes,
-    verify: bool,
-    session_id: str,
-    attempt_id: str,
-) -> bytes:
-    """Run a whole job on this worker. Return its result and its run directory's archive, encoded."""
-    distributed.secede()  # the launcher limits the jobs on a machine, not the worker's threads
-    task = msgspec.msgpack.decode(encoded_task, type=Task)
-    with (
-        join_session(session_id, _get_scratch_directory()) as session,
-        tempfile.TemporaryDirectory(dir=session.directory) as name,
-    ):
-        directory = Path(name)
-        with session.lock:
+    scenario_text: str, inputs: dict[str, bytes], encoded_request: bytes, start_archive: bytes
+) -> tuple[bytes, bytes]:
+    """Run a whole job from the files in `start_archive`. Return its result and its archive."""
+    request = msgspec.msgpack.decode(encoded_request, type=JobRequest)
+    session = _wait_for_session(request.session_id)
+    directory = session.directory / request.attempt_id
+    task = msgspec.structs.replace(
+        request.task, directory=str(directory), cache_directory=str(session.directory)
+    )
+    publish_progress = partial(_publish_progress, request.attempt_id, directory)
+    directory.mkdir()
+    try:
+        with session.input_lock:
             _write_inputs(directory, scenario_text, inputs)
-        local_task = msgspec.structs.replace(
-            task, directory=name, cache_directory=str(session.directory)
-        )
-        publish_progress = partial(_publish_progress, attempt_id, directory)
-        result = _run_task(session, local_task, partial(publish_progress, is_computed=False))
+        unpack_files(directory, msgspec.msgpack.decode(start_archive, type=Archive))
+        result = _run_task(session, task, partial(publish_progress, is_computed=False))
         publish_progress(is_computed=True)
-        if verify and result.outcome == "completed":
-            verify_task = msgspec.structs.replace(local_task, kind="verify")
-            _run_task(session, verify_task, partial(publish_progress, is_computed=True))
+        if result.outcome == "completed" and request.lost_machine_count is not None:
+            _summarize_machine(directory, request.lost_machine_count)
+        if result.outcome == "completed" and request.verify:
+            verify_task = msgspec.structs.replace(task, kind="verify", hosts_key="")
+            _run_task(session, verify_task, lambda: None)
         names = set(os.listdir(directory)) - {SCENARIO_FILE}
         archive = pack_files(directory, names if result.outcome != "lost" else [])
-    return msgspec.msgpack.encode((msgspec.structs.replace(result, task=task), archive))
+    finally:
+        shutil.rmtree(directory, ignore_errors=True)
+    return msgspec.msgpack.encode(result), msgspec.msgpack.encode(archive)
+
+
+def read_checkpoint(session_id: str, attempt_id: str, encoded_byte_counts: bytes) -> bytes:
+    """Return the running attempt's encoded `CheckpointUpdate`, or None."""
+    from orbitsplit.experiment.checkpoint_copy import pack_checkpoint
+
+    directory = _wait_for_session(session_id).directory / attempt_id
+    byte_counts = msgspec.msgpack.decode(encoded_byte_counts)
+    return msgspec.msgpack.encode(pack_checkpoint(directory, byte_counts))
 
 
 def start_agent(
@@ -129,22 +180,40 @@ def start_agent(
     return address, port
 
 
+def _wait_for_session(session_id: str) -> Session:
+    distributed.secede()  # the session limits the jobs on a machine, not the worker's threads
+    while (session := _sessions.get((distributed.get_worker().address, session_id))) is None:
+        if _is_cancelled():
+            raise OSError("the launcher has cancelled the task")
+        time.sleep(SESSION_POLL_INTERVAL_S)
+    return session
+
+
 def _run_task(session: Session, task: Task, publish_progress: Callable[[], None]) -> TaskResult:
-    """Run `task`, unless the launcher cancels it first."""
-    published_s = time.monotonic()
-    with contextlib.ExitStack() as stack:
-        executor = stack.enter_context(contextlib.closing(session.take_executor(task.kind)))
-        executor.start_task(task)
-        while not (results := executor.wait_for_results(POLL_INTERVAL_S)):
-            if _is_cancelled():
-                return TaskResult(task=task, outcome="lost", reason="the launcher has gone")
-            if time.monotonic() - published_s > PROGRESS_INTERVAL_S:
-                published_s = time.monotonic()
-                publish_progress()
-        if results[0].outcome == "completed":
-            stack.pop_all()
-            session.return_executor(task.kind, executor)
-    return results[0]
+    """Raise OSError if the launcher cancels the task or the session first."""
+    future, published_s = session.submit_task(task), time.monotonic()
+    while not wait([future], POLL_INTERVAL_S).done and not session.is_closed:
+        if _is_cancelled():
+            session.cancel_task(task)
+        elif time.monotonic() - published_s > PROGRESS_INTERVAL_S:
+            published_s = time.monotonic()
+            publish_progress()
+    if session.is_closed or _is_cancelled():
+        raise OSError("the task was cancelled, or its session has ended; see the worker's log")
+    return future.result()
+
+
+def _summarize_machine(directory: Path, lost_machine_count: int) -> None:
+    """Add the keys of a spanning job's summary. The job may have begun on another CPU type."""
+    run = Run(directory)
+    cpu_names = sorted({read_cpu_name(), run.info["provenance"]["cpu"]})
+    machines = {
+        "machine_count": 1 + lost_machine_count,
+        "lost_machine_count": lost_machine_count,
+        "cpu_types": cpu_names,
+        "digests_may_differ": len(cpu_names) > 1,
+    }
+    write_json(directory / SUMMARY_FILE, (run.summary or {}) | machines)
 
 
 def _is_cancelled() -> bool:
@@ -157,8 +226,9 @@ def _publish_progress(attempt_id: str, directory: Path, is_computed: bool) -> No
     """`is_computed` tells the launcher that the machine has room for the next job."""
     paths = [directory / name for name in PROGRESS_FILE_NAMES]
     files = {path.name: path.read_bytes() for path in paths if path.exists()}
-    message = {"attempt_id": attempt_id, "files": files, "is_computed": is_computed}
-    distributed.get_worker().log_event(PROGRESS_TOPIC, message)
+    time_s = (Run(directory).status or {}).get("time_s", 0.0)
+    progress = Progress(attempt_id, is_computed, time_s, find_last_checkpoint(directory), files)
+    distributed.get_worker().log_event(PROGRESS_TOPIC, msgspec.msgpack.encode(progress))
 
 
 def _get_scratch_directory() -> Path:

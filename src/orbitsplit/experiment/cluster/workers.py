@@ -1,6 +1,7 @@
 """The Dask workers that can take a job: those that have answered, with the launcher's own code."""
 
 import time
+import uuid
 from typing import Any
 
 import distributed
@@ -13,6 +14,9 @@ WORKER_TIMEOUT_S = 600.0  # a batch system may take a while to start the first o
 STRAGGLER_TIMEOUT_S = 30.0  # for the other workers, once one has answered
 POLL_INTERVAL_S = 1.0
 START_POLL_INTERVAL_S = 0.05
+LATE_TIMEOUT_S = 5.0  # without a heartbeat, after which a worker's jobs get second copies
+MAX_CLOCK_STEP_S = 0.5  # a longer gap between two updates is the launcher's own pause
+ENDED_RUNS_KEY = "orbitsplit-ended-runs"  # in the scheduler's metadata, which outlives a launcher
 
 
 class WorkerTable:
@@ -22,14 +26,21 @@ class WorkerTable:
         self._client = client
         self.machines: dict[str, Resources] = {}  # by worker address
         self._probes: dict[str, Any] = {}  # the future of each worker that has yet to answer
-        self._holders: dict[str | None, Any] = {}  # the future of `hold_worker`, by its worker
-        self._polled_s = 0.0
+        self.session_id = uuid.uuid4().hex
+        self._sessions: dict[str | None, Any] = {}  # the future of `serve_session`, by its worker
+        self._heard_s: dict[str, float] = {}  # by `_clock_s`
+        self._polled_s = self._clock_s = 0.0
+        self._updated_s = time.monotonic()
+        client.subscribe_topic(tasks.HEARTBEAT_TOPIC, self._receive_heartbeat)
 
     def update_workers(self, interval_s: float = POLL_INTERVAL_S) -> None:
         """Record which workers joined, replied or left, at most once in `interval_s`. No worker can block it."""
-        if time.monotonic() - self._polled_s < interval_s:
+        now_s = time.monotonic()
+        self._clock_s += min(now_s - self._updated_s, MAX_CLOCK_STEP_S)
+        self._updated_s = now_s
+        if now_s - self._polled_s < interval_s:
             return
-        self._polled_s = time.monotonic()
+        self._polled_s = now_s
         try:
             workers = sorted(self._client.nthreads())
         except OSError as error:
@@ -40,39 +51,70 @@ class WorkerTable:
             if worker in self.machines:
                 machines[worker] = self.machines[worker]
             elif probe is None or probe.status in ("cancelled", "lost"):
-                probes[worker] = self._client.submit(
-                    tasks.measure_worker, workers=[worker], pure=False
-                )
+                probes[worker] = self._submit_probe(worker)
             elif probe.done() and (machine := _read_probe(worker, probe)):
                 machines[worker] = machine
             elif not probe.done():
                 probes[worker] = probe
         self.machines, self._probes = machines, probes
+        for worker in self._sessions.keys() - {None, *workers}:
+            self._sessions.pop(worker).cancel()
+            self._heard_s.pop(str(worker), None)
+        for worker in filter(None, list(self._sessions)):
+            self.open_session(worker)  # again, if it has failed
 
-    def suspend_worker(self, worker: str) -> None:
-        """Give `worker` no job until it has answered again."""
-        self.machines = {other: size for other, size in self.machines.items() if other != worker}
+    def measure_silence_s(self, worker: str) -> float:
+        """Return the time since the last heartbeat of the session on `worker`, if it has one."""
+        return self._clock_s - self._heard_s.get(worker, self._clock_s)
 
-    def hold_worker(self, worker: str | None) -> None:
-        """Keep an adaptive cluster from retiring `worker`. With None, make it keep or start one."""
-        if worker not in self._holders or self._holders[worker].done():
-            self._holders[worker] = self._client.submit(
-                tasks.hold_worker, workers=worker and [worker], pure=False
+    def is_late(self, worker: str) -> bool:
+        return self.measure_silence_s(worker) > LATE_TIMEOUT_S
+
+    def list_timely_workers(self) -> list[str]:
+        return [worker for worker in self.machines if not self.is_late(worker)]
+
+    def open_session(self, worker: str | None) -> None:
+        """It keeps an adaptive cluster from retiring `worker`. With None, it keeps or starts one."""
+        if worker not in self._sessions or self._sessions[worker].done():
+            self._sessions[worker] = self._client.submit(
+                tasks.serve_session,
+                self.session_id if worker else "",
+                workers=worker and [worker],
+                pure=False,
             )
+            if worker:
+                self._heard_s[worker] = self._clock_s
+
+    def release_run(self, run_id: str) -> None:
+        """Have every worker delete a spanning job's files: now, or when a later command finds it."""
+        self._client.set_metadata([ENDED_RUNS_KEY, run_id], True)
+        self.update_workers(0)
+        for worker in self.machines:
+            distributed.fire_and_forget(self._submit_probe(worker))
 
     def wait_for_workers(self) -> list[str]:
         deadline_s = time.monotonic() + WORKER_TIMEOUT_S
         self.update_workers(0)
-        while (self._probes or not self.machines) and time.monotonic() < deadline_s:
-            if self.machines:
+        while not (workers := self.list_timely_workers()) or self._probes:
+            if time.monotonic() > deadline_s:
+                break
+            if workers:
                 deadline_s = min(deadline_s, time.monotonic() + STRAGGLER_TIMEOUT_S)
             elif not self._probes:
-                self.hold_worker(None)
+                self.open_session(None)
             time.sleep(START_POLL_INTERVAL_S if self._probes else POLL_INTERVAL_S)
             self.update_workers(0)
-        if not self.machines:
+        if not workers:
             raise JobError(f"the Dask cluster has had no worker for {WORKER_TIMEOUT_S:g} s")
-        return list(self.machines)
+        return workers
+
+    def _submit_probe(self, worker: str) -> Any:
+        run_ids = list(self._client.get_metadata([ENDED_RUNS_KEY], {}))
+        return self._client.submit(tasks.prepare_worker, run_ids, workers=[worker], pure=False)
+
+    def _receive_heartbeat(self, event: tuple[float, str]) -> None:
+        if event[1] in self._heard_s:
+            self._heard_s[event[1]] = self._clock_s
 
 
 def _read_probe(worker: str, probe: Any) -> Resources | None:

@@ -81,6 +81,12 @@ class Runtime(Section):
             description="Tensors cross between one machine's processes in shared memory, not sockets."
         ),
     ] = True
+    span_machines: Annotated[
+        Literal["auto", "always"],
+        Meta(
+            description="With `run --cluster`, `auto` gives the whole job to one worker unless its fleet is large enough to gain from several."
+        ),
+    ] = "auto"
     satellite_placement: Annotated[
         Literal["spread", "compact"],
         Meta(

@@ -1,0 +1,165 @@
+"""A job that runs whole on a worker, in one or more copies, of which the first to end counts."""
+
+import contextlib
+import os
+import threading
+import uuid
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from orbitsplit.backends.cluster.archive import pack_files
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.cluster import tasks
+from orbitsplit.experiment.cluster.calls import WorkerCalls
+from orbitsplit.experiment.executor import TaskOutcome, TaskResult
+from orbitsplit.experiment.output_directory import LAUNCHER_NAMES
+from orbitsplit.records.files import write_atomically
+from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY, NODE_DIRECTORY, REMOTE_RESULT_FILE
+
+
+@dataclass(eq=False)
+class Attempt:
+    """One copy of a job."""
+
+    worker: str
+    progress: tasks.Progress = field(default_factory=lambda: tasks.Progress(uuid.uuid4().hex))
+    is_ended: bool = False  # from then on, it writes nothing
+    requested_checkpoint_name: str = ""
+
+    def get_rank(self) -> tuple[bool, float]:
+        return self.progress.is_computed, self.progress.time_s
+
+
+class RemoteJob:
+    """Each attempt has a thread. Once `result` is set, none of them changes the job's directory."""
+
+    def __init__(
+        self, request: tasks.JobRequest, calls: WorkerCalls, attempts: dict[str, Attempt]
+    ) -> None:
+        """`attempts` lists those of all jobs by id, while their threads run."""
+        from orbitsplit.experiment.checkpoint_copy import CheckpointCopy  # It imports NumPy.
+
+        self.task = request.task
+        self.result: TaskResult | None = None
+        self.has_archive = False  # in `REMOTE_RESULT_FILE`
+        self.loss_reason = ""
+        self._request = request
+        self._calls = calls
+        self._all_attempts = attempts
+        self._attempts: list[Attempt] = []
+        self._directory = Path(request.task.directory)
+        self._lock = threading.Lock()  # of the directory
+        self._checkpoint = CheckpointCopy(self._directory)
+
+    def list_attempts(self) -> list[Attempt]:
+        return [attempt for attempt in self._attempts if not attempt.is_ended]
+
+    def start_attempt(self, worker: str) -> None:
+        self._attempts.append(attempt := Attempt(worker))
+        self._all_attempts[attempt.progress.attempt_id] = attempt
+        threading.Thread(target=self._run_attempt, args=(attempt,), daemon=True).start()
+
+    def end_attempt(self, attempt: Attempt, loss_reason: str = "") -> None:
+        """Its thread may be blocked in a transfer, but it will discard whatever arrives."""
+        with self._lock:
+            if not attempt.is_ended:
+                self.loss_reason = loss_reason or self.loss_reason
+                attempt.is_ended = True
+
+    def _run_attempt(self, attempt: Attempt) -> None:
+        try:
+            encoded_result, archive = self._call_worker(attempt)
+            result = msgspec.msgpack.decode(encoded_result, type=TaskResult)
+        except tasks.WORKER_LOSS_ERRORS as error:
+            self.end_attempt(attempt, f"worker {attempt.worker} was lost: {error}")
+        except InputError as error:  # An input file was deleted.
+            self._finish_job(attempt, self._create_failure("invalid_input", str(error)), None)
+        except Exception as error:
+            self._finish_job(attempt, self._create_failure("failed", repr(error)), None)
+        else:
+            if result.outcome == "lost":
+                self.end_attempt(attempt, result.reason)
+            else:
+                self._finish_job(attempt, msgspec.structs.replace(result, task=self.task), archive)
+        finally:
+            del self._all_attempts[attempt.progress.attempt_id]
+
+    def _call_worker(self, attempt: Attempt) -> tuple[bytes, bytes]:
+        calls, worker = self._calls, attempt.worker
+        with self._lock:
+            if attempt.is_ended or self.result:
+                raise OSError("the attempt was cancelled")
+            resume = self.task.resume or (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()
+            names = set(os.listdir(self._directory)) - {*LAUNCHER_NAMES, NODE_DIRECTORY}
+            visible_names = [name for name in names if resume and not name.startswith(".")]
+            archive = msgspec.msgpack.encode(pack_files(self._directory, visible_names))
+        # Like a sweep's job, it returns to a checkpoint after an unplanned fault.
+        task = msgspec.structs.replace(self.task, resume=resume, is_in_sweep=True)
+        request = msgspec.structs.replace(
+            self._request, task=task, attempt_id=attempt.progress.attempt_id
+        )
+        if request.lost_machine_count is not None:
+            request.lost_machine_count += self._attempts.index(attempt)
+        result: tuple[bytes, bytes] = calls.call_function(
+            worker,
+            lambda: self._save_progress(attempt),
+            tasks.run_remote_job,
+            *calls.send_inputs(worker, task),
+            msgspec.msgpack.encode(request),
+            calls.send_bytes(worker, archive) if resume else archive,
+        )
+        return result
+
+    def _save_progress(self, attempt: Attempt) -> bool:
+        """Return whether the attempt should go on."""
+        progress = attempt.progress
+        files, progress.files = progress.files, {}
+        with self._lock:
+            if attempt.is_ended or self.result:
+                return False
+            for name in files.keys() & tasks.PROGRESS_FILE_NAMES:
+                write_atomically(self._directory / name, files[name])
+        saved_name = max(self._checkpoint.name, attempt.requested_checkpoint_name)
+        if progress.checkpoint_name > saved_name and not progress.is_computed:
+            attempt.requested_checkpoint_name = progress.checkpoint_name
+            with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):  # The previous copy stays.
+                self._copy_checkpoint(attempt)
+        return True
+
+    def _copy_checkpoint(self, attempt: Attempt) -> None:
+        from orbitsplit.experiment.checkpoint_copy import CheckpointUpdate
+
+        attempt_id = attempt.progress.attempt_id
+        byte_counts = self._checkpoint.get_byte_counts(attempt_id)
+        encoded = self._calls.call_function(
+            attempt.worker,
+            lambda: not attempt.is_ended,
+            tasks.read_checkpoint,
+            self._request.session_id,
+            attempt_id,
+            msgspec.msgpack.encode(byte_counts),
+        )
+        update = msgspec.msgpack.decode(encoded, type=CheckpointUpdate | None)
+        with self._lock:
+            if update and not (attempt.is_ended or self.result):
+                self._checkpoint.save_update(attempt_id, byte_counts, update)
+
+    def _finish_job(self, attempt: Attempt, result: TaskResult, archive: bytes | None) -> None:
+        with self._lock:
+            if attempt.is_ended or self.result:
+                attempt.is_ended = True
+                return
+            try:
+                if archive is not None:
+                    (self._directory / REMOTE_RESULT_FILE).write_bytes(archive)
+            except OSError as error:
+                result, archive = self._create_failure("failed", str(error)), None
+            self.has_archive = archive is not None
+            self.result = result
+            for other in self._attempts:
+                other.is_ended = True
+
+    def _create_failure(self, outcome: TaskOutcome, reason: str) -> TaskResult:
+        return TaskResult(task=self.task, outcome=outcome, reason=reason)
