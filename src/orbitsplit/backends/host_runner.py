@@ -5,7 +5,12 @@ from orbitsplit.backends.exchanges import Exchanges, PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, Report, create_token
 from orbitsplit.backends.round_permits import RoundPermits
 from orbitsplit.backends.shared_buffers import Region
-from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, HeapLimit
+from orbitsplit.learning.memory import (
+    MIN_LARGE_VERSION_BYTE_COUNT,
+    HeapLimit,
+    limit_memory_growth,
+    read_anonymous_memory,
+)
 from orbitsplit.simulation.control import (
     AnyEnvelope,
     Command,
@@ -20,6 +25,7 @@ from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.state_files import format_body_name, write_checked
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
+from orbitsplit.units import NEVER_US
 
 
 class HostRunner:
@@ -49,6 +55,11 @@ class HostRunner:
         )
         self._slot = SlotResult([], [], [])
         self._unsent: dict[int, list[AnyEnvelope]] = {}
+        # Every satellite takes the busy roles in turn, and its process would keep that peak.
+        has_satellite = index in placement.node_hosts[: world.names.satellite_count]
+        self._round_us = world.timing.round_us
+        self._trim_due_us = self._round_us if has_satellite else NEVER_US
+        self._initial_byte_count = read_anonymous_memory() if has_satellite else 0
 
     def begin_slot(self, time_us: int, horizon_us: int) -> None:
         self._unsettled = self.host.begin_slot(time_us, horizon_us)
@@ -91,6 +102,9 @@ class HostRunner:
         self._slot, self._unsent = SlotResult([], [], []), {}
         if self._heap_limit:
             self._heap_limit.release_growth()
+        if self.host.now_us >= self._trim_due_us:
+            self._trim_due_us = self.host.now_us + self._round_us
+            limit_memory_growth(self._initial_byte_count)
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:
         for command in commands:

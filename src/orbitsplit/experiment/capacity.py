@@ -28,6 +28,8 @@ MAX_NODE_PROCESS_COUNT = MAX_PROCESS_COUNT - LAUNCHER_PROCESS_COUNT - JOB_SERVIC
 # Under a kernel's limit, for the fork server and the threads of the launcher and of verifications.
 SPARE_THREAD_COUNT = 8
 MIN_PROCESS_COUNT = 6
+# For a fleet whose nodes must share processes anyway. Each further one costs about 15 MiB.
+PACKED_PROCESS_COUNT = 128
 
 # A job alternates between parallel training and serial protocol phases, so this many jobs share
 # each core, and one job's training fills the others' serial phases.
@@ -135,6 +137,11 @@ def estimate_job_resources(size: JobSize, process_count: int, machine: Resources
 @functools.lru_cache(maxsize=256)
 def fit_process_count(size: JobSize, process_limit: int | None, machine: Resources) -> int:
     """Return the most node processes, at least 1, with which a job fits `machine` by itself."""
+    if (
+        process_limit is None
+        and size.satellite_count + size.relay_count > size.default_process_count
+    ):
+        process_limit = PACKED_PROCESS_COUNT
     counts = range(2, min(limit_process_count(process_limit), size.default_process_count) + 1)
     return 1 + bisect.bisect_left(
         counts,

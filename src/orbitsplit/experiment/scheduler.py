@@ -189,7 +189,7 @@ class Scheduler:
             is_in_sweep=self.is_sweep,
             process_limit=self.process_limit if is_job else None,
             pending_count=pending_count,
-            precedes_report=self.report and self.has_local_jobs and pending_count == 1,
+            precedes_report=self.report and pending_count == 1,
             has_current_verdicts=kind == "report"
             and all(other.verdict and other.verdict.passed for other in self.jobs),
             size=job.size if is_job else None,
