@@ -8,8 +8,8 @@ from orbitsplit.backends.shared_buffers import Region
 from orbitsplit.learning.memory import (
     MIN_LARGE_VERSION_BYTE_COUNT,
     HeapLimit,
-    limit_memory_growth,
     read_anonymous_memory,
+    release_free_memory,
 )
 from orbitsplit.simulation.control import (
     AnyEnvelope,
@@ -102,9 +102,9 @@ class HostRunner:
         self._slot, self._unsent = SlotResult([], [], []), {}
         if self._heap_limit:
             self._heap_limit.release_growth()
-        if self.host.now_us >= self._trim_due_us:
+        elif self.host.now_us >= self._trim_due_us:
             self._trim_due_us = self.host.now_us + self._round_us
-            limit_memory_growth(self._initial_byte_count)
+            release_free_memory(self._initial_byte_count)
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:
         for command in commands:

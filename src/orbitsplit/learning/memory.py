@@ -38,6 +38,12 @@ def read_anonymous_memory() -> int:
     return (int(resident_count) - int(shared_count)) * mmap.PAGESIZE
 
 
+def release_free_memory(initial_byte_count: int) -> None:
+    """Trim the heap if the process has grown much since `read_anonymous_memory`."""
+    if _is_glibc and read_anonymous_memory() - initial_byte_count > MAX_RETAINED_BYTE_COUNT:
+        _libc.malloc_trim(ctypes.c_size_t(0))
+
+
 class HeapLimit:
     """Returns the heap's free memory to the system once `max_byte_count` more of it are resident.
 

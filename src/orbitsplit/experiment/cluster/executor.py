@@ -1,4 +1,4 @@
-"""Runs jobs on a Dask cluster: each whole on one worker, or a large fleet's across all machines.
+"""Runs jobs on a Dask cluster: each whole on one worker, or one with much training across all machines.
 
 Checks, verification of a spanning job, the unpacking of results and reports run on the launcher's
 machine.
@@ -37,7 +37,7 @@ from orbitsplit.records.run import Run
 from orbitsplit.scenario import load_scenario
 
 # Every slot of a spanning job costs a round trip. journal/cluster-sweeps.md has the measurements.
-MIN_SPANNING_RELAY_COUNT = 1000
+MIN_SPANNING_CLIP_COUNT = 400_000  # in one round of all relays
 MIN_SPANNING_MACHINE_COUNT = 4
 # A directory with one of these holds disks or versions from which only a spanning job continues.
 _SPANNING_NAMES = (layout.RUN_FILE, layout.REWIND_FILE, layout.CLUSTER_ID_FILE)
@@ -181,7 +181,8 @@ class ClusterExecutor:
     def _should_span(self, task: Task) -> bool:
         """Return whether a single job must, or would be faster to, run on all machines."""
         directory = Path(task.directory)
-        if load_scenario(directory / layout.SCENARIO_FILE).runtime.span_machines == "always":
+        scenario = load_scenario(directory / layout.SCENARIO_FILE)
+        if scenario.runtime.span_machines == "always":
             return True
         if any((directory / name).exists() for name in _SPANNING_NAMES):
             return True
@@ -190,9 +191,12 @@ class ClusterExecutor:
         check = msgspec.structs.replace(task, kind="check")
         if (size := run_tasks(self._local, [check])[check].size) is None:
             return True  # The job reports the error.
+        if size.is_central:
+            return False
         machine = self._workers.machines[self._wait_for_worker(task)]
+        clip_count = size.relay_count * size.step_clip_count * scenario.training.steps_per_round
         return not can_fit([estimate_job_resources(size, 1, machine)], machine) or (
-            size.relay_count >= MIN_SPANNING_RELAY_COUNT
+            clip_count >= MIN_SPANNING_CLIP_COUNT
             and len(self._workers.machines) >= MIN_SPANNING_MACHINE_COUNT
         )
 

@@ -84,7 +84,7 @@ class Runtime(Section):
     span_machines: Annotated[
         Literal["auto", "always"],
         Meta(
-            description="With `run --cluster`, `auto` gives the whole job to one worker unless its fleet is large enough to gain from several."
+            description="With `run --cluster`, `auto` gives the whole job to one worker unless it trains enough in each round to gain from several."
         ),
     ] = "auto"
     satellite_placement: Annotated[
