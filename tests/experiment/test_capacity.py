@@ -158,5 +158,5 @@ def test_input_beyond_a_limit_is_refused(tiny_path, tmp_path, overrides, message
 def test_fleet_that_must_share_processes_gets_few_by_default():
     size = JobSize(1584, 2000, 100_000, default_process_count=900)
     machine = Resources(998, 32, 100 << 30)
-    assert capacity.fit_process_count(size, None, machine) == capacity.PACKED_PROCESS_COUNT
-    assert capacity.fit_process_count(size, 500, machine) == 500
+    assert fit_process_count(size, None, machine) == capacity.PACKED_PROCESS_COUNT
+    assert fit_process_count(size, 500, machine) == 500

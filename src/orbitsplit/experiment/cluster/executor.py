@@ -218,7 +218,8 @@ class ClusterExecutor:
                 *arguments,
             )
 
-        workers = self._workers.wait_for_workers()
+        self._workers.wait_for_workers()
+        workers = list(self._workers.machines)  # A late one has until it is lost.
         for worker in workers:
             self._workers.open_session(worker)
         pool = ThreadPoolExecutor(len(workers))
