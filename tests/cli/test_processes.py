@@ -25,14 +25,24 @@ def test_pinned_concurrent_runs_match_the_default_placement(
             environment={"PYTHONHASHSEED": str(process_limit + 1)},
             shell_prefix=f"ulimit -n 1024 && exec taskset -c {core}",
         )
-    commands[tmp_path / "1000"].wait_for_version(tmp_path / "1000", 1)
-    descendants = commands[tmp_path / "1000"].list_descendants()
-    assert len(descendants) > 46
-    assert {core for process in descendants for core in process.cpu_affinity()} == {cores[-1]}
     for directory, command in commands.items():
         command.expect_exit(0)
         assert read_digests(directory) == read_digests(reference_run[0])
     assert len(set(read_digests(reference_run[0]))) >= 5
+    assert load_run(tmp_path / "1000").summary["process_count"] >= 46
+
+
+def test_processes_keep_the_launchers_affinity(start_command, tiny_scenario_path, tmp_path):
+    core = max(os.sched_getaffinity(0))
+    command = start_command(
+        *("run", tiny_scenario_path, "--output", tmp_path, "--processes=1000"),
+        "--set=stop.max_versions=5000",  # The job must not end during the checks.
+        shell_prefix=f"exec taskset -c {core}",
+    )
+    command.wait_for_version(tmp_path, 1)
+    descendants = command.list_descendants()
+    assert len(descendants) > 46
+    assert {core for process in descendants for core in process.cpu_affinity()} == {core}
 
 
 def test_interrupted_launchers_leave_no_process_and_resume(
