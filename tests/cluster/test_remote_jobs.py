@@ -17,7 +17,9 @@ from tests.cluster.loopback import (
     wait_until,
 )
 
-LONG_JOB = ["stop.max_versions=100", "runtime.checkpoint_interval_s=0.5"]
+LONG_JOB = ["stop.max_versions=80", "runtime.checkpoint_interval_s=0.5"]
+COPY_PATTERN = "checkpoints/copy/*.state"
+THIRD_VERSION_US = 1_500_000_000  # by which it has committed
 
 
 def write_sweep(directory, scenario_path, seeds):
@@ -52,7 +54,8 @@ def wait_for_checkpoint_copies(directory, copy_count):
     names = set()
 
     def has_enough_copies():
-        names.update(path.name for path in directory.glob("**/checkpoints/copy/*.state"))
+        paths = [*directory.glob(COPY_PATTERN), *directory.glob(f"jobs/*/{COPY_PATTERN}")]
+        names.update(path.name for path in paths if int(path.stem) > THIRD_VERSION_US)
         return len(names) >= copy_count
 
     wait_until(has_enough_copies)

@@ -40,7 +40,11 @@ def find_last_checkpoint(directory: Path) -> str:
     """Return the name of the latest complete checkpoint, which may be damaged, or no text."""
     paths = directory.glob(f"{layout.CHECKPOINT_DIRECTORY}/*/{layout.CHECKPOINT_MANIFEST_FILE}")
     copies = directory.glob(f"{layout.CHECKPOINT_COPY_DIRECTORY}/*{layout.CHECKPOINT_COPY_SUFFIX}")
-    return max([*(path.parent.name for path in paths), *(path.stem for path in copies)], default="")
+    try:
+        names = [*(path.parent.name for path in paths), *(path.stem for path in copies)]
+    except FileNotFoundError:  # A running job has just deleted the directory.
+        return ""
+    return max(names, default="")
 
 
 def prepare_continuation(directory: Path, scenario: Scenario, inputs: Mapping[str, str]) -> None:

@@ -192,11 +192,13 @@ def _wait_for_session(session_id: str) -> Session:
 def _run_task(session: Session, task: Task, publish_progress: Callable[[], None]) -> TaskResult:
     """Raise OSError if the launcher cancels the task or the session first."""
     future, published_s = session.submit_task(task), time.monotonic()
+    published_name = ""
     while not wait([future], POLL_INTERVAL_S).done and not session.is_closed:
+        name = find_last_checkpoint(Path(task.directory))
         if _is_cancelled():
             session.cancel_task(task)
-        elif time.monotonic() - published_s > PROGRESS_INTERVAL_S:
-            published_s = time.monotonic()
+        elif name != published_name or time.monotonic() - published_s > PROGRESS_INTERVAL_S:
+            published_name, published_s = name, time.monotonic()
             publish_progress()
     if session.is_closed or _is_cancelled():
         raise OSError("the task was cancelled, or its session has ended; see the worker's log")
