@@ -147,6 +147,16 @@ def send_signal(sweep: Sweep, role: str, action: str, generator: random.Random) 
     return False
 
 
+def check_result(campaign: Campaign, sweep: Sweep, histories: dict[str, bytes]) -> None:
+    launcher = sweep.launcher
+    if campaign.expect_success(launcher):
+        actual = sweep.read_histories()
+        names = [name for name, history in histories.items() if actual.get(name) != history]
+        campaign.expect(not names, f"the histories of {names} differ", launcher)
+    remains = [*sweep.list_survivors(), *sweep.temporary_directory.iterdir()]
+    campaign.expect(not remains, f"the sweep left {remains}", launcher)
+
+
 def run_sweep(
     campaign: Campaign,
     path: Path,
@@ -159,24 +169,31 @@ def run_sweep(
     options = ["--set=runtime.checkpoint_interval_s=0.5"] if seed % 2 else []
     limit = MAX_SIGNAL_PROGRESS * version_count
     triggers = sorted(generator.uniform(0, limit) for _ in range(SIGNAL_COUNT))
-    with start_sweep(campaign, path, f"sweep-{seed}", options) as sweep:
-        for index, trigger in enumerate(triggers, seed * SIGNAL_COUNT):
-            role, action = roles[index % len(roles)], generator.choice(ACTIONS)
-            sweep.launcher.wait_until(lambda trigger=trigger: sweep.count_versions() >= trigger)
-            counts[f"{action}_{role}"] += send_signal(sweep, role, action, generator)
-            if (role, action) == ("launcher", "kill"):
-                reasons = sweep.list_failure_reasons()
-                campaign.expect(not reasons, f"jobs failed: {reasons}", sweep.launcher)
-                sweep.start_launcher()
-        launcher = sweep.launcher
-        campaign.expect(counts.total() == SIGNAL_COUNT, f"only {counts} landed", launcher)
-        if campaign.expect_success(launcher):
-            actual = sweep.read_histories()
-            names = [name for name, history in histories.items() if actual.get(name) != history]
-            campaign.expect(not names, f"the histories of {names} differ", launcher)
-        remains = [*sweep.list_survivors(), *sweep.temporary_directory.iterdir()]
-        campaign.expect(not remains, f"the sweep left {remains}", launcher)
-        print_result(seed=seed, **counts)
+    signals = (
+        (trigger, roles[index % len(roles)], generator.choice(ACTIONS))
+        for index, trigger in enumerate(triggers, seed * SIGNAL_COUNT)
+    )
+    pending = next(signals)
+    # Jobs go on while their launcher or server is stopped, so a sweep can end before its last
+    # signal. Another sweep then takes the remaining ones.
+    for attempt in range(SIGNAL_COUNT):
+        with start_sweep(campaign, path, f"sweep-{seed}-{attempt}", options) as sweep:
+            while pending:
+                trigger, role, action = pending
+                sweep.launcher.wait_until(lambda trigger=trigger: sweep.count_versions() >= trigger)
+                if not send_signal(sweep, role, action, generator):
+                    break
+                counts[f"{action}_{role}"] += 1
+                pending = next(signals, None)
+                if (role, action) == ("launcher", "kill"):
+                    reasons = sweep.list_failure_reasons()
+                    campaign.expect(not reasons, f"jobs failed: {reasons}", sweep.launcher)
+                    sweep.start_launcher()
+            check_result(campaign, sweep, histories)
+        if not pending:
+            break
+    campaign.expect(not pending, f"seed {seed}: only {counts} landed")
+    print_result(seed=seed, sweep_count=attempt + 1, **counts)
     return counts
 
 
