@@ -1,0 +1,58 @@
+# Standing hosts, and the sweep's speed
+
+## Problem
+
+The release ran three lab jobs at a time, since each had 312 processes of its own. A job is mostly serial, so
+over a third of the cores were idle, and every job paid for its forks, page faults and exits.
+
+## Decision
+
+A sweep starts one process for each satellite, relay and sensor group, which serves that node in all its jobs.
+Each job keeps its own coordinator, nodes, disks and logs. A job whose scenario kills nodes gets processes of its
+own. A standing host that dies is not replaced: all are killed, and their jobs continue from a checkpoint or start
+again, which gives the same result.
+
+With 20 jobs, hundreds of processes can train at once and evict each other's activations. A round therefore takes one
+of three permits a core, and hosts run under `SCHED_BATCH`, so that a wake-up does not preempt a round.
+
+## Each change
+
+32 vCPUs, wildlife30. The host was busy: the training ceiling was 86 to 100 us a clip, against 50 on a quiet one,
+and identical runs differed by up to 40%. Rows with one figure are one run. Differences under 10% are not established.
+
+| Whole sweep | Wall, s |
+|---|---|
+| Standing hosts alone, median 7 versions | 164, 145 (35 GB written) |
+| The same with `SCHED_BATCH` and `nice` | 151 |
+| The same with 3 cores reserved for satellites | 146 |
+| The same on tmpfs | 118 |
+| With the batched cut, [fused rounds](fused-rounds.md), the [new disk](node-disk.md), no round past the target and the [adaptive step](adaptive-strategy.md), median 5 versions: 16, 10 and 8 jobs at once | 112 (much steal time), 91, 86 |
+| 20 jobs at once, 1.5 permits a core | 73 |
+| **20 jobs, 3 permits a core, `SCHED_BATCH`** | **67** |
+| 40 jobs at once, 67 sensor groups | 71 |
+| `--processes 1` | 66 |
+
+The five changes of the fifth row were timed on the sweep only together. Their own measurements are in their files.
+
+| 12 jobs of 4 versions | Without, s | With, s | Kept |
+|---|---|---|---|
+| 1.5 permits a core (tmpfs) | 29.4, 21.8, 19.9 | 22.7, 19.6, 19.7 | Yes |
+| `SCHED_BATCH`, added to those | 22.7, 19.6, 19.7 | 21.0, 19.6, 19.0 | Yes |
+| Control messages inside grants and reports (84bc146) | 31.1, 26.4, 24.6 | 29.4, 25.9, 26.4 | No |
+| Bulk envelopes by reference to shared memory (53b1559) | 31.1, 26.4, 24.6 | 30.6, 25.5, 25.4 | No |
+
+A relay now takes a download at the poll after its last byte, which its transmission time gives in advance (e04a45b).
+That cut a version's slots from 484 to 407 and its wake-ups from 2,707 to 2,554. The sweep gained nothing. A job alone took
+0.96, 0.78 and 0.94 s a version, against 1.09, 0.98 and 0.97.
+
+## Failures and wrong guesses
+
+- Standing hosts alone were expected to fill the idle cores. They moved the wait to the disk, and gained nothing until
+  the nodes wrote a third of the bytes.
+- System calls were thought to dominate a wake-up. Removing sockets from the path changed nothing, because the cost is the
+  interpreter's cache misses in a process that last ran milliseconds ago.
+- A coordinator that spins instead of blocking: 0.84 and 0.78 s a version, against 1.04 and 0.79.
+- Huge pages for the heaps left the interpreter's share as it was, and doubled the kernel's time.
+- Starting jobs with identical timelines together, so that a host's wake-ups coincide: no gain.
+- Filling pymalloc's pools before the fork did not reduce the 5.5 MB that each process copies.
+- A sync still blocks its host process, and so that node in the other jobs. Syncing in a thread was not built.
