@@ -30,7 +30,7 @@ and identical runs differed by up to 40%. Rows with one figure are one run. Diff
 | 20 jobs at once, 1.5 permits a core | 73 |
 | **20 jobs, 3 permits a core, `SCHED_BATCH`** | **67** |
 | 40 jobs at once, 67 sensor groups | 71 |
-| `--processes 1` | 66 |
+| `--processes 1`; `--processes 43` | 66; 67 |
 
 The five changes of the fifth row were timed on the sweep only together. Their own measurements are in their files.
 
@@ -40,6 +40,7 @@ The five changes of the fifth row were timed on the sweep only together. Their o
 | `SCHED_BATCH`, added to those | 22.7, 19.6, 19.7 | 21.0, 19.6, 19.0 | Yes |
 | Control messages inside grants and reports (84bc146) | 31.1, 26.4, 24.6 | 29.4, 25.9, 26.4 | No |
 | Bulk envelopes by reference to shared memory (53b1559) | 31.1, 26.4, 24.6 | 30.6, 25.5, 25.4 | No |
+| Grants and reports in shared memory (6ae7194) | 22.2, 20.1, 20.0 | 22.7, 20.4, 19.9 | No |
 
 A relay now takes a download at the poll after its last byte, which its transmission time gives in advance (e04a45b).
 That cut a version's slots from 484 to 407 and its wake-ups from 2,707 to 2,554. The sweep gained nothing. A job alone took
