@@ -59,6 +59,19 @@ The first rule was to span from 1,000 relays. But the dense job has the lab's fl
 machines. The rule is now the clips of a round, with a threshold between the two measured values, 64,000 and
 640,000. It ignores the model: the wide job trains for longer than the dense one, but its bytes take the gain.
 
+### What bounds a spanning job
+
+A version has 960 slots, whose round trips of 2 to 3 ms take 1.9 to 2.9 s. Its contributions reach one
+machine, at 60 to 270 MB/s a connection. The serial share was not measured.
+
+| Job | A version on 8 machines | The goal needs about | Contributions, before packing |
+|---|---|---|---|
+| Dense, 6 times | 4.3 s | 1.1 s | 43 MB |
+| Wide, 3 times | Under 12 s | 3.7 s | 394 MB |
+| Tenfold, 3 times | 11 s | 7 s | 432 MB |
+
+So the dense job's goal is below the round trips alone, and the wide job's needs sums on the way.
+
 ## The tenfold fleet's memory
 
 Total PSS in GiB, on 8 cores of one busy machine:
@@ -67,8 +80,11 @@ Total PSS in GiB, on 8 cores of one busy machine:
 |---|---|---|---|---|
 | 900 | No | 18.0 | | |
 | 200 | No | | 11.4 | 14.0 at version 39 |
-| 128 | Each round, in satellites' hosts | | 6.5 | 7.2 at version 22 |
+| 128 | Each round, in satellites' hosts | 6.1 | 6.9 | 7.2 at version 22, and at most 7.8 up to version 42 |
 
 A relay's host took 18 MiB whatever its node count, so the process count came first. The growth that remained was freed
 heap: one trim took a satellites' host that had just had a peak from 335 to 223 MiB, in 22 ms. Most of those hosts' live
 memory is the current hour's contacts as Python objects, which is bounded.
+
+The last run was stopped at version 42, so 100 versions are not measured. From version 23 to 42 the satellites' hosts
+went from 4.2 to 4.0 GiB, and the others from 2.7 to 2.9 GiB.
