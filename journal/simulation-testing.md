@@ -107,8 +107,11 @@ Runs on the corrected protocol. A run's seeds were new when it started.
 | `d8844cd` | 1,000,000 | 300,096 | 585 | 4 | 487 | 71 | 23 |
 | `7542d7e` | 2,000,000 | 115,200 | 203 | 1 | 196 | 0 | 6 |
 | `ee1fde4` | 4,000,000 | 68,000 | 141 | 1 | 136 | 0 | 4 |
+| `a99700c` | 5,000,000 | 300,096 | 431 | 1 | 400 | 0 | 30 |
 
-Seeds below 70,000, and from 3,000,000 to 3,005,999, served for exploration.
+None violated P1, P2, F2 or F3. The goal of no violation is not met. `docs/guarantees.md` has the last run's
+kinds, with a seed for each; it also had one slow takeover. By rule, its P4 misses are 1, 263, 1 and 135.
+Seeds below 70,000, 3,000,000 to 3,005,999 and 4,100,000 to 4,101,599 served for exploration.
 
 The failures fell by three kinds of change, and only the first improves the protocol:
 
@@ -124,7 +127,10 @@ The failures fell by three kinds of change, and only the first improves the prot
 Rejected: a relay that changes its gateway after a timeout. It cleared some slow-gateway seeds, but raised
 `burst.toml`'s longest wait from 5 versions to 12.
 
-What remains of P4 has one cause. Its deadline comes from an ideal cycle that knows every contact and rate,
-and the nodes learn of a slow or lost satellite only by a timeout. With one to nine relays, no other relay makes up for it.
+Most P4 misses that were read have one cause. The deadline comes from an ideal cycle that knows every contact and
+rate, but the nodes learn of a slow or lost satellite only by a timeout, and with few relays no other makes up for it.
+On a lossy link, one lost part can cost more than the mean that the cycle allows. The last run's misses
+were classified by their faults, not read. Start with 5002263: after a short partition, a crash and a pause of the
+aggregator, the next term began 381 s later, at a W of 94 s, which looks like a fault of the election.
 
 There are now 23 mutations. A directed test or a seed catches each, and 600 seeds alone catch 13.
