@@ -130,7 +130,11 @@ Rejected: a relay that changes its gateway after a timeout. It cleared some slow
 Most P4 misses that were read have one cause. The deadline comes from an ideal cycle that knows every contact and
 rate, but the nodes learn of a slow or lost satellite only by a timeout, and with few relays no other makes up for it.
 On a lossy link, one lost part can cost more than the mean that the cycle allows. The last run's misses
-were classified by their faults, not read. Start with 5002263: after a short partition, a crash and a pause of the
-aggregator, the next term began 381 s later, at a W of 94 s, which looks like a fault of the election.
+were classified by their faults, not read.
+
+Seed 5002263, whose next term began 381 s late at a W of 94 s, looked like a fault of the election. Its votes show otherwise. A
+restarted replica is a new member, because it cannot tell its disk from an older copy. Two replicas restarted during a
+partition, so they were replaced only 300 s later. In that joint change the aggregator was paused and then cut off, which left
+the old set two of its five members. That is a third unrepaired loss, but over 3W after the first two, so P4 does not exempt it.
 
 There are now 23 mutations. A directed test or a seed catches each, and 600 seeds alone catch 13.
