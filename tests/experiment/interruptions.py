@@ -42,6 +42,9 @@ def finish_scripted_slot(self, simulation):
     count = self._checkpointer.checkpoint_count
     finish_slot(self, simulation)
     self._checkpointer.finish_commit(timeout_s=600)
+    if self._checkpointer.checkpoint_count > count:
+        tokens = getattr(simulation.backend, "_tokens", [])
+        assert not any(tokens), "a host was saved before it had collected its envelopes"
     del checkpoint_times_s[: self._checkpointer.checkpoint_count - count]
 
 coordinator.JobCoordinator._finish_slot = finish_scripted_slot
