@@ -28,6 +28,7 @@ from harness import (
 )
 
 from orbitsplit.records.events import FaultFired
+from orbitsplit.records.layout import BACKUP_DIRECTORY
 from orbitsplit.units import to_seconds
 
 DISK_STATES = ("intact", "empty", "old")
@@ -134,7 +135,11 @@ class Injector:
         self._kill_hosts(status, names)
 
     def _kill_hosts(self, status: Status, names: list[str]) -> None:
-        """SIGKILL the processes of `names`, and wait until the job has recorded each crash."""
+        """SIGKILL the processes of `names`, and wait until the job has recorded each crash.
+
+        A replay that fails discards its record, so a kill during a replay need only end the process.
+        """
+        is_replay = (self._job.directory / BACKUP_DIRECTORY).exists()
         counts = {name: self._count_crashes(name) for name in names}
         pids = {entry["nodes"][0]: entry["pid"] for entry in status["processes"]}
         killed = [
@@ -142,7 +147,7 @@ class Injector:
             for name in names
             if self._send_signal(pids.get(name), signal.SIGKILL, name.split("-")[0])
         ]
-        for name in killed:
+        for name in () if is_replay else killed:
             if not self._job.wait_until(lambda name=name: self._count_crashes(name) > counts[name]):
                 self.missed_signals.append(f"SIGKILL of {name}")
 
