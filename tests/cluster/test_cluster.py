@@ -23,6 +23,8 @@ from tests.cluster.loopback import (
     wait_until,
 )
 
+from orbitsplit.experiment.cluster.workers import WorkerTable
+
 LONG_JOB = ["--set=stop.max_versions=25", "--set=runtime.hang_timeout_s=8", "--processes=12"]
 LARGE_MODEL = "--set=model.hidden_units=[96]"  # its packets' bodies are detached
 
@@ -269,7 +271,16 @@ def test_remote_job_shows_its_progress(cluster, scenario_path, tmp_path):
 
 
 @pytest.mark.parametrize("launch", [orbitsplit.run_job, orbitsplit.run_sweep])
-def test_adaptive_cluster_without_workers_starts_one(scenario_path, tmp_path, launch):
+def test_adaptive_cluster_without_workers_starts_one(scenario_path, tmp_path, monkeypatch, launch):
+    submit_probe = WorkerTable._submit_probe
+
+    def run_probe(table, worker):
+        """A probe that ends before the launcher's next step must not keep its worker."""
+        probe = submit_probe(table, worker)
+        wait_until(probe.done)
+        return probe
+
+    monkeypatch.setattr(WorkerTable, "_submit_probe", run_probe)
     with distributed.LocalCluster(
         n_workers=0,
         host="127.0.0.1",

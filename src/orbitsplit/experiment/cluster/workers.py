@@ -1,5 +1,6 @@
 """The Dask workers that can take a job: those that have answered, with the launcher's own code."""
 
+import contextlib
 import time
 import uuid
 from typing import Any
@@ -89,8 +90,11 @@ class WorkerTable:
         """Have every worker delete a spanning job's files: now, or when a later command finds it."""
         self._client.set_metadata([ENDED_RUNS_KEY, run_id], True)
         self.update_workers(0)
-        for worker in self.machines:
-            distributed.fire_and_forget(self._submit_probe(worker))
+        # `fire_and_forget` never releases a task that ended first, whose worker then cannot retire.
+        probes = [self._submit_probe(worker) for worker in self.list_timely_workers()]
+        with contextlib.suppress(TimeoutError, *tasks.WORKER_LOSS_ERRORS):
+            for probe in probes:
+                probe.result(timeout=LATE_TIMEOUT_S)
 
     def wait_for_workers(self) -> list[str]:
         deadline_s = time.monotonic() + WORKER_TIMEOUT_S
