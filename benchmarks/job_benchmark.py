@@ -9,6 +9,7 @@ kernel time. Training is the forward and backward passes, the optimiser's steps 
 import argparse
 import contextlib
 import json
+import math
 import os
 import statistics
 import subprocess
@@ -29,6 +30,7 @@ INSTRUMENTATION_DIRECTORY = Path(__file__).resolve().parent / "instrumentation"
 COUNTER_COUNT = 1 << 16
 FIRST_STEADY_VERSION = 2
 MEMORY_INTERVAL_VERSIONS = 50
+EXTRA_VERSION_COUNT = 4  # They keep the processes alive while their memory is read.
 
 
 class Sample(NamedTuple):
@@ -54,10 +56,10 @@ def measure_job(
     with tempfile.TemporaryDirectory() as name:
         run, counters_path = Run(Path(name) / "run"), Path(name) / "counters"
         counters = np.memmap(counters_path, np.float64, "w+", shape=COUNTER_COUNT)
-        # One more version keeps the processes alive for the last sample.
+        last_version = version_count + EXTRA_VERSION_COUNT
         settings = [
             "stop.target_macro_recall=0",
-            f"stop.max_versions={version_count + 1}",
+            f"stop.max_versions={last_version}",
             *settings,
         ]
         command = [sys.executable, "-m", "orbitsplit", "run", str(scenario_path), "--no-report"]
@@ -85,6 +87,8 @@ def measure_job(
                     )
                 if version == version_count or version % MEMORY_INTERVAL_VERSIONS == 0:
                     pss_gib[version] = round(measure_pss(process.pid) / 2**30, 2)
+                    if run.get_version_path(last_version).exists():
+                        pss_gib[version] = math.nan  # Processes may have exited meanwhile.
         if process.returncode != 0:
             sys.exit(f"the job failed or has a violation: exit status {process.returncode}")
         return summarize_job(run, samples, version_count) | {"pss_gib": pss_gib}
