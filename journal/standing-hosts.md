@@ -57,3 +57,25 @@ That cut a version's slots from 484 to 407 and its wake-ups from 2,707 to 2,554.
 - Starting jobs with identical timelines together, so that a host's wake-ups coincide: no gain.
 - Filling pymalloc's pools before the fork did not reduce the 5.5 MB that each process copies.
 - A sync still blocks its host process, and so that node in the other jobs. Syncing in a thread was not built.
+
+## Result
+
+Release 5a3c2b2 and a99700c, alternately on the same machine. The release's benchmark also samples PSS, which costs it some time.
+
+| | Run 1 | Run 2 | Run 3 | Target |
+|---|---|---|---|---|
+| The release's wall time, s | 180.0 | 169.9 | 163.9 | |
+| Now | 65.8 | 66.1 | 65.3 | |
+| Jobs per hour, over the release's | 2.73 | 2.57 | 2.51 | 2.2, met |
+| From more clips a second | 1.62 | 1.52 | 1.49 | |
+| From fewer clips: 11.7 million instead of 19.8 | 1.69 | 1.69 | 1.69 | |
+| Clips a second, over the pool's | 4.18 | 3.72 | 3.98 | 4, missed in two |
+| `--processes 43`, over the pool's | | 3.96 | | 5.5, missed |
+| 8 jobs on 8 vCPUs, over the release's | 2.00 | | | 2, at the limit |
+| One lab job, over the pool's | 2.02 | 1.92 | 1.97 | 3, missed |
+| Its PSS, GiB | 3.37 | 3.36 | 3.38 | 2.5, missed |
+| `faults.toml`'s CPU a clip, over the lab's | | 1.28 | | 1.3, met |
+| Busy share | 0.83 | 0.81 | 0.83 | 0.9, missed |
+
+The sweep runs at 41% to 48% of training alone. To try next, by expected gain: forwarding and link accounting in native code or
+in arrays, since the interpreter takes about 45 us a clip; the first and last 5 s of a sweep, which are mostly idle; syncs in a thread.
