@@ -12,7 +12,7 @@ from orbitsplit.data.partition import build_partition
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.learner import Evaluation, build_learner
-from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout
+from orbitsplit.learning.training.rounds import RelayRound, SensorRounds, SlotLayout
 from orbitsplit.protocol.consensus.record import ManifestEntry
 from orbitsplit.scenario import Scenario
 

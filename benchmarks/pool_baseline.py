@@ -25,8 +25,8 @@ from orbitsplit.data.datasets import load_dataset
 from orbitsplit.data.partition import build_partition
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
-from orbitsplit.learning.architecture import draw_initial_tensors, list_children
-from orbitsplit.learning.torch_model import create_builtin_module, create_user_module
+from orbitsplit.learning.models.architecture import draw_initial_tensors, list_children
+from orbitsplit.learning.models.torch_model import create_builtin_module, create_user_module
 
 # glibc otherwise returns each batch's tensors to the kernel, which costs a third of the throughput.
 TUNED_ENVIRONMENT = {

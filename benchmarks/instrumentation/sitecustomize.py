@@ -27,7 +27,7 @@ def add_timer(owner: type, name: str, counters: "memoryview[float]") -> None:
 
 def install_timers() -> None:
     from orbitsplit.learning.learner import Learner
-    from orbitsplit.learning.rounds import RelayRound, SensorRounds
+    from orbitsplit.learning.training.rounds import RelayRound, SensorRounds
 
     with open(os.environ["TRAINING_COUNTERS_PATH"], "r+b") as stream:
         counters = memoryview(mmap.mmap(stream.fileno(), 0)).cast("d")

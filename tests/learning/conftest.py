@@ -11,7 +11,7 @@ from orbitsplit.data.partition import build_partition
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.learner import build_learner
-from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout
+from orbitsplit.learning.training.rounds import RelayRound, SensorRounds, SlotLayout
 from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.scenario import apply_overrides, load_scenario
 

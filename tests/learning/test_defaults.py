@@ -10,11 +10,11 @@ from torch.nn import functional
 from orbitsplit import run_job
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError
-from orbitsplit.learning.architecture import list_children
 from orbitsplit.learning.layout import format_tensors, parse_tensors
-from orbitsplit.learning.merge import build_merger
-from orbitsplit.learning.sessions import BatchSampler
-from orbitsplit.learning.torch_model import create_builtin_module
+from orbitsplit.learning.merge.merger import build_merger
+from orbitsplit.learning.models.architecture import list_children
+from orbitsplit.learning.models.torch_model import create_builtin_module
+from orbitsplit.learning.training.sessions import BatchSampler
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.world import build_world
 

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from orbitsplit.learning import kernels
-from orbitsplit.learning.fused import FusedBack
 from orbitsplit.learning.layout import format_tensors
-from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout
+from orbitsplit.learning.training.fused import FusedBack
+from orbitsplit.learning.training.rounds import RelayRound, SensorRounds, SlotLayout
 
 pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
 

@@ -15,7 +15,7 @@ from torch import nn
 from torch.nn import functional
 
 from orbitsplit.learning import kernels
-from orbitsplit.learning.layer_stages import (
+from orbitsplit.learning.models.layer_stages import (
     Activation,
     ConvolutionStage,
     Function,
@@ -23,9 +23,9 @@ from orbitsplit.learning.layer_stages import (
     PointwiseStage,
     WindowStage,
 )
-from orbitsplit.learning.stages import Division
-from orbitsplit.learning.torch_model import TracedModel
-from orbitsplit.learning.torch_stage import LargeConvolutionStage, TorchStage
+from orbitsplit.learning.models.stages import Division
+from orbitsplit.learning.models.torch_model import TracedModel
+from orbitsplit.learning.models.torch_stage import LargeConvolutionStage, TorchStage
 
 pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
 

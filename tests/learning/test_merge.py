@@ -9,9 +9,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.learning.checksums import combine_checksums, compute_checksums
 from orbitsplit.learning.layout import format_tensors, parse_tensors
-from orbitsplit.learning.merge import build_merger
+from orbitsplit.learning.merge.checksums import combine_checksums, compute_checksums
+from orbitsplit.learning.merge.merger import build_merger
 from orbitsplit.scenario import apply_overrides, load_scenario
 
 INT32_MAX = 2**31 - 1

@@ -10,13 +10,14 @@ import safetensors.numpy
 import torch
 from torch.nn import functional
 
-from orbitsplit.learning import fused, kernels
-from orbitsplit.learning.architecture import list_children
-from orbitsplit.learning.checksums import compute_checksums
+from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import parse_tensors
-from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout
-from orbitsplit.learning.sessions import BatchSampler
-from orbitsplit.learning.torch_model import create_builtin_module
+from orbitsplit.learning.merge.checksums import compute_checksums
+from orbitsplit.learning.models.architecture import list_children
+from orbitsplit.learning.models.torch_model import create_builtin_module
+from orbitsplit.learning.training import fused
+from orbitsplit.learning.training.rounds import RelayRound, SensorRounds, SlotLayout
+from orbitsplit.learning.training.sessions import BatchSampler
 from orbitsplit.scenario import load_factory
 
 OPTIMIZERS = {

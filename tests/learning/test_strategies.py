@@ -7,8 +7,12 @@ from hypothesis import strategies as st
 from threadpoolctl import threadpool_limits
 
 from orbitsplit.learning.layout import format_tensors, parse_tensors
-from orbitsplit.learning.matrices import ROOT_DAMPING, compute_inverse_root, orthogonalize_matrix
-from orbitsplit.learning.preconditioners import infer_channel_shapes
+from orbitsplit.learning.merge.matrices import (
+    ROOT_DAMPING,
+    compute_inverse_root,
+    orthogonalize_matrix,
+)
+from orbitsplit.learning.merge.preconditioners import infer_channel_shapes
 from orbitsplit.learning.strategies import RoundSummary, build_strategy
 from orbitsplit.scenario.sections.learning import Strategy
 

@@ -9,9 +9,9 @@ from torch.nn import functional
 
 import orbitsplit
 from orbitsplit.errors import InputError
-from orbitsplit.learning import layer_stages, torch_stage
 from orbitsplit.learning.layout import parse_tensors
-from orbitsplit.learning.sessions import BatchSampler
+from orbitsplit.learning.models import layer_stages, torch_stage
+from orbitsplit.learning.training.sessions import BatchSampler
 from orbitsplit.scenario import load_factory
 
 DEFINITIONS = """

@@ -18,7 +18,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from orbitsplit.learning.merge import build_merger
+from orbitsplit.learning.merge.merger import build_merger
 from orbitsplit.records import events
 from orbitsplit.records.disk_format import encode_disk
 from orbitsplit.records.files import FORMAT_VERSION

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 from threadpoolctl import threadpool_info, threadpool_limits
 
-from orbitsplit.learning.merge import Merger
+from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.records import events
 from orbitsplit.verify import verify_run
 

@@ -13,7 +13,7 @@ from orbitsplit.backends.round_permits import RoundPermits
 from orbitsplit.backends.shared_buffers import Region
 from orbitsplit.backends.transport import Buffer, align_length
 from orbitsplit.learning.learner import Learner
-from orbitsplit.learning.rounds import RelayRound, SensorRounds, SlotLayout, Slots
+from orbitsplit.learning.training.rounds import RelayRound, SensorRounds, SlotLayout, Slots
 from orbitsplit.protocol.training import effects
 from orbitsplit.protocol.training.sensor import derive_seed
 from orbitsplit.protocol.training.steps import FrontWeights, StepMessage, count_tensor_bytes

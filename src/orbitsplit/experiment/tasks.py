@@ -42,7 +42,7 @@ def preload_inputs(task: Task) -> None:
         scenario = _load_task_scenario(task)
         load_dataset(scenario)
         if scenario.model.factory is not None or not kernels.is_available():
-            importlib.import_module("orbitsplit.learning.torch_model")
+            importlib.import_module("orbitsplit.learning.models.torch_model")
 
 
 def preload_report() -> None:

@@ -15,14 +15,14 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
 from orbitsplit.learning.codecs import Float32ActivationCodec, Uint8ActivationCodec
-from orbitsplit.learning.fused import fuse_chain, plan_back
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, parse_tensors
-from orbitsplit.learning.losses import Evaluation, compute_evaluation
-from orbitsplit.learning.merge import Merger, Update, build_merger
-from orbitsplit.learning.models import build_split_model, rebuild_split_model
-from orbitsplit.learning.sessions import BackSession, FrontSession, TrainingSetup
-from orbitsplit.learning.stages import SplitModel
+from orbitsplit.learning.merge.merger import Merger, Update, build_merger
+from orbitsplit.learning.models.building import build_split_model, rebuild_split_model
+from orbitsplit.learning.models.stages import SplitModel
 from orbitsplit.learning.step_times import compute_step_times
+from orbitsplit.learning.training.fused import fuse_chain, plan_back
+from orbitsplit.learning.training.losses import Evaluation, compute_evaluation
+from orbitsplit.learning.training.sessions import BackSession, FrontSession, TrainingSetup
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.scenario import Scenario
 

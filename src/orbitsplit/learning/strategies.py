@@ -9,8 +9,8 @@ from typing import Protocol
 import numpy as np
 
 from orbitsplit.learning.layout import Array, Tensors
-from orbitsplit.learning.matrices import orthogonalize_matrix
-from orbitsplit.learning.preconditioners import (
+from orbitsplit.learning.merge.matrices import orthogonalize_matrix
+from orbitsplit.learning.merge.preconditioners import (
     create_grams,
     infer_channel_shapes,
     update_preconditioner,

@@ -11,7 +11,7 @@ import math
 import numpy as np
 
 from orbitsplit.learning.layout import Array, parse_tensors
-from orbitsplit.learning.matrices import MAX_ROOT_SIZE, orthogonalize_matrix
+from orbitsplit.learning.merge.matrices import MAX_ROOT_SIZE, orthogonalize_matrix
 from orbitsplit.learning.strategies import (
     AdaptiveMuon,
     FedMuon,

@@ -10,9 +10,9 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.learning.checksums import CHECKSUM_COUNT, combine_checksums, compute_checksums
 from orbitsplit.learning.layout import parse_tensors
-from orbitsplit.learning.merge import Merger
+from orbitsplit.learning.merge.checksums import CHECKSUM_COUNT, combine_checksums, compute_checksums
+from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.learning.strategies import MergeStrategy
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records import events

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from orbitsplit.learning.central import iterate_central_versions
+from orbitsplit.learning.training.central import iterate_central_versions
 from orbitsplit.protocol.consensus.record import VersionInfo, compute_digest, encode
 from orbitsplit.protocol.observations import VersionPublished
 from orbitsplit.protocol.stored import StoredVersion

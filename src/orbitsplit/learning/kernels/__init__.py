@@ -11,7 +11,7 @@ differ between instruction sets by rounding.
 
 The kernels keep no state between calls and start no threads. A buffer of the wrong size raises
 `ValueError`. Everything except `is_available` and the queries for instruction sets requires
-`is_available()`. `learning/fused.py` wraps the functions of `native` that run whole steps.
+`is_available()`. `learning/training/fused.py` wraps the functions of `native` that run whole steps.
 """
 
 import importlib

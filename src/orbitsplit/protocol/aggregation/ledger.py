@@ -7,7 +7,7 @@ outcome of a lower base follows from the manifests (`archive/outcome_lookup.py`)
 
 import numpy as np
 
-from orbitsplit.learning.merge import Merger
+from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.protocol.consensus.record import (
     ManifestEntry,
     Outcome,

@@ -11,7 +11,7 @@ from torch.autograd.graph import get_gradient_edge, saved_tensors_hooks
 
 from orbitsplit.errors import JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
-from orbitsplit.learning.stages import Batch, concatenate_batch
+from orbitsplit.learning.models.stages import Batch, concatenate_batch
 
 # Any other first layer may modify its input in place, which is not its stage's to modify.
 _OUT_OF_PLACE_MODULES = (

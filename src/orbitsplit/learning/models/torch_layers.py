@@ -7,7 +7,7 @@ from typing import Any
 from torch import nn
 from torch.nn.modules.utils import _pair
 
-from orbitsplit.learning.layer_stages import (
+from orbitsplit.learning.models.layer_stages import (
     Activation,
     ConvolutionStage,
     Function,
@@ -16,7 +16,7 @@ from orbitsplit.learning.layer_stages import (
     Window,
     WindowStage,
 )
-from orbitsplit.learning.torch_stage import LargeConvolutionStage, Layer
+from orbitsplit.learning.models.torch_stage import LargeConvolutionStage, Layer
 
 # The kernel reorders the weights in every pass. Beyond this, PyTorch's convolution is faster.
 MAX_WEIGHT_COUNT = 200_000

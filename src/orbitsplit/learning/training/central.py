@@ -7,8 +7,8 @@ import numpy as np
 from orbitsplit.errors import JobError
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.learner import Learner
-from orbitsplit.learning.losses import compute_logit_gradient, compute_logit_offsets
-from orbitsplit.learning.sessions import BatchSampler, ModelHalf
+from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
+from orbitsplit.learning.training.sessions import BatchSampler, ModelHalf
 
 
 def iterate_central_versions(learner: Learner, relay_count: int, seed: int) -> Iterator[bytes]:

@@ -15,7 +15,7 @@ import numpy as np
 
 from orbitsplit.learning.kernels import allocate_array, native
 from orbitsplit.learning.layout import FloatArray, Tensors
-from orbitsplit.learning.stages import Batch, concatenate_batch
+from orbitsplit.learning.models.stages import Batch, concatenate_batch
 
 Shape = tuple[int, ...]
 Pair = tuple[int, int]

@@ -8,13 +8,13 @@ import safetensors
 
 from orbitsplit.errors import InputError
 from orbitsplit.learning import kernels
-from orbitsplit.learning.architecture import (
+from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.models.architecture import (
     draw_initial_tensors,
     list_children,
     split_builtin_model,
 )
-from orbitsplit.learning.layout import FloatArray, Tensors
-from orbitsplit.learning.stages import Division, SplitModel
+from orbitsplit.learning.models.stages import Division, SplitModel
 from orbitsplit.scenario.sections.learning import Model
 
 # The NumPy type that holds the bytes of each safetensors type.
@@ -35,7 +35,7 @@ def build_split_model(
     if settings.factory is None:
         model = _build_builtin_model(settings, images.shape[1:], class_count, seed)
     else:
-        from orbitsplit.learning.torch_model import split_user_model
+        from orbitsplit.learning.models.torch_model import split_user_model
 
         model = split_user_model(settings, images, class_count, seed)
     if settings.initial_weights_path is None:
@@ -55,7 +55,7 @@ def rebuild_split_model(
     if settings.factory is None or division is None:
         model = _build_builtin_model(settings, input_shape, class_count, seed)
     else:
-        from orbitsplit.learning.torch_model import trace_user_model
+        from orbitsplit.learning.models.torch_model import trace_user_model
 
         model = trace_user_model(settings, input_shape, class_count, seed).split(division)
     return dataclasses.replace(model, initial_tensors={})
@@ -68,7 +68,7 @@ def _build_builtin_model(
     tensors = draw_initial_tensors(children, settings, seed)
     if kernels.is_available():
         return split_builtin_model(children, tensors, settings.cut)
-    from orbitsplit.learning.torch_model import TracedModel, create_builtin_module
+    from orbitsplit.learning.models.torch_model import TracedModel, create_builtin_module
 
     module = create_builtin_module(children, tensors)
     return TracedModel(module, settings.cut, input_shape, class_count).split(Division(False, True))

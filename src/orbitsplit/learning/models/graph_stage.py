@@ -5,9 +5,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from orbitsplit.learning.layer_stages import Shape, order_shape
 from orbitsplit.learning.layout import FloatArray, Tensors
-from orbitsplit.learning.stages import Batch, concatenate_batch
+from orbitsplit.learning.models.layer_stages import Shape, order_shape
+from orbitsplit.learning.models.stages import Batch, concatenate_batch
 
 
 class GraphNode(NamedTuple):

@@ -9,22 +9,22 @@ from typing import Any
 from torch import nn
 
 from orbitsplit.learning import kernels
-from orbitsplit.learning.graph_stage import GraphNode, GraphStage, JoinStage
-from orbitsplit.learning.layer_stages import (
+from orbitsplit.learning.models.graph_stage import GraphNode, GraphStage, JoinStage
+from orbitsplit.learning.models.layer_stages import (
     Activation,
     FlattenStage,
     Normalization,
     PointwiseStage,
 )
-from orbitsplit.learning.stages import ConvStage, LinearStage, PoolingStage, Stage
-from orbitsplit.learning.torch_layers import (
+from orbitsplit.learning.models.stages import ConvStage, LinearStage, PoolingStage, Stage
+from orbitsplit.learning.models.torch_layers import (
     create_convolution,
     create_pooling,
     describe_activation,
     describe_normalization,
 )
-from orbitsplit.learning.torch_stage import DropoutStage, Layer, TorchStage, is_customized
-from orbitsplit.learning.torch_tracing import Join, Sum, trace_module
+from orbitsplit.learning.models.torch_stage import DropoutStage, Layer, TorchStage, is_customized
+from orbitsplit.learning.models.torch_tracing import Join, Sum, trace_module
 
 Match = tuple[Any, int]  # a kernel's stage, and the number of layers that it replaces
 

@@ -15,7 +15,6 @@ from typing import Any
 
 import numpy as np
 
-from orbitsplit.learning import fused
 from orbitsplit.learning.codecs import ActivationCodec, Float32ActivationCodec
 from orbitsplit.learning.layout import (
     CACHED_VALUE_COUNT,
@@ -25,10 +24,11 @@ from orbitsplit.learning.layout import (
     parse_tensors,
     view_bytes,
 )
-from orbitsplit.learning.losses import compute_logit_gradient, compute_logit_offsets
-from orbitsplit.learning.merge import Merger, Update
-from orbitsplit.learning.optimizers import Optimizer
-from orbitsplit.learning.stages import Batch, Chain, SplitModel
+from orbitsplit.learning.merge.merger import Merger, Update
+from orbitsplit.learning.models.stages import Batch, Chain, SplitModel
+from orbitsplit.learning.training import fused
+from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
+from orbitsplit.learning.training.optimizers import Optimizer
 from orbitsplit.scenario.sections.learning import Training
 
 _SEED_INCREMENT = 0x9E3779B97F4A7C15

@@ -13,8 +13,8 @@ import torch
 from torch import fx, nn
 from torch.nn import functional
 
-from orbitsplit.learning.layer_stages import Shape
-from orbitsplit.learning.torch_stage import Layer, is_customized
+from orbitsplit.learning.models.layer_stages import Shape
+from orbitsplit.learning.models.torch_stage import Layer, is_customized
 
 _PROBE_CLIP_COUNT = 3
 

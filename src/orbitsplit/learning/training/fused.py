@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from orbitsplit.learning.checksums import generate_coefficients
 from orbitsplit.learning.kernels import native
 from orbitsplit.learning.layout import (
     Array,
@@ -20,10 +19,11 @@ from orbitsplit.learning.layout import (
     parse_tensors,
     view_bytes,
 )
-from orbitsplit.learning.losses import ABSENT_CLASS_COUNT
-from orbitsplit.learning.merge import Merger, Update
-from orbitsplit.learning.optimizers import is_plain_sgd
-from orbitsplit.learning.stages import Chain, ConvStage, LinearStage, SplitModel
+from orbitsplit.learning.merge.checksums import generate_coefficients
+from orbitsplit.learning.merge.merger import Merger, Update
+from orbitsplit.learning.models.stages import Chain, ConvStage, LinearStage, SplitModel
+from orbitsplit.learning.training.losses import ABSENT_CLASS_COUNT
+from orbitsplit.learning.training.optimizers import is_plain_sgd
 from orbitsplit.scenario.sections.learning import Training
 
 FusedChain = tuple[tuple[Any, ...], int, float]  # the layers, value count and learning rate

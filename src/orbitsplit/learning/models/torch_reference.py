@@ -15,8 +15,8 @@ from torch import nn
 
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
-from orbitsplit.learning.stages import SplitModel
-from orbitsplit.learning.torch_stage import get_gradient, seed_generators
+from orbitsplit.learning.models.stages import SplitModel
+from orbitsplit.learning.models.torch_stage import get_gradient, seed_generators
 
 SENSOR_COUNT = 2
 CLIPS_PER_SENSOR = 4

@@ -11,7 +11,11 @@ from dataclasses import dataclass
 import numpy as np
 
 from orbitsplit.learning.layout import Array, Tensors
-from orbitsplit.learning.matrices import MAX_ROOT_SIZE, compute_inverse_root, normalize_to_grid
+from orbitsplit.learning.merge.matrices import (
+    MAX_ROOT_SIZE,
+    compute_inverse_root,
+    normalize_to_grid,
+)
 
 GRAM_DECAY = 0.9
 # By axis: the prefix of its Gram matrix in the state, and k of the exponent -1 / 2^k.

@@ -8,11 +8,11 @@ import functools
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-from orbitsplit.learning.fused import FusedBack, FusedFronts
 from orbitsplit.learning.layout import Array, Buffer
 from orbitsplit.learning.learner import Learner, Update
 from orbitsplit.learning.memory import MAX_RETAINED_BYTE_COUNT, HeapLimit
-from orbitsplit.learning.sessions import FrontSession, TrainingSetup
+from orbitsplit.learning.training.fused import FusedBack, FusedFronts
+from orbitsplit.learning.training.sessions import FrontSession, TrainingSetup
 from orbitsplit.units import round_up
 
 SLOT_ALIGNMENT = 64

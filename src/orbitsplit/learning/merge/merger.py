@@ -16,7 +16,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError, JobError, format_user_error
-from orbitsplit.learning.checksums import compute_checksums
 from orbitsplit.learning.codecs import (
     MAX_FIXED_POINT_VALUE,
     Int8PayloadCodec,
@@ -33,6 +32,7 @@ from orbitsplit.learning.layout import (
     format_tensors,
     parse_tensors,
 )
+from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.strategies import MergeStrategy, RoundSummary, build_strategy
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.scenario import Scenario, load_factory

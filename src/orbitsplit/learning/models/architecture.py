@@ -13,7 +13,14 @@ import numpy as np
 from orbitsplit.errors import InputError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import Tensors
-from orbitsplit.learning.stages import Chain, ConvStage, LinearStage, ReluStage, SplitModel, Stage
+from orbitsplit.learning.models.stages import (
+    Chain,
+    ConvStage,
+    LinearStage,
+    ReluStage,
+    SplitModel,
+    Stage,
+)
 from orbitsplit.scenario.sections.learning import Model
 
 MAX_VALUE_COUNT = 2**28

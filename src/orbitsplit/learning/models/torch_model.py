@@ -11,12 +11,16 @@ from torch import nn
 
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.learning import kernels
-from orbitsplit.learning.architecture import Child, check_cut
 from orbitsplit.learning.layout import FloatArray, Tensors
-from orbitsplit.learning.stages import Chain, Division, SplitModel
-from orbitsplit.learning.torch_matching import build_stages, has_trained_layer
-from orbitsplit.learning.torch_reference import OPTIMIZED_TOLERANCE, PLAIN_TOLERANCE, Reference
-from orbitsplit.learning.torch_stage import (
+from orbitsplit.learning.models.architecture import Child, check_cut
+from orbitsplit.learning.models.stages import Chain, Division, SplitModel
+from orbitsplit.learning.models.torch_matching import build_stages, has_trained_layer
+from orbitsplit.learning.models.torch_reference import (
+    OPTIMIZED_TOLERANCE,
+    PLAIN_TOLERANCE,
+    Reference,
+)
+from orbitsplit.learning.models.torch_stage import (
     Layer,
     TorchStage,
     is_custom,

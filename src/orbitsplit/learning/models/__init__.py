@@ -1,0 +1,1 @@
+"""Builds a model and divides it into a front and a back half."""
