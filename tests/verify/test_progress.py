@@ -265,6 +265,16 @@ def test_delivery_is_due_in_the_drain_but_not_without_contact(builder):
     assert list_violated_rules(builder) == []
 
 
+def test_delivery_in_format_1_is_judged_until_training_stops(builder):
+    builder.facts["format_version"] = 1
+    builder.add_transmission(0, 1, 800, 801, 10)
+    check = builder.verify_files().get_check("P4")
+    assert check.result == "partial"
+    assert "rule 4 in the drain" in check.detail
+    delay_adoptions(builder, 1, 303)
+    assert list_violated_rules(builder) == [4]
+
+
 @pytest.mark.parametrize(("victim", "exempt_count"), [(0, 1), (5, 0)])
 def test_third_loss_exempts_only_if_it_is_involved(create_builder, victim, exempt_count):
     builder = create_builder(round_starts_s=(0, 200, 400, 1000), upload_times_s={2: 985})

@@ -120,15 +120,20 @@ class _RuleChecker:
             )
 
     def check_deliveries(self) -> None:
-        """Rule 4."""
+        """Rule 4. The relays of format 1 fetch nothing in the drain, so it is not judged there."""
         records = self._records
+        limit_us = records.stop_us if records.run.info["format_version"] == 1 else NEVER_US
+        if limit_us < records.end_us:
+            self._check.omissions.append(
+                "rule 4 in the drain, in which the relays of format 1 fetch no version"
+            )
         receptions = list_commit_times(records.get_rows(events.RelayAdopted))
         for version, commit_us in records.commit_times_us.items():
             if version == 0:
                 continue
             index = bisect.bisect_left(receptions, version, key=itemgetter(1))
             is_delivered = index < len(receptions)
-            end_us = receptions[index][0] if is_delivered else records.end_us
+            end_us = min(receptions[index][0] if is_delivered else records.end_us, limit_us)
             if is_delivered:
                 self._applied_rules.add(4)
             if end_us - commit_us > records.pass_window_us:
