@@ -31,7 +31,7 @@ from harness import (
 from orbitsplit.records.run import Run
 
 CHECKER_COMMANDS = {
-    "verify": (*PROGRAM, "verify"),
+    "verify": (*PROGRAM, "verify", "--exact"),
     "checker": (sys.executable, REPOSITORY_DIRECTORY / "checker" / "check_promises.py", "--run"),
 }
 STOP_DURATION_S = 3

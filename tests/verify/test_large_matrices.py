@@ -1,4 +1,4 @@
-"""The linear-time audit of an orthogonalised step, on a constructed run whose model is one large matrix."""
+"""The approximate audit of an orthogonalised step, on a constructed run whose model is one large matrix."""
 
 import numpy as np
 import pytest
@@ -38,10 +38,40 @@ def test_only_the_exact_audit_orthogonalizes(builder, monkeypatch):
     assert shapes == [SHAPE] * 3
 
 
+def concentrate_singular_values(step):
+    """Keep the norm and the singular vectors, and move all weight to half of the latter."""
+    left, values, right = np.linalg.svd(step, full_matrices=False)
+    kept = values * (np.arange(len(values)) < len(values) // 2)
+    return left * (kept * np.linalg.norm(values) / np.linalg.norm(kept)) @ right
+
+
+def add_noise(step):
+    noise = np.random.default_rng(0).standard_normal(step.shape)
+    return step + 0.0101 * np.linalg.norm(step) / np.linalg.norm(noise) * noise
+
+
+@pytest.mark.parametrize("refinement_count", [0, 2])
+@pytest.mark.parametrize(("rank", "exponent"), [(1, 0), (8, 0), (300, 0), (300, 1), (300, 3)])
+def test_estimate_is_within_a_quarter_of_the_tolerance(rank, exponent, refinement_count):
+    generator = np.random.default_rng(rank)
+    left, right = generator.standard_normal((900, rank)), generator.standard_normal((rank, 300))
+    matrix = left / np.arange(1.0, rank + 1) ** exponent @ right
+    expected = strategies.orthogonalize_matrix(matrix, refinement_count)
+    error = large_matrices.estimate_orthogonalization(matrix, refinement_count) - expected
+    assert np.linalg.norm(error) < large_matrices.RELATIVE_TOLERANCE / 4 * np.linalg.norm(expected)
+
+
 @pytest.mark.parametrize(
     "change_step",
-    [np.negative, np.flipud, np.zeros_like, lambda step: 1.05 * step],
-    ids=["negated", "permuted", "absent", "scaled"],
+    [
+        np.negative,
+        np.flipud,
+        np.zeros_like,
+        lambda step: 1.02 * step,
+        concentrate_singular_values,
+        add_noise,
+    ],
+    ids=["negated", "permuted", "absent", "scaled", "singular_values", "noise"],
 )
 def test_wrong_step(builder, change_step):
     replace_last_step(builder, change_step)

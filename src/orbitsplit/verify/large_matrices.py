@@ -1,8 +1,8 @@
-"""Audits an orthogonalised step on a large matrix in time linear in its size.
+"""Audits an orthogonalised step on a large matrix to `RELATIVE_TOLERANCE`, without the iteration.
 
-Orthogonalising an m x n matrix costs m^2 n. So for a large one the checker recomputes the step
-without it, which gives a multiple of the momentum M with the norm of the true step S. S has the
-singular vectors of M, so S M' and S' M are symmetric, which a product with a random vector tests.
+The Newton-Schulz iteration applies a polynomial to each singular value. So one eigendecomposition
+of the Gram matrix gives its result, except for the rounding of its factors.
+journal/verdict-rules.md has the measurements.
 """
 
 import dataclasses
@@ -11,7 +11,14 @@ import math
 import numpy as np
 
 from orbitsplit.learning.layout import Array, parse_tensors
-from orbitsplit.learning.merge.matrices import MAX_ROOT_SIZE, orthogonalize_matrix
+from orbitsplit.learning.merge.matrices import (
+    GRID_SCALE,
+    MAX_ROOT_SIZE,
+    NEWTON_SCHULZ_COEFFICIENTS,
+    NEWTON_SCHULZ_ITERATION_COUNT,
+    normalize_to_grid,
+    orthogonalize_matrix,
+)
 from orbitsplit.learning.strategies import (
     AdaptiveMuon,
     FedMuon,
@@ -21,7 +28,10 @@ from orbitsplit.learning.strategies import (
 from orbitsplit.scenario.sections.learning import Strategy
 
 MAX_RECOMPUTED_RANK = MAX_ROOT_SIZE  # No larger matrix is whitened.
-_RELATIVE_TOLERANCE = 0.01  # the iteration rounds its factors
+RELATIVE_TOLERANCE = 0.01  # of the step's Frobenius norm
+# An accepted step is within the sum of these two of the exact one.
+_MAX_ESTIMATE_ERROR = RELATIVE_TOLERANCE / 4
+_MAX_DISTANCE_FROM_ESTIMATE = RELATIVE_TOLERANCE - _MAX_ESTIMATE_ERROR
 
 
 def is_large_matrix(tensor: Array) -> bool:
@@ -29,11 +39,11 @@ def is_large_matrix(tensor: Array) -> bool:
 
 
 def build_audit_strategy(settings: Strategy) -> MergeStrategy | None:
-    """Return the job's strategy without the orthogonalisation of large matrices, if it has one."""
+    """Return the job's strategy with an estimated orthogonalisation, if it has one."""
     strategy = None if settings.factory else build_strategy(settings)
     if not isinstance(strategy, FedMuon | AdaptiveMuon):
         return None
-    return dataclasses.replace(strategy, orthogonalize=_orthogonalize_small_matrix)
+    return dataclasses.replace(strategy, orthogonalize=estimate_orthogonalization)
 
 
 def has_matching_step(
@@ -49,34 +59,41 @@ def has_matching_step(
             tensor.tobytes() == actual[name].tobytes()
             or (
                 is_large_matrix(tensor)
-                and _is_orthogonalized(shrinkage * parents[name], tensor, actual[name])
+                and _is_within_tolerance(shrinkage * parents[name], tensor, actual[name])
             )
         )
         for name, tensor in expected.items()
     )
 
 
-def _orthogonalize_small_matrix(matrix: Array, refinement_count: int = 0) -> Array:
-    return matrix if is_large_matrix(matrix) else orthogonalize_matrix(matrix, refinement_count)
+def estimate_orthogonalization(matrix: Array, refinement_count: int = 0) -> Array:
+    """Return `orthogonalize_matrix` of the arguments: exactly, unless `matrix` is large."""
+    if not is_large_matrix(matrix):
+        return orthogonalize_matrix(matrix, refinement_count)
+    if matrix.shape[0] > matrix.shape[1]:
+        return estimate_orthogonalization(matrix.T, refinement_count).T
+    normalized = normalize_to_grid(matrix)
+    eigenvalues, vectors = np.linalg.eigh(normalized @ normalized.T)
+    singular_values = np.sqrt(np.maximum(eigenvalues, np.finfo(np.float64).tiny))
+    linear, cubic, quintic = NEWTON_SCHULZ_COEFFICIENTS
+    values = singular_values
+    for _ in range(NEWTON_SCHULZ_ITERATION_COUNT):
+        values = linear * values + cubic * values**3 + quintic * values**5
+    for _ in range(refinement_count):
+        values = 1.5 * values - 0.5 * values**3
+    # The later iterations amplify the first one's rounding, which matters at a very low rank.
+    gain = linear ** (NEWTON_SCHULZ_ITERATION_COUNT - 1) * 1.5**refinement_count
+    rounding_norm = gain * math.sqrt(matrix.size) / (2 * GRID_SCALE)
+    if rounding_norm > _MAX_ESTIMATE_ERROR * np.linalg.norm(values):
+        return orthogonalize_matrix(matrix, refinement_count)
+    estimate: Array = ((vectors * (values / singular_values)) @ vectors.T) @ normalized
+    return estimate
 
 
-def _is_orthogonalized(parent: Array, expected: Array, actual: Array) -> bool:
-    momentum, step = (
-        np.subtract(tensor, parent, dtype=np.float64).reshape(len(parent), -1)
-        for tensor in (expected, actual)
+def _is_within_tolerance(parent: Array, expected: Array, actual: Array) -> bool:
+    step_norm, error_norm = (
+        np.linalg.norm(np.subtract(tensor, expected, dtype=np.float64))
+        for tensor in (parent, actual)
     )
-    norm = float(np.linalg.norm(momentum))
-    if norm == 0:
-        return False
-    rounding = 4 * float(np.finfo(np.float32).eps * np.linalg.norm(parent))
-    tolerance = _RELATIVE_TOLERANCE + rounding / norm
-    generator = np.random.default_rng(0)
-    for left, right in ((step, momentum), (step.T, momentum.T)):
-        vector = generator.standard_normal(len(left))
-        product = left @ (vector @ right)
-        asymmetry = np.linalg.norm(product - right @ (vector @ left))
-        if not asymmetry <= tolerance * np.linalg.norm(product):
-            return False
-    return bool(
-        abs(np.linalg.norm(step) - norm) <= tolerance * norm and np.vdot(step, momentum) > 0
-    )
+    rounding_norm = np.finfo(np.float32).eps * np.linalg.norm(expected)
+    return bool(step_norm and error_norm <= _MAX_DISTANCE_FROM_ESTIMATE * step_norm + rounding_norm)
