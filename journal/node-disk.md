@@ -34,6 +34,21 @@ measured; not every file system accepts O_DIRECT.
 A test reverts random sectors to any unsynced content, before each sync and after each commit, and expects a
 whole commit no older than the last synced one.
 
+## A flipped bit is not a torn commit
+
+With one sync for each commit, a bad checksum in the newest commit had two explanations, and the reader always
+chose the torn write: one flipped bit rolled every key back, and no damage was reported. The two can be told apart
+only by something written after the sync.
+
+- A barrier between the values and the root doubles the syncs, and a flipped bit in the root still rolls back.
+- Never rolling back makes a torn commit visible in part.
+- Chosen: after the sync, write the root again into the other block, with `synced_sequence = sequence`. That is
+  one `pwrite` of a block that the next commit dirties anyway, and no sync. It also duplicates the root, and the
+  layout is unchanged.
+
+A power loss can drop that write, and earlier disks lack it. A flipped bit then still rolls back one commit, which
+the protocol treats as an old disk, but the reader now reports damage.
+
 ## Packing
 
 One payload of 216,184 bytes:

@@ -69,6 +69,38 @@ def test_corrupt_value_is_missing_and_hides_no_other_value(tmp_path):
         assert disk.is_damaged
 
 
+@pytest.mark.parametrize("key_length", [1, BLOCK_BYTES], ids=["root", "index"])
+def test_flipped_bit_never_rolls_back_a_synced_commit(tmp_path, key_length):
+    database, path, key = Database(tmp_path), tmp_path / DISK_FILE, "k" * key_length
+    database.commit({"term": b"1", key: b"a" * 100}, needs_sync=True)
+    database.commit(expected := {"term": b"2", key: b"b" * 100}, needs_sync=True)
+    content, damaged_count = path.read_bytes(), 0
+    for block_offset in range(0, len(content), BLOCK_BYTES):
+        for offset in (block_offset, block_offset + 10):
+            path.write_bytes(
+                content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :]
+            )
+            with open_disk(tmp_path) as disk:
+                values = disk.read_all()
+            assert values.items() <= expected.items()
+            assert disk.is_damaged or (values == expected and offset >= 2 * BLOCK_BYTES)
+            assert Database(tmp_path).read("term") == values.get("term")
+            damaged_count += values != expected
+    assert damaged_count >= 3
+
+
+def test_disk_without_a_sync_mark_opens_and_reports_a_rejected_commit(tmp_path, monkeypatch):
+    """Release cdc722c wrote nothing after a sync, and a power loss can drop that write."""
+    database, path, images = Database(tmp_path), tmp_path / DISK_FILE, []
+    database.commit({"record": b"first"}, needs_sync=True)
+    monkeypatch.setattr(os, "fdatasync", lambda descriptor: images.append(path.read_bytes()))
+    database.commit({"record": b"second"}, needs_sync=True)
+    for replacement, expected in ((b"second", b"second"), (b"sec0nd", b"first")):
+        path.write_bytes(images[-1].replace(b"second", replacement))
+        with open_disk(tmp_path) as disk:
+            assert (disk.read("record"), disk.is_damaged) == (expected, expected == b"first")
+
+
 def test_failed_commit_is_rolled_back_and_erases_nothing(tmp_path, monkeypatch):
     database = Database(tmp_path)
     database.commit({"record": b"1"}, needs_sync=True)

@@ -20,6 +20,7 @@ from orbitsplit.records.disk_format import (
     BLOCK_BYTES,
     EMPTY_ROOT,
     ROOT_COUNT,
+    DiskState,
     Extent,
     Root,
     apply_changes,
@@ -144,7 +145,9 @@ class Database:
                     # An invalid root must not become valid through a later write.
                     os.ftruncate(self._get_descriptor(), 0)
                     self._fingerprint = None
-        self._synced_root_block, self._root, self._extents = state or (1, EMPTY_ROOT, {})
+        self._synced_root_block, self._root, self._extents, _ = state or DiskState(
+            1, EMPTY_ROOT, {}
+        )
         self._synced_sequence = self._root.sequence
         self._needs_initial_sync = os.path.exists(self._path)  # Its writer may not have synced.
         self._is_directory_synced = False
@@ -167,19 +170,21 @@ class Database:
         changes = self._root.changes | added
         if index is None:
             changes = {key: extent for key, extent in changes.items() if extent}
-        root = Root(sequence, self._synced_sequence, index, changes)
+        root = Root(sequence, sequence if needs_sync else self._synced_sequence, index, changes)
         if len(block := encode_root(root)) > BLOCK_BYTES:
             extents = dict(self._extents)
             apply_changes(extents, added)
             replaced += [index] if index else []
             index = self._write_extent(msgspec.msgpack.encode(extents))
-            block = encode_root(root := Root(sequence, self._synced_sequence, index, {}))
-        self._write_blocks(1 - self._synced_root_block, block)
+            block = encode_root(root := Root(sequence, root.synced_sequence, index, {}))
         if needs_sync:
+            pending_root = Root(sequence, self._synced_sequence, index, root.changes)
+            self._write_blocks(1 - self._synced_root_block, encode_root(pending_root))
             self._sync_file()
             self._synced_root_block, self._synced_sequence = 1 - self._synced_root_block, sequence
             replaced, self._pinned_extents = replaced + self._pinned_extents, []
         else:
+            self._write_blocks(1 - self._synced_root_block, block)
             synced_sequence = self._synced_sequence
             self._pinned_extents += [item for item in replaced if item.sequence <= synced_sequence]
             replaced = [item for item in replaced if item.sequence > synced_sequence]
@@ -187,6 +192,10 @@ class Database:
         apply_changes(self._extents, added)
         if replaced:
             self._free_blocks.release_extents(replaced)
+        if needs_sync:
+            # This root marks the commit as synced. It needs no sync of its own, and the next commit
+            # overwrites the same block.
+            self._write_blocks(1 - self._synced_root_block, block)
 
     def _sync_file(self) -> None:
         os.fdatasync(self._get_descriptor())

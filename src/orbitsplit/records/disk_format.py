@@ -4,12 +4,15 @@ The file is a sequence of blocks. Blocks 0 and 1 each hold a root: a length and 
 (little-endian uint32 each), then `Root` in MessagePack. Every other extent holds a packed value or
 an index. A commit writes its extents and its root without a barrier between them, so the newer root
 is valid only if the extents that it added are intact. The other root was synced before.
+After its sync, a commit replaces that other root with a copy of its own whose `synced_sequence`
+equals `sequence`. A checksum failure in such a commit is corruption, and does not roll it back.
 """
 
 import os
 import struct
 import zlib
 from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
 import msgspec
 
@@ -36,6 +39,13 @@ class Root(msgspec.Struct, array_like=True, frozen=True):
     synced_sequence: int  # Extents up to this commit were synced before this root was written.
     index: Extent | None  # a map of keys to extents
     changes: dict[str, Extent | None]  # since `index` was written; None is a deletion
+
+
+class DiskState(NamedTuple):
+    root_block: int
+    root: Root
+    extents: dict[str, Extent]
+    has_rejected_root: bool = False  # The other root, or its commit, is torn or corrupt.
 
 
 EMPTY_ROOT = Root(0, 0, None, {})
@@ -84,16 +94,16 @@ def read_value(descriptor: int, extent: Extent | None) -> bytes | None:
     return None if data is None else unpack_words(data)
 
 
-def load_state(descriptor: int) -> tuple[int, Root, dict[str, Extent]] | None:
-    """Return the block, root and extents of the last complete commit, or None if there is none."""
-    roots = [
-        (root, block) for block in range(ROOT_COUNT) if (root := _read_root(descriptor, block))
-    ]
-    roots.sort(key=lambda entry: entry[0].sequence, reverse=True)
+def load_state(descriptor: int) -> DiskState | None:
+    """Return the last complete commit, or None if there is none."""
+    blocks = [os.pread(descriptor, BLOCK_BYTES, block * BLOCK_BYTES) for block in range(ROOT_COUNT)]
+    roots = [(root, block) for block, data in enumerate(blocks) if (root := _parse_root(data))]
+    has_corrupt_root = len(roots) < sum(map(any, blocks))
+    roots.sort(key=lambda entry: (entry[0].sequence, entry[0].synced_sequence), reverse=True)
     for rank, (root, block) in enumerate(roots):
         extents = _read_index(descriptor, root)
         if extents is not None and (rank or _is_complete(descriptor, root, extents.values())):
-            return block, root, extents
+            return DiskState(block, root, extents, has_corrupt_root or rank > 0)
     return None
 
 
@@ -105,9 +115,8 @@ def apply_changes(extents: dict[str, Extent], changes: Mapping[str, Extent | Non
             extents[key] = extent
 
 
-def _read_root(descriptor: int, block: int) -> Root | None:
-    data = os.pread(descriptor, BLOCK_BYTES, block * BLOCK_BYTES).ljust(_HEADER.size, b"\0")
-    length, checksum = _HEADER.unpack_from(data)
+def _parse_root(data: bytes) -> Root | None:
+    length, checksum = _HEADER.unpack_from(data.ljust(_HEADER.size, b"\0"))
     payload = data[_HEADER.size : _HEADER.size + length]
     is_intact = 0 < length == len(payload) and zlib.crc32(payload) == checksum
     return _decode_root(payload) if is_intact else None

@@ -35,9 +35,9 @@ class _StoreReader(DiskReader):
     def __init__(self, descriptor: int) -> None:
         self._descriptor = descriptor
         state = load_state(descriptor)
-        self._extents = state[2] if state else {}
+        self._extents = state.extents if state else {}
         self.keys = list(self._extents)
-        self.is_damaged = state is None and os.fstat(descriptor).st_size > 0
+        self.is_damaged = state.has_rejected_root if state else os.fstat(descriptor).st_size > 0
 
     def read(self, key: str) -> bytes | None:
         value = read_value(self._descriptor, self._extents.get(key))
