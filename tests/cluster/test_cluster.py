@@ -10,6 +10,7 @@ import sys
 import pytest
 
 import orbitsplit
+from orbitsplit.learning import kernels
 
 pytest.importorskip("distributed")
 
@@ -237,6 +238,19 @@ def test_summary_warns_of_mixed_cpu_types(start_cluster, scenario_path, tmp_path
     assert summary["digests_may_differ"] is True
     assert len(summary["cpu_types"]) == 2
     assert "other CPU" in summary["cpu_types"]
+
+
+@pytest.mark.skipif(not kernels.is_available(), reason="needs the native module")
+def test_summary_warns_of_a_worker_without_kernels(start_cluster, scenario_path, tmp_path):
+    source = "import sys\nsys.modules['orbitsplit.learning.kernels._native'] = None\n"
+    cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
+    options = ["--processes=3", "--set=runtime.hang_timeout_s=1e12"]
+    launcher = cluster.start_command(
+        "run", scenario_path, "--output", tmp_path / "run", *options, stdout=subprocess.PIPE
+    )
+    assert b"digests may differ" in launcher.communicate(timeout=WAIT_TIMEOUT_S)[0]
+    summary = read_json(tmp_path / "run/summary.json")
+    assert (summary["digests_may_differ"], len(summary["cpu_types"])) == (True, 1)
 
 
 @pytest.mark.parametrize("source", ["selector.py", "selector"])

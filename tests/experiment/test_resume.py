@@ -168,7 +168,7 @@ def test_damaged_checkpoint_is_passed_over(directory, damage):
 
 
 def test_checkpoint_of_another_release_is_passed_over(directory, monkeypatch):
-    monkeypatch.setattr(checkpoints, "compute_source_digest", lambda: "another")
+    monkeypatch.setattr(checkpoints, "BUILD_DIGEST", "another")
     store = CheckpointStore(directory)
     store.load_checkpoints()
     assert store.checkpoints == []

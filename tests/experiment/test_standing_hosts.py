@@ -1,6 +1,7 @@
 """Jobs that share one set of host processes."""
 
 import contextlib
+import os
 import shutil
 import signal
 import subprocess
@@ -126,6 +127,18 @@ def test_exception_in_one_job_does_not_disturb_another(runner, tmp_path):
     failed, finished = runner.run_jobs([f"admission.factory='{tmp_path}/policy.py:Policy'"], [])
     assert "no priority" in failed["reason"]
     assert finished["final_digest"] == run_separate_job([], tmp_path / "alone")
+
+
+def test_hosts_keep_an_idle_scheduling_policy(runner):
+    os.sched_setscheduler(runner.executor._server.pid, os.SCHED_IDLE, os.sched_param(0))
+    runner.run_jobs(["stop.max_versions=1"])
+    assert {os.sched_getscheduler(host.pid) for host in runner.list_hosts()} == {os.SCHED_IDLE}
+
+
+def test_hang_timeout_may_exceed_the_range_of_poll(runner):
+    overrides = ["runtime.hang_timeout_s=1e7", "runtime.checkpoint_interval_s=0.001"]
+    (summary,) = runner.run_jobs(overrides, hang_timeout_s=1e7)
+    assert summary["checkpoint_count"] > 0
 
 
 def test_idle_hosts_exit_before_other_ones_start(runner):

@@ -76,7 +76,8 @@ def _serve_jobs(
     stream.close()
     # Other jobs have work for every core, so a message need not preempt a step of training.
     with contextlib.suppress(OSError):  # A container may forbid it.
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        if os.sched_getscheduler(0) == os.SCHED_OTHER:  # Any other policy is the user's choice.
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     poller = Poller()
     with open_short_path(directory) as short_directory:
         create_peers = partial(UnixPeers, short_directory, index, poller, descriptor_count)

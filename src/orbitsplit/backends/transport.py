@@ -11,6 +11,7 @@ from typing import Any
 
 import msgspec
 
+MAX_POLL_TIMEOUT_S = 2_000_000.0  # `poll` and sockets take milliseconds in an int32.
 ALIGNMENT = 16
 READ_BYTES = 1 << 20
 SEND_BUFFER_BYTES = 4 << 20  # a step's activations in one write, where the kernel allows it

@@ -67,7 +67,9 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
     if (recall := summary.get("final_min_class_recall")) is not None:
         outcome += f", worst species {recall:.3f}"
     if summary.get("digests_may_differ"):
-        outcome += "; the machines' CPU types are mixed, so digests may differ from one machine's"
+        outcome += (
+            "; the machines' CPUs or builds are mixed, so digests may differ from one machine's"
+        )
     if note := summary.get("round_duration_note"):
         outcome += f"; {note}"
     return (

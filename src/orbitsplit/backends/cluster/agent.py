@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from orbitsplit.backends.build_identity import BUILD_DIGEST
 from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
 from orbitsplit.backends.cluster.remote_host import run_remote_host
@@ -80,7 +81,9 @@ class Agent:
         match request:
             case frames.DescribeMachine():
                 core_count = max(int(count_cores()), 1)
-                return frames.MachineDescription(directory.name, read_cpu_name(), core_count)
+                return frames.MachineDescription(
+                    directory.name, read_cpu_name(), BUILD_DIGEST, core_count
+                )
             case frames.StartHosts():
                 return self._start_hosts(request)
             case frames.KillHosts():

@@ -67,6 +67,7 @@ AgentRequest = (
 class MachineDescription(Frame):
     agent_id: str
     cpu_name: str
+    build_digest: str
     core_count: int
 
 

@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from orbitsplit.backends.build_identity import BUILD_DIGEST
 from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.agent_pool import MAX_THREAD_COUNT, AgentGroup, AgentPool
 from orbitsplit.backends.cluster.disks import ClusterDisks
@@ -17,7 +18,7 @@ from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.backends.processes import read_cpu_name
-from orbitsplit.backends.transport import Connection, Poller
+from orbitsplit.backends.transport import MAX_POLL_TIMEOUT_S, Connection, Poller
 from orbitsplit.errors import JobError
 from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.world import World
@@ -34,7 +35,7 @@ class ClusterSpawner:
     ) -> None:
         self._world = world
         self._credentials = group.credentials
-        self._timeout_s = world.scenario.runtime.hang_timeout_s
+        self._timeout_s = min(world.scenario.runtime.hang_timeout_s, MAX_POLL_TIMEOUT_S)
         self.poller = Poller()
         self.start_request = StartJob()
         self._logs = LogFiles(run_directory, OPEN_LOG_COUNT)
@@ -88,14 +89,15 @@ class ClusterSpawner:
         return [self._descriptions[host] for host in sorted(self._connections)]
 
     def summarize_machines(self) -> dict[str, Any]:
-        """Return the keys of summary.json. The root's CPU counts, because it evaluates."""
+        """Return the keys of summary.json. The root counts too, because it evaluates."""
         machines = self._agents.descriptions
         cpu_names = sorted({read_cpu_name(), *(entry.cpu_name for entry in machines.values())})
+        has_other_build = any(entry.build_digest != BUILD_DIGEST for entry in machines.values())
         return {
             "machine_count": len(machines),
             "lost_machine_count": self._agents.lost_count,
             "cpu_types": cpu_names,
-            "digests_may_differ": len(cpu_names) > 1,
+            "digests_may_differ": len(cpu_names) > 1 or has_other_build,
         }
 
     def probe_machines(self) -> None:

@@ -16,6 +16,7 @@ from typing import Any
 import distributed
 import msgspec
 
+from orbitsplit.backends.build_identity import BUILD_DIGEST, SOURCE_DIGEST
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
 from orbitsplit.backends.cluster.tls import TlsSettings
@@ -27,7 +28,6 @@ from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
 from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.scheduler import POLL_INTERVAL_S
-from orbitsplit.experiment.source_digest import compute_source_digest
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import METRICS_FILE, SCENARIO_FILE, STATUS_FILE, SUMMARY_FILE
 from orbitsplit.records.run import Run
@@ -40,8 +40,6 @@ PROGRESS_INTERVAL_S = 2.0
 SESSION_POLL_INTERVAL_S = 0.01
 WORKER_LOSS_ERRORS = (OSError, KeyError, CancelledError, distributed.KilledWorker)
 PROGRESS_FILE_NAMES = (STATUS_FILE, METRICS_FILE)
-
-SOURCE_DIGEST = compute_source_digest()  # at import, so that it shows a worker that needs a restart
 
 _sessions: dict[tuple[str, str], Session] = {}  # by worker address and session id
 
@@ -206,14 +204,15 @@ def _run_task(session: Session, task: Task, publish_progress: Callable[[], None]
 
 
 def _summarize_machine(directory: Path, lost_machine_count: int) -> None:
-    """Add the keys of a spanning job's summary. The job may have begun on another CPU type."""
+    """Add the keys of a spanning job's summary. The job may have begun on another CPU or build."""
     run = Run(directory)
-    cpu_names = sorted({read_cpu_name(), run.info["provenance"]["cpu"]})
+    provenance = run.info["provenance"]
+    cpu_names = sorted({read_cpu_name(), provenance["cpu"]})
     machines = {
         "machine_count": 1 + lost_machine_count,
         "lost_machine_count": lost_machine_count,
         "cpu_types": cpu_names,
-        "digests_may_differ": len(cpu_names) > 1,
+        "digests_may_differ": len(cpu_names) > 1 or provenance.get("build") != BUILD_DIGEST,
     }
     write_json(directory / SUMMARY_FILE, (run.summary or {}) | machines)
 

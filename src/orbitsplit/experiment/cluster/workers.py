@@ -7,6 +7,7 @@ from typing import Any
 
 import distributed
 
+from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import Resources
 from orbitsplit.experiment.cluster import tasks
@@ -129,7 +130,7 @@ def _read_probe(worker: str, probe: Any) -> Resources | None:
         return None
     except Exception as error:
         raise JobError(f"worker {worker} cannot run orbitsplit: {error!r}") from error
-    if source_digest != tasks.SOURCE_DIGEST:
+    if source_digest != SOURCE_DIGEST:
         raise JobError(
             f"worker {worker} runs another version of orbitsplit than the launcher: "
             "install the same one, and restart the worker"

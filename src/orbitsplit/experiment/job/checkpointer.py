@@ -11,6 +11,7 @@ from functools import partial
 from typing import NamedTuple
 
 from orbitsplit.backends.forking import fork_child, kill_child
+from orbitsplit.backends.transport import MAX_POLL_TIMEOUT_S
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.job.checkpoints import Checkpoint, CheckpointStore
 from orbitsplit.experiment.job.durability import LogSyncer
@@ -78,7 +79,7 @@ class Checkpointer:
             return
         poller = select.poll()
         poller.register(self._pending.stream, select.POLLIN)
-        if not poller.poll(1000 * timeout_s):
+        if not poller.poll(1000 * min(timeout_s, MAX_POLL_TIMEOUT_S)):
             return
         checkpoint, reply = self._pending.checkpoint, b""
         with contextlib.suppress(ConnectionError):

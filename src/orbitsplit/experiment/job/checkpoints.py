@@ -11,9 +11,9 @@ from pathlib import Path
 
 import msgspec
 
+from orbitsplit.backends.build_identity import BUILD_DIGEST
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.source_digest import compute_source_digest
 from orbitsplit.learning.training.losses import Evaluation
 from orbitsplit.records.files import sync_paths
 from orbitsplit.records.layout import (
@@ -87,7 +87,7 @@ class CheckpointStore:
         """Complete `checkpoint`, whose units are written, and delete those that it supersedes."""
         name, root = format_checkpoint_name(checkpoint.time_us), self._directory
         checkpoint.file_names = sorted(os.listdir(root / name))
-        checkpoint.source_digest = compute_source_digest()
+        checkpoint.source_digest = BUILD_DIGEST
         manifest_path = root / name / CHECKPOINT_MANIFEST_FILE
         paths = [root / path for path in checkpoint.list_paths() if root / path != manifest_path]
         sync_paths([*paths, *{path.parent for path in paths}, root / CHECKPOINT_DIRECTORY, root])
@@ -129,7 +129,7 @@ class CheckpointStore:
 
     def _is_restorable(self, checkpoint: Checkpoint, intact_digests: set[bytes]) -> bool:
         """Raise JobError or OSError if one of its files is damaged or missing."""
-        if checkpoint.source_digest != compute_source_digest():
+        if checkpoint.source_digest != BUILD_DIGEST:
             return False
         directory = format_checkpoint_name(checkpoint.time_us)
         for name in checkpoint.file_names:

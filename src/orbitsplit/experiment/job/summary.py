@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from orbitsplit.backends.build_identity import BUILD_DIGEST
 from orbitsplit.backends.descriptions import format_ranges
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.experiment.job.results import Results
@@ -37,6 +38,7 @@ def describe_provenance(world: World) -> dict[str, Any]:
         "python": platform.python_version(),
         "packages": packages,
         "cpu": read_cpu_name(),
+        "build": BUILD_DIGEST,
         "input_sha256": hashes,
     }
 
