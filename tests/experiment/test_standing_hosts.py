@@ -27,11 +27,6 @@ from orbitsplit.units import SECOND_US
 
 HOST_COUNT = 52
 EXIT_TIMEOUT_S = 20
-FAILING_POLICY = """
-class Policy:
-    def get_priority(self, option):
-        raise ValueError("no priority")
-"""
 
 
 class JobRunner:
@@ -123,10 +118,18 @@ def test_hosts_keep_no_descriptor_of_an_earlier_job(runner):
 
 
 def test_exception_in_one_job_does_not_disturb_another(runner, tmp_path):
-    (tmp_path / "policy.py").write_text(FAILING_POLICY)
-    failed, finished = runner.run_jobs([f"admission.factory='{tmp_path}/policy.py:Policy'"], [])
-    assert "no priority" in failed["reason"]
+    failed, finished = runner.run_jobs(["training.learning_rate=1e30"], [])
+    assert "training diverged" in failed["reason"]
     assert finished["final_digest"] == run_separate_job([], tmp_path / "alone")
+
+
+def test_user_code_never_runs_on_shared_hosts(runner, tmp_path):
+    (tmp_path / "policy.py").write_text("class Policy:\n    get_priority = id\n")
+    runner.run_jobs([])
+    task = runner.start_job([f"admission.factory='{tmp_path}/policy.py:Policy'"])
+    (result,) = runner.wait_for_results([task])
+    assert (result.outcome, Run(Path(task.directory)).summary) == ("lost", None)
+    assert "cannot run on hosts that other jobs share" in result.reason
 
 
 def test_hosts_keep_an_idle_scheduling_policy(runner):

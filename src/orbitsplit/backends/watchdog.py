@@ -5,6 +5,7 @@ import os
 import signal
 import time
 from collections import defaultdict
+from collections.abc import Container
 from pathlib import Path
 
 SCANS_PER_TIMEOUT = 4
@@ -27,11 +28,15 @@ class Watchdog:
         self._progress: dict[int, tuple[object, float]] = {}
 
     def kill_hung_processes(
-        self, timeout_s: float, progress: dict[int, object] | None = None
+        self,
+        timeout_s: float,
+        progress: dict[int, object] | None = None,
+        preemptible_pids: Container[int] = (),
     ) -> dict[int, str]:
         """Kill what has been stopped for `timeout_s`, or whose `progress` stands still for long.
 
-        `progress` has any comparable value by pid. Return the reason for each kill, by pid.
+        `progress` has any comparable value by pid. That of `preemptible_pids` may stand still only
+        for `timeout_s`. Return the reason for each kill, by pid.
         """
         now_s = time.monotonic()
         self._clock_s += min(now_s - self._polled_s, MAX_POLL_INTERVAL_S)
@@ -52,7 +57,13 @@ class Watchdog:
         for pid, value in (progress or {}).items():
             last_value, since_s = previous.get(pid, (value, clock_s))
             self._progress[pid] = (value, since_s if value == last_value else clock_s)
-            if clock_s - self._progress[pid][1] > silence_timeout_s:
+            silence_s = clock_s - self._progress[pid][1]
+            if pid in preemptible_pids and silence_s >= timeout_s:
+                reasons[pid] = (
+                    f"it made no progress for runtime.hang_timeout_s = {timeout_s:g}; it runs again "
+                    f"after the other jobs, with a timeout of {silence_timeout_s:g} s"
+                )
+            elif silence_s > silence_timeout_s:
                 reasons[pid] = f"process {pid} made no progress for {silence_timeout_s:g} s"
         for pid in reasons:
             with contextlib.suppress(ProcessLookupError):

@@ -18,6 +18,7 @@ class JobSize(msgspec.Struct, frozen=True):
     activation_byte_count: int = 0  # of one clip at the cut, in float32
     step_clip_count: int = 0  # in one step of a relay
     uses_pytorch: bool = False
+    runs_user_code: bool = False
     is_central: bool = False
     pass_window_us: int = 0
     max_crosslink_kbit_s: float = 0.0
@@ -49,6 +50,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     has_current_verdicts: bool = False  # For a report: every job's saved verdict was just checked.
     size: JobSize | None = None
     hosts_key: str = ""  # Jobs with one key share standing hosts. Without one, a job forks its own.
+    is_preemptible: bool = False  # The job is lost after `hang_timeout_s` without progress.
 
 
 class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -60,6 +62,7 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     size: JobSize | None = None
     disk_byte_count: int = 0  # For a check: the least that the job's run directory will hold.
     report_path: str | None = None
+    is_preempted: bool = False
     has_current_verdict: bool = False  # For a job: its saved verdict was just checked.
 
 

@@ -138,8 +138,11 @@ class LocalExecutor:
             self._running[message.task].pid = message.pid
             self._has_started_task = True
         else:
-            reason = self._running.pop(message.result.task).kill_reason or message.result.reason
-            self._results.append(msgspec.structs.replace(message.result, reason=reason))
+            result = message.result
+            if reason := self._running.pop(result.task).kill_reason:
+                is_preempted = result.task.is_preemptible
+                result = msgspec.structs.replace(result, reason=reason, is_preempted=is_preempted)
+            self._results.append(result)
 
     def _start_server(self) -> None:
         stream, server_end = socket.socketpair()
@@ -179,7 +182,10 @@ class LocalExecutor:
                 _read_status(task, running)
                 progress[running.pid] = running.progress
         timeout_s = min(task.hang_timeout_s for task in self._running)
-        reasons = self._watchdog.kill_hung_processes(timeout_s, progress)
+        preemptible_pids = {
+            running.pid or 0 for task, running in self._running.items() if task.is_preemptible
+        }
+        reasons = self._watchdog.kill_hung_processes(timeout_s, progress, preemptible_pids)
         for running in self._running.values():
             running.kill_reason = reasons.get(running.pid or 0, running.kill_reason)
 

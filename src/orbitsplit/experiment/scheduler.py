@@ -70,6 +70,7 @@ class ScheduledJob:
     verdict: "Verdict | None" = None
     restart_reasons: list[str] = field(default_factory=list)
     attempt_count: int = 0  # Since the last attempt that made progress.
+    was_preempted: bool = False  # It then runs after the other jobs.
     start_progress: tuple[int, str] = (0, "")
     inputs: dict[str, str] = field(init=False)  # The one version that every attempt must read.
     input_stamps: dict[str, FileStamp] = field(default_factory=dict)  # At the attempt's start.
@@ -154,7 +155,7 @@ class Scheduler:
                 self._record_raised_limits(job)
         try:
             while True:
-                self._start_tasks(ordered_jobs)
+                self._start_tasks(sorted(ordered_jobs, key=lambda job: job.was_preempted))
                 if self.progress_callback is not None:
                     self.progress_callback(self.jobs)
                 if not self._active:
@@ -180,6 +181,7 @@ class Scheduler:
     def create_task(self, kind: TaskKind, directory: Path, job: ScheduledJob) -> Task:
         is_job = kind == "job"
         pending_count = sum(other.state == "pending" for other in self.jobs) if is_job else 0
+        hosts_key = self._get_hosts_key(job) if is_job and self.is_sweep else ""
         return Task(
             kind=kind,
             directory=str(directory),
@@ -193,7 +195,12 @@ class Scheduler:
             has_current_verdicts=kind == "report"
             and all(other.verdict and other.verdict.passed for other in self.jobs),
             size=job.size if is_job else None,
-            hosts_key=self._get_hosts_key(job) if is_job and self.is_sweep else "",
+            hosts_key=hosts_key,
+            # The user's code may block. A job that is only slow loses at most one attempt.
+            is_preemptible=is_job
+            and len(self.jobs) > 1
+            and not (hosts_key or job.was_preempted)
+            and bool(list_factories(job.scenario)),
         )
 
     def _can_resume_job(self, job: ScheduledJob) -> bool:
@@ -212,13 +219,16 @@ class Scheduler:
     def _get_hosts_key(self, job: ScheduledJob) -> str:
         """Return what the jobs on one set of standing hosts have in common, or nothing.
 
-        A job needs processes of its own if it kills some. It also gets them after repeated losses,
-        of which it may be the cause, and if it asks for so few that forking costs nothing.
+        A job needs processes of its own if it kills some, or runs the user's code in them. It also
+        gets them after repeated losses, of which it may be the cause, and if it asks for so few
+        that forking costs nothing.
         """
         scenario, size, data = job.scenario, job.size, job.scenario.data
         if (
             size is None
             or size.is_central
+            or size.runs_user_code
+            or list_factories(scenario).keys() - {"model.factory"}
             or scenario.before_fork
             or len(self.jobs) == 1
             or job.attempt_count >= MAX_SHARED_ATTEMPT_COUNT
@@ -226,10 +236,10 @@ class Scheduler:
             or (self.process_limit or MIN_STANDING_HOST_COUNT) < MIN_STANDING_HOST_COUNT
         ):
             return ""
-        # The hosts inherit one data set, and the user's code may have state at module level.
+        # The hosts inherit one data set.
         values = (
             (size.satellite_count, size.relay_count, size.version_byte_count, size.uses_pytorch),
-            (data.path, data.synthetic, data.standardize, list_factories(scenario)),
+            (data.path, data.synthetic, data.standardize, scenario.model.factory),
         )
         return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()
 
@@ -286,6 +296,7 @@ class Scheduler:
 
     def _end_attempt(self, job: ScheduledJob, result: TaskResult) -> None:
         run = Run(job.directory)
+        job.was_preempted |= result.is_preempted
         if result.outcome == "invalid_input" and not self.is_sweep and not run.status:
             raise InputError(result.reason)
         summary = run.summary

@@ -270,6 +270,7 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bo
                 activation_byte_count=model_size.activation_byte_count,
                 step_clip_count=count_step_clips(job.scenario),
                 uses_pytorch=model_size.uses_pytorch,
+                runs_user_code=model_size.runs_user_code and bool(job.scenario.model.factory),
                 is_central=job.scenario.training.scheme == "central",
             )
             try:

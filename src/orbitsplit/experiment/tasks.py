@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
+from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.backends.standing_hosts import run_standing_hosts
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError, JobError, RestartError
@@ -27,7 +28,6 @@ from orbitsplit.learning import kernels
 from orbitsplit.records.layout import PLAN_FILE, SCENARIO_FILE
 from orbitsplit.scenario import Scenario, load_scenario
 from orbitsplit.simulation.placement import place_nodes
-from orbitsplit.simulation.world import build_world
 
 MAX_REASON_LENGTH = 4000
 
@@ -55,9 +55,9 @@ def preload_report() -> None:
 def run_hosts(task: Task, host_count: int, directory: Path) -> None:
     """Run the standing hosts of `task`, and of every other job with its `hosts_key`."""
     with contextlib.suppress(InputError, JobError):  # On processes of its own, the job reports it.
-        world = build_world(_load_task_scenario(task), Path(task.cache_directory))
-        placement = place_nodes(world, host_count)
-        run_standing_hosts(world, placement, directory)
+        world = build_isolated_world(_load_task_scenario(task), Path(task.cache_directory))
+        if not runs_user_code(world):
+            run_standing_hosts(world, place_nodes(world, host_count), directory)
 
 
 def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -> TaskResult:
@@ -84,9 +84,11 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
     # Jobs do not need the checker or Matplotlib, so only their own tasks import them.
     match task.kind:
         case "check":
-            world = build_world(_load_task_scenario(task), Path(task.cache_directory))
+            world = build_isolated_world(_load_task_scenario(task), Path(task.cache_directory))
             check_training_duration(world)
-            size = measure_job_size(world)
+            size = msgspec.structs.replace(
+                measure_job_size(world), runs_user_code=runs_user_code(world)
+            )
             disk_byte_count = estimate_disk_bytes(world, size, count_certain_versions(world))[0]
         case "plan":
             from orbitsplit.experiment.preview.job import preview_scenario

@@ -2,7 +2,7 @@
 
 import dataclasses
 import functools
-import itertools
+import hashlib
 import math
 import pickle
 from typing import Any
@@ -17,7 +17,8 @@ from orbitsplit.learning import kernels
 from orbitsplit.learning.codecs import Float32ActivationCodec, Uint8ActivationCodec
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, parse_tensors
 from orbitsplit.learning.merge.merger import Merger, Update, build_merger
-from orbitsplit.learning.models.building import build_split_model, rebuild_split_model
+from orbitsplit.learning.models.building import build_split_model, rebuild_builtin_model
+from orbitsplit.learning.models.portability import pickle_model
 from orbitsplit.learning.models.stages import SplitModel
 from orbitsplit.learning.step_times import compute_step_times
 from orbitsplit.learning.training.fused import fuse_chain, plan_back
@@ -47,17 +48,13 @@ class Learner:
         model = build_split_model(
             scenario.model, dataset.train_images, dataset.class_count, scenario.seed
         )
-        self._division = model.division
         frozen_names = model.division.frozen_names if model.division else ()
         self.version_format = VersionFormat(model.initial_tensors, frozen_names)
         self.initial_version = self.version_format.format_version(model.initial_tensors)
         model = dataclasses.replace(model, initial_tensors={})
         self._model = model.bind_frozen_tensors(self.version_format.view_frozen_tensors())
-        # A user's modules may not survive a pickle, but the kernels' stages hold none of them.
-        is_portable = scenario.model.factory and "torch" not in itertools.chain(
-            *_name_stages(model)
-        )
-        self._pickled_model = pickle.dumps(model) if is_portable else None
+        self._unbound_model = model
+        self._pickled_model: Array | None = None  # of a user's model, in a copy
         self.buffer_names = model.buffer_names
         self._has_channels_last_input = model.has_channels_last_input
         self.value_count = self.merger.layout.value_count
@@ -88,10 +85,18 @@ class Learner:
     def __getstate__(self) -> dict[str, Any]:
         """A copy needs `attach_inputs`, and builds the rest if it comes to need it.
 
-        A pickle would turn the model's views of one array into separate arrays.
+        A pickle would turn the model's views of one array into separate arrays. A model that holds
+        the user's code cannot be copied.
         """
         omitted_names = ("dataset", "partition", "_model", "merger", "train_clips", "setup")
-        return {name: value for name, value in vars(self).items() if name not in omitted_names}
+        state = {name: value for name, value in vars(self).items() if name not in omitted_names}
+        if (model := state.pop("_unbound_model", None)) and self._scenario.model.factory:
+            state["_pickled_model"] = pickle_model(model)
+        return state
+
+    @property
+    def is_copy(self) -> bool:
+        return "_unbound_model" not in vars(self)
 
     def attach_inputs(self, dataset: Dataset, partition: Partition) -> None:
         self.dataset, self.partition = dataset, partition
@@ -100,13 +105,10 @@ class Learner:
     def _model(self) -> SplitModel:
         """Only a copy evaluates this. It needs no initial weights, so jobs can share the stages."""
         settings, dataset = self._scenario.model, self.dataset
-        seed = self._scenario.seed if settings.factory else 0
         model: SplitModel = (
-            pickle.loads(self._pickled_model)
-            if self._pickled_model
-            else _rebuild_shared_model(
-                settings, dataset.input_shape, dataset.class_count, seed, self._division
-            )
+            _rebuild_shared_model(settings, dataset.input_shape, dataset.class_count)
+            if self._pickled_model is None
+            else pickle.loads(self._pickled_model.data)
         )
         return model.bind_frozen_tensors(self.version_format.view_frozen_tensors())
 
@@ -199,21 +201,24 @@ class Learner:
             logits.append(back.evaluate(front.evaluate(inputs, tensors), tensors))
         return compute_evaluation(np.concatenate(logits), self.dataset.test_labels)
 
-    def check_training(self) -> None:
+    def check_training(self) -> bytes:
         """Take one step, so that forked processes share what it initialises lazily.
 
-        Raises `InputError` if the model cannot be trained.
+        Return a digest of its result. Raises `InputError` if the model cannot be trained.
         """
         back = self.start_back(self.initial_version, 0)
         front = FrontSession(self.setup, back.front, np.zeros(1, np.int64), 0)
         try:
-            front.backward(back.step([(0, *front.forward())])[0])
+            gradient = back.step([(0, *front.forward())])[0]
+            digest = hashlib.sha256(bytes(gradient))
+            front.backward(gradient)
         except (JobError, RuntimeError, ValueError, MemoryError) as error:
             raise InputError(
                 f"the model (model.factory = {self._scenario.model.factory!r}) cannot be trained "
                 f"with training.batch_size = {self._scenario.training.batch_size}: {error}"
             ) from error
-        back.finish_round([(0, front.get_weights(), 1)])
+        digest.update(back.finish_round([(0, front.get_weights(), 1)]).payload)
+        return digest.digest()
 
     def _order_images(self, images: FloatArray) -> FloatArray:
         """Return `images` in the front's memory order. One channel needs no copy."""
@@ -222,7 +227,7 @@ class Learner:
         return np.require(images, np.float32, "C")
 
 
-_rebuild_shared_model = functools.lru_cache(maxsize=16)(rebuild_split_model)
+_rebuild_shared_model = functools.lru_cache(maxsize=16)(rebuild_builtin_model)
 
 
 def _name_stages(model: SplitModel) -> list[list[str]]:

@@ -1,16 +1,17 @@
 """Everything that a job derives from its scenario before any process starts."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.contacts.routing import Router
 from orbitsplit.data.datasets import Dataset, load_dataset
-from orbitsplit.data.partition import build_partition
+from orbitsplit.data.partition import Partition, build_partition
 from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
-from orbitsplit.learning.learner import build_learner
+from orbitsplit.learning.learner import Learner, build_learner
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.policies import load_policies
 from orbitsplit.protocol.timing import derive_timing
@@ -30,14 +31,18 @@ class World(Environment):
         self.mobility.prepare_until(time_us + self.timing.round_us + self.timing.max_training_us)
 
 
-def build_world(scenario: Scenario, cache_directory: Path | None = None) -> World:
+def build_world(
+    scenario: Scenario,
+    cache_directory: Path | None = None,
+    create_learner: Callable[[Scenario, Dataset, Partition], Learner] = build_learner,
+) -> World:
     """Build the world of `scenario`. Raise InputError for whatever is wrong in its inputs."""
     relays = build_relays(scenario)
     sensors = build_sensors(scenario, relays)
     plan = build_contact_plan(scenario, relays, cache_directory)
     dataset = load_dataset(scenario)
     partition = build_partition(scenario, dataset, relays, sensors)
-    learner = build_learner(scenario, dataset, partition)
+    learner = create_learner(scenario, dataset, partition)
     if scenario.training.sensor_step_s is None:
         sensors = build_sensors(scenario, relays, learner.sensor_step_s)
     timing = derive_timing(scenario, plan, sensors, relays.count, learner)

@@ -22,6 +22,7 @@ from orbitsplit.backends.cluster.remote_host import run_remote_host
 from orbitsplit.backends.cluster.tls import create_context
 from orbitsplit.backends.exchanges import measure_region
 from orbitsplit.backends.forking import ChildTable
+from orbitsplit.backends.isolation import build_isolated_world
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.backends.shared_buffers import Arena
 from orbitsplit.backends.transport import RequestStream
@@ -29,7 +30,6 @@ from orbitsplit.backends.watchdog import Watchdog
 from orbitsplit.records.layout import NODE_DIRECTORY
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.placement import create_placement
-from orbitsplit.simulation.world import build_world
 from orbitsplit.system_limits import count_cores
 
 ROOT_TIMEOUT_S = 600.0
@@ -51,7 +51,9 @@ class Agent:
         for name in ("cache", NODE_DIRECTORY, INHERITED_NAME):
             (directory / name).mkdir()
         self._inherit_attempts()
-        self._world = build_world(load_scenario(Path(settings.scenario_path)), directory / "cache")
+        self._world = build_isolated_world(
+            load_scenario(Path(settings.scenario_path)), directory / "cache"
+        )
         self._world.prepare_until(0)
         self._children = ChildTable()
         self._watchdog = Watchdog(os.getpid())

@@ -16,6 +16,7 @@ from orbitsplit.backends.cluster.machines import ClusterSpawner
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
+from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.backends.process_backend import ProcessBackend
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.backends.spawner import ForkSpawner
@@ -59,7 +60,7 @@ from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.checkpoint import restore_simulation
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.placement import place_nodes
-from orbitsplit.simulation.world import World, build_world
+from orbitsplit.simulation.world import World
 
 STATUS_INTERVAL_S = 0.25
 SYNCED_EVENTS = (FaultFired, ColdStarted, TrainingStopped)  # a resumed job depends on them
@@ -82,7 +83,9 @@ def execute_job(
     Raise RestartError if it must continue in another attempt.
     """
     started = (time.monotonic(), sum(os.times()[:4]))
-    world, directory = build_world(scenario, cache_directory), run_directory.absolute()
+    world, directory = build_isolated_world(scenario, cache_directory), run_directory.absolute()
+    if hosts_directory and runs_user_code(world):  # The sweep's check built another job's model.
+        raise RestartError("its factories' code cannot run on hosts that other jobs share")
     process_limit = choose_process_limit(world)
     _create_directories(world, directory)
     # The disks that an earlier attempt left on the machines are collected first.

@@ -44,20 +44,11 @@ def build_split_model(
     return dataclasses.replace(model, initial_tensors=tensors)
 
 
-def rebuild_split_model(
-    settings: Model,
-    input_shape: tuple[int, ...],
-    class_count: int,
-    seed: int,
-    division: Division | None,
+def rebuild_builtin_model(
+    settings: Model, input_shape: tuple[int, ...], class_count: int
 ) -> SplitModel:
-    """Return the stages of an earlier `build_split_model`, without its checks and its weights."""
-    if settings.factory is None or division is None:
-        model = _build_builtin_model(settings, input_shape, class_count, seed)
-    else:
-        from orbitsplit.learning.models.torch_model import trace_user_model
-
-        model = trace_user_model(settings, input_shape, class_count, seed).split(division)
+    """Return the stages of the built-in model, without its weights."""
+    model = _build_builtin_model(settings, input_shape, class_count, 0)
     return dataclasses.replace(model, initial_tensors={})
 
 

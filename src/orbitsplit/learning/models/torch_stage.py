@@ -69,7 +69,7 @@ class TorchStage:
         self.seeds_forward = self.seeds_backward = True
         self._model = model
         self._modules = [layer.module for layer in layers]
-        self._attributes = [vars(inner) for module in self._modules for inner in module.modules()]
+        self._inner_modules = [inner for module in self._modules for inner in module.modules()]
         self._input_shape, self._output_shape = layers[0].input_shape, layers[-1].output_shape
         self._is_channels_last = is_channels_last
         first = self._modules[0]
@@ -90,7 +90,7 @@ class TorchStage:
         with saved_tensors_hooks(torch.Tensor.detach, torch.Tensor.detach):
             output = self._call_modules(leaf.requires_grad_(self.needs_input_gradient))
         self._store_tensors(tensors)
-        attributes = [dict(values) for values in self._attributes]
+        attributes = [dict(vars(module)) for module in self._inner_modules]
         edge = get_gradient_edge(output) if output.requires_grad else None
         return _convert_to_numpy(output), _Context(tensors, attributes, seed, leaf, edge)
 
@@ -98,8 +98,8 @@ class TorchStage:
         self, context: _Context, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> FloatArray | None:
         self._bind_tensors(context.tensors, is_training=True)
-        for current, saved in zip(self._attributes, context.attributes, strict=True):
-            current.update(saved)
+        for module, saved in zip(self._inner_modules, context.attributes, strict=True):
+            vars(module).update(saved)
         if self.seeds_backward:
             seed_generators(context.seed + 1)
         if context.edge is not None:
