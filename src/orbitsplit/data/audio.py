@@ -97,7 +97,11 @@ def import_audio(
         train_clip_count=len(arrays["train_labels"]),
         test_clip_count=len(arrays["test_labels"]),
         partition_path=partition_path,
-        warnings=_list_rate_warnings(loaded, settings) + _list_split_warnings(splits, class_names),
+        warnings=[
+            *sorted({f"{d.recording.name}: {text}" for d in loaded for text in d.warnings}),
+            *_list_rate_warnings(loaded, settings),
+            *_list_split_warnings(splits, class_names),
+        ],
         validation_clip_count=len(arrays.get("validation_labels", ())),
         loaded_duration_s=sum(decoded.duration_s for decoded in loaded),
         has_segments=any(recording.segment_s for recording in recordings),
@@ -178,6 +182,7 @@ def _decode_file(recordings: list[Recording], settings: ClipSettings) -> list[De
         reason = f"cannot be read: {error.strerror}" if isinstance(error, OSError) else str(error)
         return [Skip(recording.label, reason) for recording in recordings]
     results: list[Decoded | Skip] = []
+    warnings = spectrogram.timeline.list_warnings()
     for recording in recordings:
         start_s, end_s = recording.segment_s or (0, spectrogram.duration_s)
         duration_s = min(end_s, spectrogram.duration_s) - start_s
@@ -186,9 +191,8 @@ def _decode_file(recordings: list[Recording], settings: ClipSettings) -> list[De
         except InputError as error:
             results.append(Skip(recording.label, str(error)))
         else:
-            results.append(
-                Decoded(recording, digest, clips, spectrogram.sample_rate_hz, duration_s)
-            )
+            rate_hz = spectrogram.sample_rate_hz
+            results.append(Decoded(recording, digest, clips, rate_hz, duration_s, warnings))
     return results
 
 

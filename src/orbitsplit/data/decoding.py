@@ -1,27 +1,37 @@
-"""Decodes an audio file with FFmpeg's libraries, to the length that the `ffmpeg` program gives."""
+"""Decodes an audio file with FFmpeg's libraries, with silence in place of lost frames."""
 
-import contextlib
 import itertools
+import math
 from collections.abc import Iterator
 from pathlib import Path
+from typing import cast
 
 import av
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitsplit.data.timeline import MAX_SHIFT_S, Timeline
+from orbitsplit.data.wav_header import read_wav_header
 from orbitsplit.errors import InputError
 
 _BLOCK_SAMPLE_COUNT = 2**16
+_MAX_PARSE_ERROR_COUNT = 100  # in succession
+_MAX_UNREAD_FRACTION = 0.1
+# These demuxers read timestamps from the file. The others count the packets that they find.
+_TIMESTAMPED_FORMATS = {"flac", "ogg", "mov", "matroska", "asf", "wv", "mpegts"}
 
 
-def decode_blocks(path: Path) -> Iterator[tuple[int, NDArray[np.float64]]]:
+def decode_blocks(path: Path, timeline: Timeline) -> Iterator[tuple[int, NDArray[np.float64]]]:
     """Yield the sample rate in hertz and channels x samples, for each block of the file.
 
     Joined files are resampled to their first rate, but keep their channels, so the number of
-    channels can change. Raise `InputError`, without the file's name, if there is no audio.
+    channels can change. `timeline` records the file's flaws.
+    Raise `InputError`, without the file's name, if there is no audio.
     """
     sample_rate_hz = 0
-    for (_, _, rate_hz), frames in itertools.groupby(_decode_frames(path), _get_frame_format):
+    for (_, _, rate_hz), frames in itertools.groupby(
+        _decode_frames(path, timeline), _get_frame_format
+    ):
         sample_rate_hz = sample_rate_hz or rate_hz
         resampler = av.AudioResampler(
             "dbl", rate=sample_rate_hz, frame_size=_BLOCK_SAMPLE_COUNT, threads=1
@@ -39,35 +49,113 @@ def _get_frame_format(frame: av.AudioFrame) -> tuple[str, str, int]:
     return frame.format.name, frame.layout.name, frame.sample_rate
 
 
-def _decode_frames(path: Path) -> Iterator[av.AudioFrame]:
-    """Like `ffmpeg`, skip a packet that does not decode, and end at one that cannot be parsed."""
+def _decode_frames(path: Path, timeline: Timeline) -> Iterator[av.AudioFrame]:
+    header = read_wav_header(path)
+    # The whitelist keeps a playlist from opening network addresses.
+    options = {"protocol_whitelist": "file"}
+    if header.is_length_short:
+        options["ignore_length"] = "1"
+        timeline.length_warning = "has samples after the length in its header; they are loaded"
     try:
-        # The whitelist keeps a playlist from opening network addresses.
-        container = av.open(path, container_options={"protocol_whitelist": "file"})
+        container = av.open(path, container_options=options)
     except av.FFmpegError as error:
         raise InputError(f"cannot be decoded: {error.strerror}") from error
     with container:
         stream = container.streams.best("audio")
         if not isinstance(stream, av.AudioStream) or stream.codec_context is None:
             raise InputError("cannot be decoded: it has no audio stream of a known codec")
-        frame_count = 0
-        for packet in _read_packets(container, stream):
-            with contextlib.suppress(av.FFmpegError):
-                for frame in stream.decode(packet):
-                    frame.pts = None
-                    frame_count += 1
-                    yield frame
-    if frame_count == 0:
+        decoder = stream.codec_context
+        if header.codec_name is not None:
+            decoder = cast(av.AudioCodecContext, av.CodecContext.create(header.codec_name, "r"))
+            decoder.sample_rate, decoder.layout = (
+                stream.codec_context.sample_rate,
+                stream.codec_context.layout,
+            )
+        yield from _decode_stream(container, stream, decoder, timeline)
+    if timeline.position_s == 0:
         raise InputError("cannot be decoded: it has no valid audio frame")
 
 
+def _decode_stream(
+    container: av.container.InputContainer,
+    stream: av.AudioStream,
+    decoder: av.AudioCodecContext,
+    timeline: Timeline,
+) -> Iterator[av.AudioFrame]:
+    """Skip the packets that do not decode. Without timestamps, their bytes measure the loss."""
+    format_name = container.format.name.partition(",")[0]
+    time_base = stream.time_base if format_name in _TIMESTAMPED_FORMATS else None
+    if time_base and format_name in ("flac", "ogg"):
+        if (stream.start_time or 0) * time_base > MAX_SHIFT_S:
+            timeline.mark_times_unknown()  # The first frames are either lost or cut off.
+    elif time_base and stream.start_time is not None:
+        timeline.origin_s = float(stream.start_time * time_base)
+    lost_byte_count, decoded_byte_count, end_offset = 0.0, 0, 0
+    for packet in _read_packets(container, stream, timeline):
+        try:
+            frames, is_decoded = decoder.decode(packet), True
+        except av.FFmpegError:
+            frames, is_decoded = [], False
+        if packet is not None:
+            lost_byte_count += _count_lost_bytes(format_name, packet, is_decoded)
+            decoded_byte_count += packet.size if frames else 0
+            end_offset = (packet.pos or end_offset) + packet.size
+        for frame in frames:
+            duration_s, timestamp_s = frame.samples / frame.sample_rate, None
+            lost_s = lost_byte_count * (timeline.position_s + duration_s) / (decoded_byte_count + 1)
+            if time_base and frame.pts is not None:
+                timestamp_s = float(frame.pts * time_base)
+            elif not time_base and lost_s > MAX_SHIFT_S:
+                timeline.mark_times_unknown()
+            yield from _create_silence(frame, timeline.add_frame(timestamp_s, duration_s))
+            frame.pts = None
+            yield frame
+    file_byte_count = container.size or 0
+    unread_byte_count = file_byte_count - end_offset
+    is_plain_pcm = decoder.name.startswith("pcm_") and len(container.streams) == 1
+    if is_plain_pcm and unread_byte_count > _MAX_UNREAD_FRACTION * file_byte_count:
+        timeline.length_warning = (
+            f"has {unread_byte_count:,} bytes after the length in its header; they are not loaded"
+        )
+
+
+def _count_lost_bytes(
+    format_name: str, packet: "av.Packet[av.AudioStream]", is_decoded: bool
+) -> float:
+    if not is_decoded:
+        # The ADTS demuxer then drops any number of bytes, until it finds a frame.
+        return math.inf if format_name == "aac" else packet.size
+    if format_name == "mp3":  # The decoder drops the zeros before a frame without an error.
+        return packet.size - len(bytes(packet).lstrip(b"\0"))
+    return 0
+
+
+def _create_silence(template: av.AudioFrame, duration_s: float) -> Iterator[av.AudioFrame]:
+    sample_count = round(duration_s * template.sample_rate)
+    for start in range(0, sample_count, _BLOCK_SAMPLE_COUNT):
+        length = min(sample_count - start, _BLOCK_SAMPLE_COUNT)
+        frame = av.AudioFrame("dbl", template.layout, length)
+        frame.sample_rate = template.sample_rate
+        frame.planes[0].update(bytes(frame.planes[0].buffer_size))
+        yield frame
+
+
 def _read_packets(
-    container: av.container.InputContainer, stream: av.AudioStream
+    container: av.container.InputContainer, stream: av.AudioStream, timeline: Timeline
 ) -> "Iterator[av.Packet[av.AudioStream] | None]":
-    """Yield the non-empty packets, then None, which flushes the decoder."""
-    try:
-        yield from (packet for packet in container.demux(stream) if packet.size)
-    except av.FFmpegError as error:
-        if isinstance(error, OSError):
-            raise
+    """Yield the non-empty packets, also after a parse error, then None to flush the decoder."""
+    error_count = 0
+    while error_count < _MAX_PARSE_ERROR_COUNT:
+        try:
+            for packet in container.demux(stream):
+                if packet.size:
+                    error_count = 0
+                    yield packet
+            break
+        except av.FFmpegError as error:
+            if isinstance(error, OSError):
+                raise
+            error_count += 1
+    if error_count:
+        timeline.mark_times_unknown()
     yield None

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from orbitsplit.data.clip_settings import ClipSettings
 from orbitsplit.data.decoding import decode_blocks
 from orbitsplit.data.frequency_range import Floats, Survey, compute_mel_edges
+from orbitsplit.data.timeline import Timeline
 from orbitsplit.errors import InputError
 
 DYNAMIC_RANGE_DB = 45.0
@@ -38,9 +39,11 @@ class Spectrogram:
     hop_s: float
     duration_s: float
     sample_rate_hz: int
+    timeline: Timeline
 
     def find_frames(self, start_s: float, end_s: float) -> slice:
         """Return the frames within the segment, or else the frame nearest to its centre."""
+        self.timeline.check_segment(start_s, end_s)
         if start_s >= self.duration_s:
             raise InputError(f"starts after the file's end at {self.duration_s:g} s")
         first = math.ceil(round(start_s / self.hop_s, 6))
@@ -55,7 +58,8 @@ def compute_spectrogram(path: Path, settings: ClipSettings) -> Spectrogram:
 
     Raise `InputError`, without the file's name, if the file is not usable.
     """
-    blocks = decode_blocks(path)
+    timeline = Timeline()
+    blocks = decode_blocks(path, timeline)
     sample_rate_hz, samples = next(blocks, (0, np.empty((1, 0))))
     if sample_rate_hz / 2 <= settings.min_frequency_hz:
         raise InputError(
@@ -95,6 +99,7 @@ def compute_spectrogram(path: Path, settings: ClipSettings) -> Spectrogram:
         hop / sample_rate_hz,
         sample_count / sample_rate_hz,
         sample_rate_hz,
+        timeline,
     )
 
 

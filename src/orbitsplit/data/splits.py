@@ -23,6 +23,7 @@ class Decoded:
     clips: Clips
     sample_rate_hz: int
     duration_s: float
+    warnings: list[str]  # About the whole file.
 
 
 def assign_splits(
