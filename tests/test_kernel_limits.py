@@ -45,6 +45,26 @@ def write_files(root, files):
             },
             6000,
         ),
+        (
+            {
+                "proc/self/cgroup": "0::/",
+                "sys/fs/cgroup/memory.max": "9000",
+                "sys/fs/cgroup/memory.current": "8900",
+                "sys/fs/cgroup/memory.stat": "anon 100\nfile 8500\nshmem 500\ninactive_file 1000\n"
+                "active_file 7000\nslab_reclaimable 300",
+            },
+            8400,
+        ),
+        (
+            {
+                "proc/self/cgroup": "2:memory:/",
+                "sys/fs/cgroup/memory/memory.limit_in_bytes": "4000",
+                "sys/fs/cgroup/memory/memory.usage_in_bytes": "3900",
+                "sys/fs/cgroup/memory/memory.stat": "active_file 1\ntotal_active_file 3000\n"
+                "total_inactive_file 500",
+            },
+            3600,
+        ),
     ],
 )
 def test_available_memory_respects_cgroups(tmp_path, files, expected_byte_count):

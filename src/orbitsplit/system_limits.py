@@ -15,12 +15,14 @@ ROOT = Path("/")
 MAX_JOB_COUNT = 24  # at once, on one set of standing hosts
 MAX_PROCESS_COUNT = 1000
 
-# The limit files, the usage file and the reclaimable part's key in memory.stat, in cgroup v2 and v1.
+# The limit files, the usage file and the prefix of the keys in memory.stat, in cgroup v2 and v1.
 _MEMORY_FILES = (
-    ("memory.max", "memory.current", "inactive_file"),
-    ("memory.high", "memory.current", "inactive_file"),  # Above it, the kernel throttles.
-    ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file"),
+    ("memory.max", "memory.current", ""),
+    ("memory.high", "memory.current", ""),  # Above it, the kernel throttles.
+    ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
 )
+# What the kernel frees before it enforces a limit. Unlike "file", these exclude tmpfs and locked pages.
+_RECLAIMABLE_KEYS = ("inactive_file", "active_file", "slab_reclaimable")
 
 
 class Allowance(NamedTuple):
@@ -50,10 +52,13 @@ def read_memory_allowance(root: Path = ROOT) -> Allowance:
     available_byte_count = _read_counter(root / "proc/meminfo", "MemAvailable:") * 1024
     allowances = [Allowance(available_byte_count, "this machine's free memory")]
     for directory in _list_cgroups(root, "memory"):
-        for limit_name, usage_name, cache_key in _MEMORY_FILES:
+        for limit_name, usage_name, key_prefix in _MEMORY_FILES:
             if values := _read_integers(directory, limit_name, usage_name):
-                cache_byte_count = _read_counter(directory / "memory.stat", cache_key)
-                byte_count = max(values[0] - values[1] + cache_byte_count, 0)
+                cache_byte_count = sum(
+                    _read_counter(directory / "memory.stat", key_prefix + key)
+                    for key in _RECLAIMABLE_KEYS
+                )
+                byte_count = max(values[0] - max(values[1] - cache_byte_count, 0), 0)
                 allowances.append(Allowance(byte_count, f"the cgroup's {limit_name}"))
     return min(allowances)
 
