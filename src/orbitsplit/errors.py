@@ -1,5 +1,8 @@
 """Exceptions that the command line maps to exit statuses, and the text of a user's exception."""
 
+import contextlib
+import csv
+import functools
 import sysconfig
 import traceback
 from pathlib import Path
@@ -23,12 +26,25 @@ def format_user_error(error: BaseException) -> str:
 
 
 def is_user_file(path: Path) -> bool:
+    """Return whether `path` is a Python source that neither Python nor an installer supplied."""
     return (
         path.suffix == ".py"
         and {"site-packages", "dist-packages"}.isdisjoint(path.parts)
         and not path.is_relative_to(Path(__file__).parent)
         and not path.is_relative_to(sysconfig.get_path("stdlib"))
+        and not any(str(path) in _list_installed_files(parent) for parent in path.parents)
     )
+
+
+@functools.lru_cache(maxsize=1024)
+def _list_installed_files(directory: Path) -> frozenset[str]:
+    """Return the files that were installed into `directory`, as by `pip install --target`."""
+    paths: list[str] = []
+    for record_path in directory.glob("*.dist-info/RECORD"):
+        with contextlib.suppress(OSError):
+            rows = csv.reader(record_path.read_text("utf-8", "replace").splitlines())
+            paths += (str(directory / row[0]) for row in rows if row and row[0].endswith(".py"))
+    return frozenset(paths)
 
 
 class RestartError(Exception):

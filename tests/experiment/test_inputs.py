@@ -7,6 +7,7 @@ import pytest
 
 from orbitsplit import InputError, load_scenario, run_job, run_sweep
 from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
+from orbitsplit.scenario import list_source_files
 
 
 def test_change_in_an_imported_module_is_detected(tmp_path):
@@ -50,6 +51,18 @@ def test_change_in_code_on_the_import_path_is_detected(tmp_path, monkeypatch, so
         stream.write("SCALE = 2\n")
     with pytest.raises(InputError, match=rf"{os.path.basename(changed_name)} of .* has changed"):
         require_same_inputs(recorded, describe_inputs(scenario), "run")
+
+
+def test_installed_library_outside_site_packages_is_not_an_input(tmp_path, monkeypatch):
+    installed_names = ["lab_package/__init__.py", "lab_namespace/layers.py", "lab_module.py"]
+    for name in [*installed_names, "lab_weights.py", "lab-1.0.dist-info/RECORD"]:
+        (tmp_path / "target" / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / "target" / name).touch()
+    record = "".join(f"{name},sha256=,0\n" for name in installed_names)
+    (tmp_path / "target/lab-1.0.dist-info/RECORD").write_text(record)
+    (tmp_path / "model.py").write_text("import lab_package, lab_namespace, lab_module, lab_weights")
+    monkeypatch.syspath_prepend(tmp_path / "target")
+    assert set(list_source_files(str(tmp_path / "model.py"))) == {"model.py", "lab_weights.py"}
 
 
 def test_moved_factory_is_the_same_input_but_another_function_is_not(tmp_path):

@@ -19,6 +19,7 @@ def list_source_files(source: str) -> dict[str, Path]:
     They are its own file or top-level package, and the user's modules and packages that their
     `import` statements reach. Installed libraries are not followed.
     """
+    importlib.invalidate_caches()
     search_path: list[str] = []
     if source.endswith(".py"):
         path = Path(source).resolve()
@@ -48,14 +49,13 @@ def _list_module_files(name: str, search_path: list[str], is_named: bool) -> dic
             files |= {
                 str(path.relative_to(location.parent)): path
                 for path in sorted(paths)
-                if path.suffix == ".py" and path.is_file()
+                if path.suffix == ".py" and path.is_file() and (is_named or is_user_file(path))
             }
     return files
 
 
 def _find_locations(name: str, search_path: list[str]) -> Iterator[Path]:
     """Search as a job does: `sys.path`, the working directory, then the factory's directory."""
-    importlib.invalidate_caches()
     specification = importlib.machinery.PathFinder.find_spec(
         name, [*sys.path, os.getcwd(), *search_path]
     )
