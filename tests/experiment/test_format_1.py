@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from tests.experiment.interruptions import read_versions
 
-from orbitsplit import load_run, read_status, run_job, verify_run, write_report
+from orbitsplit import load_run, load_scenario, read_status, run_job, verify_run, write_report
 from orbitsplit.backends.recovery import recover_versions
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "format-1"
@@ -44,3 +44,17 @@ def test_run_is_resumed_or_extended_and_keeps_its_versions(directory, version_co
     assert run.verdict.passed, run.verdict.format_text()
     assert (run.summary["status"], run.final_version) == ("finished", version_count)
     assert versions.items() <= read_versions(directory).items()
+
+
+def test_run_keeps_its_moves_without_a_distance_limit(directory):
+    assert load_scenario(directory / "scenario.toml").mobility.max_distance_km == 40_000
+    for version_count in (5, 6):
+        run = run_job(
+            FIXTURE_DIRECTORY / "scenario.toml",
+            directory,
+            overrides={"stop.max_versions": version_count},
+            process_limit=1,
+            resume=True,
+            report=False,
+        )
+        assert run.settings["mobility"]["max_distance_km"] == 40_000

@@ -42,6 +42,7 @@ def draw_overrides(seed):
         "seed": seed,
         "fleet.regions": regions,
         "fleet.sensors_per_relay": 4,
+        "mobility.max_distance_km": 40_000,
         "constellation.kind": choose(["walker_delta", "walker_delta", "walker_star"]),
         "constellation.satellite_count": satellite_count,
         "constellation.plane_count": plane_count,

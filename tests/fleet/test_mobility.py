@@ -5,7 +5,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet import attachments
 from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.fleet.moves import RandomWalk
-from orbitsplit.fleet.neighbors import find_nearest_relays
+from orbitsplit.fleet.neighbors import NO_RELAY, find_nearest_relays
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.scenario import load_scenario
@@ -50,7 +50,7 @@ def collect_answers(mobility, times_us):
 
 def test_moves_go_to_the_nearest_relays_on_slot_boundaries():
     mobility, relays = build_mobility()
-    neighbors = find_nearest_relays(relays.latitude_deg, relays.longitude_deg, 4)
+    neighbors = find_nearest_relays(relays.latitude_deg, relays.longitude_deg, 4, 300)
     assert mobility.is_mobile.sum() == SENSOR_COUNT / 2
     dwells_us, ranks = [], []
     for sensor in range(SENSOR_COUNT):
@@ -65,6 +65,34 @@ def test_moves_go_to_the_nearest_relays_on_slot_boundaries():
     assert np.mean(dwells_us) == pytest.approx(600 * SECOND_US, rel=0.08)
     assert np.std(dwells_us) == pytest.approx(600 * SECOND_US, rel=0.12)
     assert np.bincount(ranks) / len(ranks) == pytest.approx([0.25] * 4, abs=0.04)
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected_relays"),
+    [
+        ({}, [{0, 1, 2}, {3, 4}, {5}]),
+        ({"mobility.max_distance_km": 1500}, [{0, 1, 2, 5}, {3, 4}, {0, 1, 2, 5}]),
+    ],
+)
+def test_generated_and_forced_moves_stay_within_the_distance_limit(overrides, expected_relays):
+    regions = [
+        {"name": name, "latitude_deg": latitude, "longitude_deg": longitude, "relay_count": count}
+        for name, latitude, longitude, count in [
+            ("alps", 46, 10, 3),
+            ("andes", -13, -72, 2),
+            ("pyrenees", 43, 1, 1),
+        ]
+    ]
+    settings = {"fleet.regions": regions, "fleet.sensors_per_relay": 1}
+    scenario = load_scenario(None, settings | {"mobility.mobile_fraction": 1} | overrides)
+    relays = build_relays(scenario)
+    mobility = Mobility(scenario, relays, build_sensors(scenario, relays))
+    for sensor, region_index in enumerate(relays.region_index):
+        for hour in range(1, 50):
+            mobility.force_move(sensor, hour * HOUR_US)
+        visited = {sensor, *(relay for _, relay, _ in mobility.list_moves(sensor, 0, 50 * HOUR_US))}
+        assert visited == expected_relays[region_index]
+        assert mobility.is_mobile[sensor] == (len(visited) > 1)
 
 
 def test_move_is_in_effect_at_its_time():
@@ -110,7 +138,13 @@ def test_truncated_block_is_recomputed(tmp_path):
 
 @pytest.mark.parametrize(
     "change",
-    [{"seed": 2}, {"mean_dwell_s": 60}, {"neighbor_count": 2}, {"unannounced_fraction": 1}],
+    [
+        {"seed": 2},
+        {"mean_dwell_s": 60},
+        {"neighbor_count": 2},
+        {"max_distance_km": 60},
+        {"unannounced_fraction": 1},
+    ],
 )
 def test_other_settings_do_not_share_blocks(tmp_path, change):
     original = build_mobility(tmp_path)[0]
@@ -205,7 +239,8 @@ def test_invalid_trace_is_refused(tmp_path, rows, message):
 
 
 @pytest.mark.parametrize("neighbor_count", [1, 4, 40])
-def test_nearest_relays_match_all_pairs(neighbor_count):
+@pytest.mark.parametrize("max_distance_km", [100, 40_000])
+def test_nearest_relays_match_all_pairs(neighbor_count, max_distance_km):
     generator = np.random.default_rng(1)
     latitude_deg = np.concatenate([generator.normal(80, 2, 300), generator.uniform(-90, 90, 200)])
     longitude_deg = (generator.normal(180, 30, 500) + 180) % 360 - 180
@@ -213,9 +248,12 @@ def test_nearest_relays_match_all_pairs(neighbor_count):
     cosines = np.outer(np.sin(latitude), np.sin(latitude))
     cosines += np.outer(np.cos(latitude), np.cos(latitude)) * np.cos(longitude[:, None] - longitude)
     expected = np.argsort(-cosines, axis=1)[:, 1 : neighbor_count + 1]
-    assert (find_nearest_relays(latitude_deg, longitude_deg, neighbor_count) == expected).all()
+    distances_km = 6371 * np.arccos(np.take_along_axis(cosines, expected, axis=1))
+    expected[distances_km > max_distance_km] = NO_RELAY
+    neighbors = find_nearest_relays(latitude_deg, longitude_deg, neighbor_count, max_distance_km)
+    assert (neighbors == expected).all()
 
 
 def test_relays_with_identical_coordinates_are_equally_frequent_neighbors():
-    neighbors = find_nearest_relays(np.zeros(100), np.zeros(100), 4)
+    neighbors = find_nearest_relays(np.zeros(100), np.zeros(100), 4, 0)
     assert (np.bincount(neighbors.reshape(-1)) == 4).all()

@@ -56,6 +56,7 @@ COMMON_SETTINGS = {
     "training.sensor_step_s": 4,
     "training.relay_step_s": 1,
     "mobility.mean_dwell_s": 100,
+    "mobility.max_distance_km": 40_000,  # so that sensors move between the smallest regions too
     "stop.target_macro_recall": 0,
     "stop.max_versions": 10_000,
 }

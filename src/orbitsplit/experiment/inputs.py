@@ -23,7 +23,7 @@ from orbitsplit.scenario import (
 )
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.keys import SettingError
-from orbitsplit.scenario.migration import apply_format_1_defaults
+from orbitsplit.scenario.migration import apply_format_1_defaults, remove_default_move_limit
 
 MAX_LISTED_DIFFERENCE_COUNT = 5
 TARGET_KEYS = ("stop.target_macro_recall", "stop.min_class_recall")
@@ -75,10 +75,19 @@ def is_format_1_run(directory: Path) -> bool:
     return False
 
 
+def predates_move_limit(directory: Path) -> bool:
+    """Return whether `directory` holds a job that began without `mobility.max_distance_km`."""
+    with contextlib.suppress(InputError):
+        return "max_move_distance_km" not in Run(directory).info
+    return False
+
+
 def migrate_inputs(recorded: Mapping[str, str], directory: Path) -> dict[str, str]:
     """Return the `recorded` inputs of the job in `directory`, as this release describes them."""
     with contextlib.suppress(InputError, SettingError):
         scenario = convert_scenario(Run(directory).settings)
+        if predates_move_limit(directory):
+            scenario = remove_default_move_limit(scenario)
         if not is_format_1_run(directory):
             return _describe_settings(scenario) | dict(recorded)
         digests = {key: value for key, value in recorded.items() if key.startswith("sha256(")}

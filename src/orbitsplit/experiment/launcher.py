@@ -13,6 +13,7 @@ from orbitsplit.experiment.executor import Executor, Task
 from orbitsplit.experiment.fork import create_fork_scenario, inherit_forks, initialize_fork
 from orbitsplit.experiment.inputs import (
     is_format_1_run,
+    predates_move_limit,
     read_recorded_inputs,
     require_same_inputs,
 )
@@ -38,7 +39,7 @@ from orbitsplit.records.layout import (
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Overrides, Scenario, apply_overrides, load_scenario
 from orbitsplit.scenario.loading import read_assignments
-from orbitsplit.scenario.migration import build_format_1_continuation
+from orbitsplit.scenario.migration import build_format_1_continuation, remove_default_move_limit
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
 
 if TYPE_CHECKING:
@@ -85,6 +86,8 @@ def run_job(
     if resume and is_format_1_run(directory):
         assigned_keys = {item.key for item in read_assignments(path, overrides)}
         scenario = build_format_1_continuation(scenario, assigned_keys, str(directory))
+    if (resume or fork) and predates_move_limit(Path(fork or directory)):
+        scenario = remove_default_move_limit(scenario)
     if (fork is None) != (at_version is None):
         raise InputError("--fork RUN and --at-version K must be given together")
     source = None if fork is None or at_version is None else (Path(fork).absolute(), at_version)

@@ -19,6 +19,7 @@ from orbitsplit.experiment.capacity import (
 )
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.inputs import (
+    predates_move_limit,
     read_recorded_inputs,
     require_same_inputs,
 )
@@ -34,7 +35,7 @@ from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
 from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
 from orbitsplit.scenario.link_budget import check_crosslink_rate
-from orbitsplit.scenario.migration import build_format_1_continuation
+from orbitsplit.scenario.migration import build_format_1_continuation, remove_default_move_limit
 from orbitsplit.tables.writer import write_table
 
 if TYPE_CHECKING:
@@ -197,6 +198,8 @@ def _load_jobs(
             build_format_1_continuation(scenario, job.assigned_keys, str(directory))
             for job, scenario in zip(sweep.jobs, scenarios, strict=True)
         ]
+    if any(map(predates_move_limit, directory.glob(f"{JOB_DIRECTORY}/*"))):
+        scenarios = list(map(remove_default_move_limit, scenarios))
     return [
         ScheduledJob(job.name, scenario, directory / JOB_DIRECTORY / job.name, job.settings)
         for job, scenario in zip(sweep.jobs, scenarios, strict=True)

@@ -11,7 +11,7 @@ import numpy as np
 
 from orbitsplit.fleet.attachments import AttachmentBlocks
 from orbitsplit.fleet.moves import KeyedStream, MoveSource, RandomWalk, Trace
-from orbitsplit.fleet.neighbors import find_nearest_relays
+from orbitsplit.fleet.neighbors import NO_RELAY, find_nearest_relays
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.scenario import Scenario
@@ -34,7 +34,10 @@ class Mobility:
         settings = scenario.mobility
         self._slot_us = scenario.links.slot_ms * 1000
         self._neighbors = find_nearest_relays(
-            relays.latitude_deg, relays.longitude_deg, settings.neighbor_count
+            relays.latitude_deg,
+            relays.longitude_deg,
+            settings.neighbor_count,
+            settings.max_distance_km,
         )
         source: MoveSource
         if settings.trace_path is not None:
@@ -42,7 +45,7 @@ class Mobility:
         else:
             source = RandomWalk(
                 scenario.seed,
-                sensors.count,
+                sensors.home_relay,
                 settings.mobile_fraction,
                 settings.mean_dwell_s,
                 self._neighbors,
@@ -111,11 +114,11 @@ class Mobility:
     def force_move(self, sensor: int, time_us: int) -> None:
         """Move `sensor` to a neighbouring relay at the first slot boundary from `time_us`.
 
-        Nothing happens if the sensor already moves at that boundary, or the fleet has one relay.
+        Nothing happens if the sensor already moves at that boundary, or its relay has no neighbour.
         """
         time_us = max(round_up(time_us, self._slot_us), self._slot_us)
         relay, _, next_move_us = self.get_attachment(sensor, time_us - 1)
-        candidates: list[int] = self._neighbors[relay].tolist()
+        candidates = [other for other in self._neighbors[relay].tolist() if other != NO_RELAY]
         if next_move_us == time_us or not candidates:
             return
         if next_move_us != NEVER_US:

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.fleet.columns import check_column, get_index_column, read_node_table
+from orbitsplit.fleet.neighbors import NO_RELAY
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.scenario.sections.sensors import MAX_DURATION_S
 from orbitsplit.units import NEVER_US, SECOND_US
@@ -58,21 +59,27 @@ class MoveSource(Protocol):
 
 
 class RandomWalk:
-    """An exponential dwell time, then a uniformly chosen neighbour of the current relay."""
+    """An exponential dwell time, then a uniformly chosen neighbour of the current relay.
+
+    A sensor whose home relay has no neighbour stays there. Any other relay that a sensor reaches
+    has one, because the distance limit is symmetric.
+    """
 
     def __init__(
         self,
         seed: int,
-        sensor_count: int,
+        home_relay: NDArray[np.integer],
         mobile_fraction: float,
         mean_dwell_s: float,
         neighbors: Integers,
         slot_us: int,
     ) -> None:
-        mobile_count = round(mobile_fraction * sensor_count) if neighbors.size else 0
+        self._neighbor_counts = np.count_nonzero(neighbors != NO_RELAY, axis=1)
+        sensor_count = len(home_relay)
         generator = np.random.default_rng([seed, *b"mobile sensors"])
-        self.mobile_sensors = np.sort(generator.permutation(sensor_count)[:mobile_count])
-        self.moves_per_second = mobile_count / mean_dwell_s
+        drawn = generator.permutation(sensor_count)[: round(mobile_fraction * sensor_count)]
+        self.mobile_sensors = np.sort(drawn[self._neighbor_counts[home_relay[drawn]] > 0])
+        self.moves_per_second = len(self.mobile_sensors) / mean_dwell_s
         self.digest = compute_digest((seed, mean_dwell_s, slot_us), self.mobile_sensors, neighbors)
         self._mean_dwell_slots = mean_dwell_s * SECOND_US / slot_us
         self._slot_us = slot_us
@@ -91,7 +98,7 @@ class RandomWalk:
         self, sensors: Integers, move_counts: Integers, relays: Integers
     ) -> Integers:
         uniforms = self._destination_stream.draw_uniform(sensors, move_counts)
-        columns = (uniforms * self._neighbors.shape[1]).astype(np.int64)
+        columns = (uniforms * self._neighbor_counts[relays]).astype(np.int64)
         destinations: Integers = self._neighbors[relays, columns]
         return destinations
 

@@ -3,13 +3,21 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitsplit.fleet.geodesy import MEAN_RADIUS_KM, compute_zenith
+
+NO_RELAY = -1
 _LEAF_SIZE = 32
 
 
 def find_nearest_relays(
-    latitude_deg: NDArray[np.float64], longitude_deg: NDArray[np.float64], neighbor_count: int
+    latitude_deg: NDArray[np.float64],
+    longitude_deg: NDArray[np.float64],
+    neighbor_count: int,
+    max_distance_km: float,
 ) -> NDArray[np.int64]:
     """Return a row per relay of the `neighbor_count` nearest others (or all), nearest first.
+
+    A relay beyond `max_distance_km` along the ground is replaced by `NO_RELAY`.
 
     Ties go to the next indices in cyclic order, so that sensors do not accumulate at the lowest
     indices among relays with identical coordinates.
@@ -19,9 +27,7 @@ def find_nearest_relays(
     neighbors = np.empty((relay_count, neighbor_count), dtype=np.int64)
     if neighbor_count == 0:
         return neighbors
-    latitude, longitude = np.radians(latitude_deg), np.radians(longitude_deg)
-    radius = np.cos(latitude)
-    points = np.stack([radius * np.cos(longitude), radius * np.sin(longitude), np.sin(latitude)], 1)
+    points = np.ascontiguousarray(compute_zenith(latitude_deg, longitude_deg).T)
     leaves = _split_points(points, np.arange(relay_count), max(_LEAF_SIZE, 2 * neighbor_count + 2))
     lows = np.array([points[leaf].min(axis=0) for leaf in leaves])
     highs = np.array([points[leaf].max(axis=0) for leaf in leaves])
@@ -34,6 +40,9 @@ def find_nearest_relays(
         distances = _compute_distances(points, leaf, candidates)
         order = np.lexsort(((candidates - leaf[:, None]) % relay_count, distances))
         neighbors[leaf] = candidates[order[:, :neighbor_count]]
+    chords = np.linalg.norm(points[:, None] - points[neighbors], axis=2)
+    distances_km = 2 * MEAN_RADIUS_KM * np.arcsin(np.minimum(chords / 2, 1))
+    neighbors[distances_km > max_distance_km] = NO_RELAY
     return neighbors
 
 

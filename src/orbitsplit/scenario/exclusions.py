@@ -192,7 +192,7 @@ def _list_fleet_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     if scenario.training.sensor_step_s == 0:
         yield Exclusion("sensors", "step_time_sigma", "training.sensor_step_s", True)
     has_move_fault = any(fault.kind == "move" for fault in scenario.list_all_faults())
-    neighbor_key = "" if has_move_fault else "neighbor_count"
+    neighbor_key = "" if has_move_fault else "neighbor_count max_distance_km"
     if mobility.trace_path is not None:
         yield Exclusion("mobility", f"mean_dwell_s {neighbor_key}", "trace_path")
         if mobility.mobile_fraction:

@@ -1,4 +1,4 @@
-"""The settings with which a run of format 1 is verified and resumed as it was started."""
+"""The settings with which a run of an earlier release is verified and resumed as it was started."""
 
 import contextlib
 from collections.abc import Collection
@@ -12,6 +12,7 @@ from orbitsplit.scenario.exclusions import reset_ignored_keys
 from orbitsplit.scenario.keys import Key, SettingError, format_key, format_value, walk_values
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
 from orbitsplit.scenario.sections.learning import BASE_FIXED_POINT_BITS
+from orbitsplit.scenario.sections.sensors import UNLIMITED_DISTANCE_KM, Mobility
 
 # Every resolved scenario of format 1 has these keys, and no `strategy.logit_smoothing`.
 _RESOLVED_KEYS = {
@@ -19,6 +20,14 @@ _RESOLVED_KEYS = {
     "runtime": {"cell_lookahead", "shared_memory", "satellite_placement", "hang_timeout_s"},
     "energy": {"transmit_nj_per_bit", "receive_nj_per_bit", "compute_nj_per_flop", "battery_wh"},
 }
+
+
+def remove_default_move_limit(scenario: Scenario) -> Scenario:
+    """Return `scenario` with the moves of the releases that had no `mobility.max_distance_km`."""
+    if scenario.mobility.max_distance_km != Mobility().max_distance_km:
+        return scenario
+    mobility = replace(scenario.mobility, max_distance_km=UNLIMITED_DISTANCE_KM)
+    return reset_ignored_keys(replace(scenario, mobility=mobility))
 
 
 def apply_format_1_defaults(scenario: Scenario) -> Scenario:
@@ -65,12 +74,17 @@ def build_format_1_continuation(
 
 
 def migrate_resolved_table(table: dict[str, Any]) -> dict[str, Any]:
-    """Return a format 1 run's `scenario.toml` with its former defaults; any other table as is."""
+    """Return an earlier release's `scenario.toml` with its former defaults; any other table as is."""
     is_resolved = all(
         isinstance(table.get(name), dict) and keys <= table[name].keys()
         for name, keys in _RESOLVED_KEYS.items()
     )
+    mobility = table.get("mobility")
+    lacks_move_limit = isinstance(mobility, dict) and "max_distance_km" not in mobility
     if is_resolved and "logit_smoothing" not in table["strategy"]:
         with contextlib.suppress(SettingError):  # The loader reports it, with the file's name.
             table = convert_to_toml(apply_format_1_defaults(convert_scenario(table)))
+    if is_resolved and lacks_move_limit:
+        with contextlib.suppress(SettingError):
+            table = convert_to_toml(remove_default_move_limit(convert_scenario(table)))
     return table

@@ -54,6 +54,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "relay_regions": relays.region_index.tolist(),
         "relay_latitudes_deg": relays.latitude_deg.tolist(),
         "relay_longitudes_deg": relays.longitude_deg.tolist(),
+        "max_move_distance_km": world.scenario.mobility.max_distance_km,
         "class_names": list(world.dataset.class_names),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "round_duration_s": to_seconds(world.timing.round_us),

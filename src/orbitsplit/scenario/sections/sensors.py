@@ -7,6 +7,7 @@ from msgspec import Meta
 from orbitsplit.scenario.sections.base import Section
 
 MAX_DURATION_S = 1e9
+UNLIMITED_DISTANCE_KM = 40_000.0  # more than between any two points of the Earth
 
 
 class SensorTraits(Section):
@@ -54,6 +55,14 @@ class Mobility(Section):
     neighbor_count: Annotated[
         int, Meta(ge=1, le=64, description="A sensor moves to one of this many nearest relays.")
     ] = 4
+    max_distance_km: Annotated[
+        float,
+        Meta(
+            ge=0,
+            le=UNLIMITED_DISTANCE_KM,
+            description="A generated move covers at most this distance along the ground. A sensor with no other relay in range stays.",
+        ),
+    ] = 300.0
     trace_path: Annotated[
         str | None,
         Meta(description="CSV `time_s,sensor,relay`. It replaces the generated moves."),
