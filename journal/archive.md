@@ -69,3 +69,19 @@ version 1 to 181-247 MB at version 26. tracemalloc showed two causes: each satel
 been a gateway kept two versions, and each process kept six hours of contacts as Python objects.
 SQLite's page caches, the first guess, held 5 to 9 MB. With both freed, the processes have 125-151 MB
 at version 14 and 132-154 MB at version 27.
+
+## Copies that vanish without a sign
+
+Two disks deleted after their last access left a `finished` job with versions on one disk, because the drain trusted
+the last confirmed record. And a holder scrubbed one version at each poll, so a pass took longer as the job grew: a
+corrupt copy of version 5 was still there 2,921 s later, against a bound of 1,479 s.
+
+- **Scrub by age.** A poll checks every version that was last checked W ago. Polls are at most W/2 apart, so detection
+  takes 1.5W and leaves as much for the repair. The bound forces a full pass in every window, which is quadratic in the
+  job's length, so the scrub uses the disk's CRC-32 and not SHA-256. It writes and sends nothing.
+- **Confirm at the end.** Once the record shows a complete archive, the main loop has each holder read its copies.
+  A changed file restarts the satellite, a corrupt copy postpones the end by a tick, and the protocol repairs both.
+  A further round of polls would do the same, but would lengthen every job by up to W/2 and change its history. This
+  check takes no simulated time and one barrier.
+- Restarting a holder for one corrupt copy was rejected: it turns a bad value into a lost satellite, and three such
+  values into a lost quorum.

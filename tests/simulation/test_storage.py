@@ -7,10 +7,11 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from orbitsplit.backends.storage import Database, DiskLostError, read_snapshot
+from orbitsplit.backends.storage import Database, read_snapshot
 from orbitsplit.errors import JobError
 from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.records.disk_reader import DISK_FILE, SQLITE_DISK_FILE, open_disk
+from orbitsplit.simulation.storage import DiskLostError
 
 SECTOR_BYTES = 512
 

@@ -5,12 +5,7 @@ import shutil
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
-from orbitsplit.backends.storage import (
-    Database,
-    DiskLostError,
-    erase_disk,
-    read_snapshot,
-)
+from orbitsplit.backends.storage import Database, erase_disk, read_snapshot
 from orbitsplit.errors import JobError
 from orbitsplit.records.disk_format import encode_disk
 from orbitsplit.records.disk_reader import DISK_FILE
@@ -18,6 +13,7 @@ from orbitsplit.records.events import Row
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import NODE_DIRECTORY, SNAPSHOT_DIRECTORY
 from orbitsplit.records.log import LogWriter, decode_rows
+from orbitsplit.simulation.storage import DiskLostError
 from orbitsplit.simulation.world import World
 
 DESCRIPTORS_PER_DATABASE = 1

@@ -18,11 +18,10 @@ from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.peers import PeerHandler, Peers
 from orbitsplit.backends.round_permits import RoundPermits
 from orbitsplit.backends.shared_buffers import Region
-from orbitsplit.backends.storage import DiskLostError
 from orbitsplit.backends.transport import Buffer, Connection, Poller
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.simulation.control import CommandLog
-from orbitsplit.simulation.storage import Storage
+from orbitsplit.simulation.storage import DiskLostError, Storage
 from orbitsplit.units import NEVER_US
 
 RESERVED_DESCRIPTOR_COUNT = 40

@@ -123,7 +123,7 @@ class HostRunner:
 
     def get_wake_us(self, now_us: int) -> int:
         """Before a checkpoint, every host needs a slot to collect its envelopes and settle."""
-        return now_us if self._is_settling else self.host.get_wake_us()
+        return now_us if self._is_settling or self.host.copy_failures else self.host.get_wake_us()
 
     def _save_bodies(self, command: SaveBodies) -> None:
         for key in command.keys:

@@ -34,12 +34,9 @@ from orbitsplit.records.disk_format import (
 from orbitsplit.records.disk_reader import DISK_FILE, SQLITE_DISK_FILE, open_disk_file
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.packing import pack_words
+from orbitsplit.simulation.storage import DiskLostError
 
 MIN_RECLAIMED_BYTES = 64 * 1024  # A smaller gain is not worth the syncs of a compaction.
-
-
-class DiskLostError(RuntimeError):
-    """The disk was deleted, replaced or corrupted under a running node, which must now crash."""
 
 
 class FreeBlocks:

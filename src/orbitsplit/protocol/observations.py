@@ -63,7 +63,13 @@ class PayloadCreated(Row, tag=106):
 
 
 class CorruptionDetected(Row, tag=107):
-    """A replica cannot supply its record, so it must restart as a new member."""
+    """A satellite has lost its record or its disk, so it must restart as a new member."""
+
+    satellite: int
+
+
+class CopiesMissing(Row, tag=108):
+    """An archive holder failed the check at the end of a job, and awaits its repair."""
 
     satellite: int
 
@@ -71,5 +77,5 @@ class CorruptionDetected(Row, tag=107):
 Observation = (
     HandoffStarted | HandoffArrived | TermStarted | ReplicasChanged | WriteObserved
     | SuccessorChosen | CommitStarted | VersionPublished | OutcomesReleased | RelayObserved
-    | PayloadCreated | CorruptionDetected
+    | PayloadCreated | CorruptionDetected | CopiesMissing
 )  # fmt: skip

@@ -62,6 +62,10 @@ class Satellite:
             if not loopback:
                 return
 
+    def confirm_copies(self) -> bool:
+        """Return whether the disk has every archived version that this satellite has reported."""
+        return self._holder.confirm_copies()
+
     def _dispatch_message(self, source: int, message: m.SatelliteMessage) -> None:
         aggregator = self._aggregator
         match message:

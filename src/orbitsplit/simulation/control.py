@@ -79,6 +79,15 @@ class StopTraining(Frame):
     pass
 
 
+class ConfirmCopies(Frame):
+    """These archive holders read their copies from their disks.
+
+    A host with a failure asks for the current slot again, and reports it as an observation.
+    """
+
+    nodes: NodeRanges
+
+
 class EndJob(Frame):
     """Gives open work its outcome and closes all files."""
 
@@ -114,7 +123,14 @@ class RestoreState(Frame):
 
 
 Command = (
-    ConditionCommand | InstallRecord | EndJob | SettleHost | SaveState | SaveBodies | RestoreState
+    ConditionCommand
+    | InstallRecord
+    | ConfirmCopies
+    | EndJob
+    | SettleHost
+    | SaveState
+    | SaveBodies
+    | RestoreState
 )
 CommandLog = list[tuple[int, Command]]
 

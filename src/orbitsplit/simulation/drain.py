@@ -1,6 +1,6 @@
 """The end of a job: after training stops, every contribution needs an outcome and every copy a holder."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from orbitsplit.contacts.rows import Rows
 from orbitsplit.protocol.consensus.record import Member
@@ -22,16 +22,30 @@ class Drain:
         self._supervisor = supervisor
         self.extended_until_us = 0
         self._drained_us = NEVER_US
+        self._loss_us = 0  # of the last unplanned crash
+        self._next_confirmation_us = 0
 
-    def is_finished(self, now_us: int, since_us: int) -> bool:
-        """Return whether the job may end. `since_us` is the stop or a later fault's end."""
+    def record_loss(self, now_us: int) -> None:
+        """Restart the timeout of the repair."""
+        self._loss_us = now_us
+
+    def is_finished(
+        self, now_us: int, since_us: int, confirm_copies: Callable[[set[int]], bool]
+    ) -> bool:
+        """Return whether the job may end. `since_us` is the stop or a later fault's end.
+
+        `confirm_copies` returns whether the given holders have read their copies from their disks.
+        """
         if not self._progress.is_round_empty() or not self._are_relays_drained(now_us, since_us):
             return False
         self._drained_us = min(self._drained_us, now_us)
-        return (
-            self._is_repaired()
-            or now_us - self._drained_us > REPAIR_WINDOW_COUNT * self._world.timing.pass_window_us
-        )
+        timing, holders = self._world.timing, self._find_complete_holders()
+        if holders and now_us >= self._next_confirmation_us:
+            if confirm_copies(holders):
+                return True
+            self._next_confirmation_us = now_us + timing.tick_us
+        waited_us = now_us - max(self._drained_us, self._loss_us)
+        return waited_us > REPAIR_WINDOW_COUNT * timing.pass_window_us
 
     def _are_relays_drained(self, now_us: int, since_us: int) -> bool:
         """An unreachable relay times out, and its contribution is recorded as lost."""
@@ -81,11 +95,14 @@ class Drain:
             ):
                 yield first_relay + relay
 
-    def _is_repaired(self) -> bool:
+    def _find_complete_holders(self) -> set[int]:
+        """Return the archive's holders, or none while the record shows that a repair is open."""
         write = self._progress.confirmed
         if write is None or write.old_members or not write.shards:
-            return False
+            return set()
         holders = [holder for shard in write.shards for holder in shard.holders]
         members = [Member(holder.satellite, holder.incarnation) for holder in holders]
         is_archived = all(holder.version_count > write.version for holder in holders)
-        return is_archived and all(map(self._supervisor.is_alive, [*write.members, *members]))
+        if is_archived and all(map(self._supervisor.is_alive, [*write.members, *members])):
+            return {holder.satellite for holder in holders}
+        return set()

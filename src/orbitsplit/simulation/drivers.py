@@ -8,6 +8,7 @@ from orbitsplit.protocol.access.contribution import create_contribution, encode_
 from orbitsplit.protocol.consensus.record import compute_digest
 from orbitsplit.protocol.context import Effects, NodeContext, TrainingJob
 from orbitsplit.protocol.messages import Write
+from orbitsplit.protocol.observations import CopiesMissing, CorruptionDetected, Observation
 from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.satellite import Satellite
 from orbitsplit.protocol.stored import parse_blob_keys, read_blob
@@ -20,7 +21,7 @@ from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
 from orbitsplit.simulation.history import close_contributions
 from orbitsplit.simulation.links import Links, SatelliteLinks
-from orbitsplit.simulation.storage import Storage
+from orbitsplit.simulation.storage import DiskLostError, Storage
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
@@ -123,6 +124,8 @@ class Driver:
 
 
 class SatelliteDriver(Driver):
+    machine: Satellite
+
     def __init__(
         self,
         world: World,
@@ -140,6 +143,14 @@ class SatelliteDriver(Driver):
             intact = [digest for digest in digests if read_blob(self.read, digest) is not None]
             self.links.log.append(DiskListed(boot_us, node, intact))
         self.machine = Satellite(self.context, installed)
+
+    def find_copy_failure(self, now_us: int) -> Observation | None:
+        """Return None if the disk has every copy that the satellite has reported."""
+        self.context.now_us = now_us
+        try:
+            return None if self.machine.confirm_copies() else CopiesMissing(now_us, self.node)
+        except DiskLostError:
+            return CorruptionDetected(now_us, self.node)
 
 
 class RelayDriver(Driver):

@@ -63,6 +63,7 @@ class Host:
         self._wake_times: dict[int, int] = {}
         self._wake_heap: list[tuple[int, int]] = []  # an entry that differs from the above is stale
         self._due: list[Driver] = []
+        self.copy_failures: list[tuple[int, Observation]] = []  # for the next `run_slot`
         self._saved_digests: set[bytes] = set()  # the blobs of the last checkpoint
 
     def get_wake_us(self) -> int:
@@ -91,8 +92,8 @@ class Host:
         return unsettled
 
     def run_slot(self) -> SlotResult:
-        now_us, result = self.now_us, SlotResult([], [], [])
-        due, self._due = self._due, []
+        now_us, result = self.now_us, SlotResult([], [], self.copy_failures)
+        due, self._due, self.copy_failures = self._due, [], []
         for driver in due:
             effects = driver.run_slot(now_us, self._horizon_us)
             result.effects.append((driver, effects))
@@ -200,6 +201,8 @@ class Host:
             case control.StopTraining():
                 for relay in self._list_relays():
                     relay.machine.is_stopped = True
+            case control.ConfirmCopies():
+                self._confirm_copies(time_us, command.nodes)
             case control.EndJob():
                 self._end_job(time_us)
             case control.SaveState():
@@ -265,6 +268,14 @@ class Host:
             for driver in relays:
                 if driver.cell.cut_links(time_us, sensors):
                     self._schedule_node(driver.node, time_us)
+
+    def _confirm_copies(self, time_us: int, nodes: NodeRanges) -> None:
+        for node in self._select_nodes(nodes):
+            driver = self.drivers.get(node)
+            if isinstance(driver, SatelliteDriver) and (
+                failure := driver.find_copy_failure(time_us)
+            ):
+                self.copy_failures.append((node, failure))
 
     def _end_job(self, time_us: int) -> None:
         for node in self._nodes:

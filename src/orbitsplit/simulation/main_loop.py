@@ -180,8 +180,17 @@ class Simulation:
 
     def _is_finished(self) -> bool:
         return self._is_stopped and self._drain.is_finished(
-            self.now_us, max(self._stop_us, self._fault_end_us)
+            self.now_us, max(self._stop_us, self._fault_end_us), self._confirm_copies
         )
+
+    def _confirm_copies(self, holders: set[int]) -> bool:
+        """Return whether `holders` read all of their copies from their disks. No time passes."""
+        now_us = self.now_us
+        self.backend.apply_commands(now_us, [control.ConfirmCopies(control.pack_nodes(holders))])
+        failures = self.backend.run_slot(now_us, now_us)
+        for _, failure in sorted(failures, key=itemgetter(0)):
+            self._handle_observation(failure)
+        return not self.replace_dead_hosts() and not failures
 
     def _run_scheduled_actions(self) -> None:
         now_us = self.now_us
@@ -266,11 +275,14 @@ class Simulation:
         ground = [node for node in nodes if node >= names.satellite_count]
         boot_us = time_us + self._timing.slot_us
         ground_boot_us = self._get_ground_boot_us(boot_us)
-        self.observer.record_event(
-            FaultFired(
-                time_us, UNPLANNED, "crash", nodes, disk, ground_boot_us if ground else boot_us, 0.0
-            )
-        )
+        satellites = [node for node in nodes if node < names.satellite_count]
+        for victims, end_us in ((satellites, boot_us), (ground, ground_boot_us)):
+            if victims:
+                self.observer.record_event(
+                    FaultFired(time_us, UNPLANNED, "crash", victims, disk, end_us, 0.0)
+                )
+        if satellites:
+            self._drain.record_loss(time_us)
         self.supervisor.crash_nodes(time_us, nodes, disk, boot_us)
         self.supervisor.hold_nodes(ground, ground_boot_us)
         self._schedule_cold_start_if_quorum_lost()

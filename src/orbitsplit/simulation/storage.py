@@ -6,6 +6,10 @@ from typing import Protocol
 from orbitsplit.records.events import Row
 
 
+class DiskLostError(RuntimeError):
+    """The disk was deleted, replaced or corrupted under a running node, which must now crash."""
+
+
 class Storage(Protocol):
     def read(self, node: int, key: str) -> bytes | None: ...
 

@@ -37,9 +37,15 @@ class ArchiveHolder:
         self._network = network
         self._get_recorded_version = get_recorded_version
         self._repair = Repair(context, network)
-        self._intact: set[int] = set()  # the versions that this incarnation stored or checked
+        # When this incarnation last stored or checked each version that it holds.
+        self._checked_us: dict[int, int] = {}
+        self._corrupt: set[int] = set()  # the versions that failed a check, until their repair
         self._shard_indices: list[int] = []
-        self._poll_count = 0
+
+    def confirm_copies(self) -> bool:
+        """Read every version from the disk. Return whether none is corrupt or awaits its repair."""
+        self._scrub_versions(self._context.now_us)
+        return not self._corrupt
 
     def handle_message(self, source: int, message: m.HolderMessage) -> None:
         match message:
@@ -65,9 +71,8 @@ class ArchiveHolder:
             for index, shard in enumerate(archive.shards)
             if any(holder.satellite == node for holder in shard.holders)
         ]
-        self._poll_count += 1
-        if self._intact:  # scrub one version per poll, so that corruption is repaired
-            self._read_version(sorted(self._intact)[self._poll_count % len(self._intact)])
+        # Polls are at most W/2 apart, so half of the 3W of a corrupt copy remains for its repair.
+        self._scrub_versions(self._context.now_us - self._context.timing.pass_window_us)
         if poll.latest:
             check_invariant(
                 get_shard_index(archive, poll.latest.info.number) in self._shard_indices,
@@ -80,13 +85,14 @@ class ArchiveHolder:
             for number in itertools.takewhile(
                 lambda number: number < poll.version_count, iterate_shard_versions(archive, index)
             )
-            if number not in self._intact and self._read_version(number) is None
+            if number not in self._checked_us and self._read_version(number) is None
         ]
+        self._corrupt.intersection_update(missing)
         self._report_status(aggregator, poll)
         self._repair.set_missing(aggregator, poll, missing)
 
     def _report_status(self, aggregator: int, poll: m.ArchivePoll) -> None:
-        intact = self._intact
+        intact = self._checked_us
         version_counts = tuple(
             (index, next(itertools.filterfalse(intact.__contains__, numbers)))
             for index in self._shard_indices
@@ -99,13 +105,32 @@ class ArchiveHolder:
             aggregator, m.ArchiveStatus(self._context.incarnation, version_counts, recorded)
         )
 
+    def _scrub_versions(self, checked_until_us: int) -> None:
+        """Check each version that was last checked by `checked_until_us`.
+
+        This incarnation has compared its digests once, so the disk's checksums suffice.
+        """
+        read = self._context.read
+        for number, checked_us in list(self._checked_us.items()):
+            if checked_us <= checked_until_us:
+                info = read_archived_info(read, number)
+                is_intact = info is not None and all(
+                    read(format_blob_key(digest)) is not None
+                    for digest in (info.digest, info.manifest_digest)
+                )
+                self._record_check(number, is_intact)
+
+    def _record_check(self, number: int, is_intact: bool) -> None:
+        if is_intact:
+            self._checked_us[number] = self._context.now_us
+            self._corrupt.discard(number)
+        elif self._checked_us.pop(number, None) is not None:
+            self._corrupt.add(number)
+
     def _read_version(self, number: int) -> StoredVersion | None:
         read = self._context.read
         version = read_version(read, read_archived_info(read, number))
-        if version is None:
-            self._intact.discard(number)
-        else:
-            self._intact.add(number)
+        self._record_check(number, is_intact=version is not None)
         return version
 
     def _store_version(self, version: StoredVersion) -> None:
@@ -114,7 +139,7 @@ class ArchiveHolder:
             read_archived_info(context.read, info.number) in (None, info),
             "two different versions were committed under one number",
         )
-        if info.number not in self._intact:
+        if info.number not in self._checked_us:
             check_invariant(
                 (compute_digest(version.file), compute_digest(version.manifest))
                 == (info.digest, info.manifest_digest),
@@ -123,7 +148,7 @@ class ArchiveHolder:
             context.store_value(format_blob_key(info.digest), version.file)
             context.store_value(format_blob_key(info.manifest_digest), version.manifest)
             context.store_value(format_version_key(info.number), prefix_digest(encode(info)))
-            self._intact.add(info.number)
+            self._record_check(info.number, is_intact=True)
 
     def _send_versions(self, destination: int, numbers: tuple[int, ...]) -> None:
         """Send each version as its own message, so that the hops of the route work in parallel."""
