@@ -212,6 +212,13 @@ def test_p3_crashed_holder_counts_as_lost_until_it_returns(builder):
     builder.assert_violation("P3", "version 0 is intact on 2")
 
 
+def test_p3_judges_the_disk_of_a_holder_that_is_killed_after_the_last_slot(builder):
+    builder.events.append(events.FaultFired(10**10, -1, "crash", [3], "intact", 10**10 + 1, 0.0))
+    builder.assert_clean()
+    builder.write_disk(3, {})
+    assert verify_run(builder.directory).get_check("P3").violation_count == 4
+
+
 def test_p3_blob_with_wrong_hash(builder):
     builder.write_files()
     keys = [f"blob/{hashlib.sha256(file).hexdigest()}" for file in builder.blobs[2]]

@@ -20,7 +20,12 @@ def check_copies(records: RunRecords, check: Check) -> None:
         if fault.kind == "crash"
         for satellite in records.faults.list_satellite_victims(fault)
     ]
-    crashed = {satellite for satellite, fault in crashes if fault.end_us > end_us}
+    # After an unplanned crash a satellite restarts at once, so its disk shows what it has lost.
+    crashed = {
+        satellite
+        for satellite, fault in crashes
+        if fault.fault_index >= 0 and fault.end_us > end_us
+    }
     satellites = sorted(set(range(records.names.satellite_count)) - crashed)
     digests = {manifest.digest for manifest in records.manifests.values()}
     holders: defaultdict[str, set[int]] = defaultdict(set)
