@@ -103,10 +103,10 @@ class Job:
         if not self.wait_until(lambda: self.has_version(int(number))):
             return False
         if self._round_start[0] != number:
-            self._round_start = (number, self._measure_link_logs())
+            self._round_start = (number, self.measure_link_logs())
         byte_count = self._round_start[1] * (1 + fraction / max(number, 1))
         return self.wait_until(
-            lambda: self.has_version(int(number) + 1) or self._measure_link_logs() >= byte_count
+            lambda: self.has_version(int(number) + 1) or self.measure_link_logs() >= byte_count
         )
 
     def wait_for_own_status(self, min_version: int = 0) -> bool:
@@ -164,7 +164,7 @@ class Job:
             time.sleep(POLL_INTERVAL_S)
         return self.process.returncode == -signal.SIGKILL and not self.read_summary()
 
-    def _measure_link_logs(self) -> int:
+    def measure_link_logs(self) -> int:
         return sum(path.stat().st_size for path in self.run.path.glob("links/*.log"))
 
     def read_summary(self) -> dict[str, Any]:

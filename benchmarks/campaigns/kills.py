@@ -3,7 +3,8 @@
 Jobs with odd seeds stay within the promises: at most two satellites are lost in any 3W. Jobs with
 even seeds also kill satellites and the coordinator at any rate, which forces cold starts. Disks
 are lost on at most two satellites in any 3W. Only descendants of the job's launcher are signalled.
-The job's progress triggers each signal, and a killed node must appear in the job's own record.
+The job's progress triggers each signal, up to its drain. A killed node must appear in the job's
+own record, unless the job has run its last slot. A replay that fails must record its cold start.
 """
 
 import collections
@@ -27,21 +28,21 @@ from harness import (
     print_result,
 )
 
-from orbitsplit.records.events import FaultFired
+from orbitsplit.records.events import ColdStarted, FaultFired
 from orbitsplit.records.layout import BACKUP_DIRECTORY
 from orbitsplit.units import to_seconds
 
 DISK_STATES = ("intact", "empty", "old")
 REPAIR_WINDOW_COUNT = 3.5  # the 3W of the promises, plus a margin
 MAX_STOP_DURATION_S = 0.3
-QUIET_VERSION_COUNT = 3  # at the end of a job, so that the last signal finds it running
 
 
 class Injector:
-    def __init__(self, job: Job, seed: int, hang_fraction: float) -> None:
+    def __init__(self, job: Job, seed: int, hang_fraction: float, last_version: int) -> None:
         self.counts: collections.Counter[str] = collections.Counter()
         self.missed_signals: list[str] = []
         self._job = job
+        self._last_version = last_version
         self._generator = random.Random(seed)
         self._exceeds_promises = seed % 2 == 0
         self._hang_fraction = hang_fraction
@@ -49,17 +50,19 @@ class Injector:
         self._repaired_s = 0.0
         self._coordinator_fault_version = 0
 
-    def inject_faults(self, interval_versions: float, last_version: int) -> None:
-        """Inject a fault every `interval_versions` on average, until the job has `last_version`."""
+    def inject_faults(self, interval_versions: float) -> None:
+        """Inject a fault every `interval_versions` on average, and the last in the drain."""
         job, progress = self._job, 0.0
         while job.wait_for_progress(progress) and job.wait_for_own_status():
             status = job.run.status
-            if job.has_version(last_version) or not status:
+            if not status:
                 break
             self._inject_satellite_loss(status)
-            if not job.has_version(last_version):
-                self._inject_process_fault(status)
+            self._inject_process_fault(status)
+            if progress >= self._last_version:  # One round of signals has reached the drain.
+                break
             progress += self._generator.uniform(0, 2 * interval_versions)
+            progress = min(progress, self._last_version)
         shutil.rmtree(self._snapshot_directory, ignore_errors=True)
 
     def _inject_satellite_loss(self, status: Status) -> None:
@@ -122,39 +125,60 @@ class Injector:
         if disk == "old" and names[0].startswith("relay"):
             paths = sorted(self._snapshot_directory.glob("relay-*"))
             names = [self._generator.choice(paths).name] if paths else names
-        for name in names:
-            directory = self._job.directory / "nodes" / name
-            snapshot = self._snapshot_directory / name
-            if disk != "intact":
-                shutil.rmtree(directory, ignore_errors=True)
-                is_restored = disk == "old" and snapshot.exists()
-                if is_restored:
-                    with contextlib.suppress(OSError):
-                        shutil.copytree(snapshot, directory, dirs_exist_ok=True)
-                self.counts["old_disks" if is_restored else "deleted_disks"] += 1
+        if disk != "intact":
+            # No job can repair a disk that is deleted after its end, which follows `_last_version`.
+            self._send_signal(status["coordinator_pid"], signal.SIGSTOP)
+            if not self._job.has_version(self._last_version):
+                for name in names:
+                    self._replace_disk(name, disk)
+            self._send_signal(status["coordinator_pid"], signal.SIGCONT)
         self._kill_hosts(status, names)
 
-    def _kill_hosts(self, status: Status, names: list[str]) -> None:
-        """SIGKILL the processes of `names`, and wait until the job has recorded each crash.
+    def _replace_disk(self, name: str, disk: str) -> None:
+        directory, snapshot = self._job.directory / "nodes" / name, self._snapshot_directory / name
+        shutil.rmtree(directory, ignore_errors=True)
+        is_restored = disk == "old" and snapshot.exists()
+        if is_restored:
+            with contextlib.suppress(OSError):
+                shutil.copytree(snapshot, directory, dirs_exist_ok=True)
+        self.counts["old_disks" if is_restored else "deleted_disks"] += 1
 
-        A replay that fails discards its record, so a kill during a replay need only end the process.
-        """
-        is_replay = (self._job.directory / BACKUP_DIRECTORY).exists()
-        counts = {name: self._count_crashes(name) for name in names}
+    def _kill_hosts(self, status: Status, names: list[str]) -> None:
+        """SIGKILL the processes of `names`, and wait until the job has recorded each crash."""
+        job = self._job
+        is_replay = (job.directory / BACKUP_DIRECTORY).exists()
+        earlier_rows = {name: self._list_crash_rows(name, is_replay) for name in names}
         pids = {entry["nodes"][0]: entry["pid"] for entry in status["processes"]}
         killed = [
             name
             for name in names
             if self._send_signal(pids.get(name), signal.SIGKILL, name.split("-")[0])
         ]
-        for name in () if is_replay else killed:
-            if not self._job.wait_until(lambda name=name: self._count_crashes(name) > counts[name]):
+        log_byte_count = job.measure_link_logs()
+
+        def is_recorded(name: str) -> bool:
+            return any(
+                row not in earlier_rows[name] for row in self._list_crash_rows(name, is_replay)
+            )
+
+        for name in killed:
+            if job.wait_until(partial(is_recorded, name)):
+                self.counts["recorded_kills"] += 1
+            elif job.has_version(self._last_version) and job.measure_link_logs() == log_byte_count:
+                self.counts["kills_after_last_slot"] += 1
+            else:
                 self.missed_signals.append(f"SIGKILL of {name}")
 
-    def _count_crashes(self, name: str) -> int:
+    def _list_crash_rows(self, name: str, is_replay: bool) -> list[FaultFired | ColdStarted]:
+        """A replay that a kill makes diverge is discarded, and a cold start is its record."""
         run = self._job.run
         node = run.names.parse(name.partition("..")[0])
-        return sum(isinstance(row, FaultFired) and node in row.nodes for row in run.read_events())
+        return [
+            row
+            for row in run.read_events()
+            if (isinstance(row, FaultFired) and node in row.nodes)
+            or (is_replay and isinstance(row, ColdStarted) and row.reason == "resume")
+        ]
 
     def _save_snapshot(self, name: str) -> None:
         """Copy a disk once, while its node runs, as a careless backup would."""
@@ -186,10 +210,8 @@ def run_job(campaign: Campaign, seed: int, arguments: Any) -> collections.Counte
         f"runtime.hang_timeout_s={arguments.hang_timeout_s}",
     ]
     with campaign.start_job(f"kills-{seed}", settings) as job:
-        injector = Injector(job, seed, arguments.hang_fraction)
-        injector.inject_faults(
-            arguments.interval_versions, arguments.versions - QUIET_VERSION_COUNT
-        )
+        injector = Injector(job, seed, arguments.hang_fraction, arguments.versions)
+        injector.inject_faults(arguments.interval_versions)
         missed = injector.missed_signals
         campaign.expect(not missed, f"these signals had no effect: {missed}", job)
         if campaign.expect_success(job):

@@ -1,11 +1,12 @@
 """Kills a job's launcher, and so all of its processes, at random progress, and resumes the job.
 
-The first kills fall in start-up. Each kill must end a running job. The record is verified after
-each, no version that was written before a kill may change, and the final history must be that of
-an uninterrupted job. Each resume draws its number of processes.
+The first kills fall in start-up and the last in the drain. Each must end a running job. The record
+is verified after each, no version that was written before a kill may change, and the final history
+must be that of an uninterrupted job. Each resume draws its number of processes.
 """
 
 import random
+from collections.abc import Sequence
 from functools import partial
 
 from harness import (
@@ -19,42 +20,57 @@ from harness import (
 
 START_UP_FILES = ("scenario.toml", "run.json")  # a kill follows the creation of each
 PROCESS_LIMITS = (1, 2, 5, 16, 1000)
-MAX_KILL_PROGRESS = 0.6  # of the job's versions, which leaves the last kill time to arrive
+MAX_JOB_COUNT = 8  # of each seed, until all of its kills have arrived
 
 
-def run_job(campaign: Campaign, kill_count: int, version_count: int, seed: int) -> None:
-    settings, generator = list_checkpoint_settings(seed), random.Random(seed)
-    versions = sorted(
-        generator.uniform(0, MAX_KILL_PROGRESS * version_count) for _ in range(kill_count)
-    )
-    with campaign.start_job(f"resume-{seed}", settings) as first_job:
-        job, seen_digests, landed_count = first_job, [], 0
-        for trigger in (*START_UP_FILES, *versions):
+def run_job(
+    campaign: Campaign, name: str, seed: int, triggers: Sequence[str | float]
+) -> tuple[int, int]:
+    """Kill and resume a job at each of `triggers`. Return the kill count and the last version."""
+    settings, generator = list_checkpoint_settings(seed), random.Random(name)
+    with campaign.start_job(name, settings) as first_job:
+        job, seen_digests, kill_count = first_job, [], 0
+        for trigger in triggers:
             if isinstance(trigger, str):
-                has_landed = job.wait_until((job.directory / trigger).exists) and job.kill()
-                campaign.expect(has_landed, f"the job had ended before {trigger} existed", job)
+                is_due = job.wait_until((job.directory / trigger).exists)
             else:
-                has_landed = job.wait_for_own_status() and campaign.expect_kill(job, trigger)
-            landed_count += has_landed
+                is_due = job.wait_for_own_status() and job.wait_for_progress(trigger)
+            if not (is_due and job.is_running()):
+                break
+            has_landed = job.kill()
+            kill_count += has_landed
             if (job.directory / "run.json").exists():
                 campaign.expect_no_violation(first_job)
                 seen_digests.append(job.read_digests())
-            first_job.has_failure |= job.has_failure
             options = [f"--processes={generator.choice(PROCESS_LIMITS)}"]
             job = campaign.resume_job(job, settings, options=options)
-        expected_count = len(START_UP_FILES) + kill_count
-        campaign.expect(landed_count == expected_count, f"{landed_count} kills landed", first_job)
+            if not has_landed:
+                break
         if not campaign.expect_success(job):
             first_job.has_failure = True
-            return
-        digest_count = len(job.read_digests())
+            return kill_count, 0
         campaign.expect(
-            job.has_kept_versions(seen_digests),
-            "a version changed after a resume",
-            first_job,
+            job.has_kept_versions(seen_digests), "a version changed after a resume", first_job
         )
         first_job.has_failure |= not campaign.expect_uninterrupted_result(job, settings)
-        print_result(seed=seed, kill_count=landed_count, version_count=digest_count - 1)
+        return kill_count, len(job.read_digests()) - 1
+
+
+def run_kills(campaign: Campaign, kill_count: int, version_count: int, seed: int) -> None:
+    generator = random.Random(seed)
+    versions = sorted(generator.uniform(0, version_count) for _ in range(kill_count - 1))
+    triggers, landed_count = [*START_UP_FILES, *versions, version_count], 0
+    # A job can end before a late kill arrives. Another job then takes the remaining ones.
+    for attempt in range(MAX_JOB_COUNT):
+        name = f"resume-{seed}-{attempt}"
+        job_kill_count, last_version = run_job(campaign, name, seed, triggers[landed_count:])
+        landed_count += job_kill_count
+        if landed_count == len(triggers):
+            break
+    campaign.expect(landed_count == len(triggers), f"seed {seed}: {landed_count} kills landed")
+    print_result(
+        seed=seed, job_count=attempt + 1, kill_count=landed_count, version_count=last_version
+    )
 
 
 def main() -> None:
@@ -66,7 +82,7 @@ def main() -> None:
     arguments = parser.parse_args()
     arguments.set += ["stop.target_macro_recall=0", f"stop.max_versions={arguments.versions}"]
     with open_campaign(arguments) as campaign:
-        run_seed = partial(run_job, campaign, arguments.kills, arguments.versions)
+        run_seed = partial(run_kills, campaign, arguments.kills, arguments.versions)
         first_seed = arguments.first_seed
         campaign.map_jobs(run_seed, range(first_seed, first_seed + arguments.seeds))
 

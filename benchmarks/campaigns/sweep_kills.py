@@ -38,7 +38,7 @@ SIGNAL_COUNT = 4  # of each sweep; a job fails at its fifth interruption without
 HANG_TIMEOUT_S = 4
 PAUSE_DURATION_S = 1
 MAX_START_UP_DELAY_S = 0.3
-MAX_SIGNAL_PROGRESS = 0.6  # of the sweep's versions, which leaves the last signal time to arrive
+MAX_SWEEP_COUNT = 12  # of each seed, until all of its signals have arrived
 
 
 class Sweep:
@@ -167,8 +167,7 @@ def run_sweep(
 ) -> Counter[str]:
     generator, counts = random.Random(seed), Counter[str]()
     options = ["--set=runtime.checkpoint_interval_s=0.5"] if seed % 2 else []
-    limit = MAX_SIGNAL_PROGRESS * version_count
-    triggers = sorted(generator.uniform(0, limit) for _ in range(SIGNAL_COUNT))
+    triggers = sorted(generator.uniform(0, version_count - 1) for _ in range(SIGNAL_COUNT))
     signals = (
         (trigger, roles[index % len(roles)], generator.choice(ACTIONS))
         for index, trigger in enumerate(triggers, seed * SIGNAL_COUNT)
@@ -176,7 +175,7 @@ def run_sweep(
     pending = next(signals)
     # Jobs go on while their launcher or server is stopped, so a sweep can end before its last
     # signal. Another sweep then takes the remaining ones.
-    for attempt in range(SIGNAL_COUNT):
+    for attempt in range(MAX_SWEEP_COUNT):
         with start_sweep(campaign, path, f"sweep-{seed}-{attempt}", options) as sweep:
             while pending:
                 trigger, role, action = pending
