@@ -53,3 +53,18 @@ print(count_reused_blocks())
     )
     assert occupied_count == 0
     assert released_count > 100
+
+
+def test_occupying_freed_arrays_makes_no_memory_resident():
+    program = """
+import numpy as np
+from orbitsplit.learning.memory import occupy_free_heap, read_anonymous_memory
+
+initial_byte_count = read_anonymous_memory()
+arrays = [np.ones(byte_count, np.uint8) for byte_count in (30 << 20, 200_000) * 8]
+del arrays[::2]
+with occupy_free_heap():
+    print((read_anonymous_memory() - initial_byte_count) >> 20)
+"""
+    environment = os.environ | {"MALLOC_MMAP_THRESHOLD_": str(32 << 20)}
+    assert int(subprocess.check_output([sys.executable, "-c", program], env=environment)) < 10

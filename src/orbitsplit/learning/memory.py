@@ -19,7 +19,8 @@ MAX_RETAINED_BYTE_COUNT = 12 << 20
 MIN_LARGE_VERSION_BYTE_COUNT = 2 << 20  # A node's freed messages then outweigh its other memory.
 _EXTENSION_BYTE_COUNT = 768 << 20  # below a job's MALLOC_TRIM_THRESHOLD_, so `free` keeps it
 _M_MMAP_MAX = -4  # a parameter of mallopt(3)
-_FILLER_BYTE_COUNTS = (65536, 4096, 1024, 256, 64, 24)
+# Each filler dirties the page of its header, so large blocks take few fillers.
+_FILLER_BYTE_COUNTS = (16 << 20, 1 << 20, 65536, 4096, 1024, 256, 64, 24)
 
 _libc = ctypes.CDLL(None)
 _is_glibc = hasattr(_libc, "malloc_trim")
@@ -106,16 +107,22 @@ def occupy_free_heap() -> Iterator[None]:
 
     A child then allocates from new pages, instead of copying an inherited page for each block.
     """
-    addresses = []
+    fillers = []  # (address, byte_count)
     if _is_glibc:
         _libc.malloc_trim(ctypes.c_size_t(0))
         heap_end = _libc.sbrk(0)
         for byte_count in _FILLER_BYTE_COUNTS:
-            addresses.append(_libc.malloc(byte_count))
-            while 0 < addresses[-1] < heap_end - byte_count:
-                addresses.append(_libc.malloc(byte_count))
+            fillers.append((_libc.malloc(byte_count), byte_count))
+            while 0 < fillers[-1][0] < heap_end - byte_count:
+                fillers.append((_libc.malloc(byte_count), byte_count))
+        # Where a large NumPy array was, a filler's header faults in a whole huge page, which the
+        # children would inherit. So the pages that lie within a filler are discarded.
+        for address, byte_count in fillers:
+            if address and byte_count > 2 * mmap.PAGESIZE:
+                start = round_up(address, mmap.PAGESIZE)
+                _libc.madvise(start, byte_count - mmap.PAGESIZE, mmap.MADV_DONTNEED)
     try:
         yield
     finally:
-        for address in addresses:
+        for address, _ in fillers:
             _libc.free(address)
