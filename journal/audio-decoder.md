@@ -42,3 +42,26 @@ The first version failed in both directions:
 
 All 140 one-second segments of the nine field recordings load. The thresholds were chosen on those
 and on the synthetic cases of `tests/data/test_spectrogram.py`; no real bat recording was available.
+
+## Damaged frames and misleading headers
+
+Skipping a packet that does not decode, as `ffmpeg` does, shifted every later segment of an index. With a
+twelfth of a 12 s file overwritten, by zeros or by random bytes:
+
+| Format | Decoded | Decoder errors | Timestamps after the damage |
+|---|---|---|---|
+| FLAC | 10.9 s | none | right; the frames in the damaged packet have none |
+| Ogg Opus, WebM | 10.0 s | none | right |
+| Ogg Vorbis | 2.0 s | a parse error ended the file | right, if demuxing continues |
+| MP4 (AAC, ALAC) | 10.9 s | 12 to 45 | right |
+| Raw AAC | 11.0 s | 1 to 3 | counted from the packets found, so wrong |
+
+So errors alone miss the damage, and timestamps alone are wrong for raw streams. Skipping every segment after
+any damage would be safe, but discards hours of a field recording for one bad sector. Where the container has
+timestamps, silence fills the gap; elsewhere later segments are skipped.
+
+A wrong guess: that gaps between packets' byte positions measure the loss in raw AAC. The positions count only
+the bytes that the demuxer passes on, so any failed packet there makes the later times unknown.
+
+FFmpeg selects a WAV codec by the valid bits: 24 in 32 became floats, and 16 in 24 became 16-bit samples. No
+option overrides that, so `wav_header.py` reads the format chunk and names the decoder.

@@ -50,3 +50,16 @@ Time follows the pairs more than either count, so the limit is 15 million pairs.
 They moved from the run directory to a private directory under `TMPDIR`. Abstract sockets would need no
 clean-up, but have no permissions. A killed coordinator cannot delete its directory, so each holds a lock on
 its own, and every launcher deletes the unlocked ones as it ends.
+
+## The memory of a restarted process
+
+With a mobility trace of 3 million rows, a restarted relay held 110 MiB of private memory, and an original one 7 MiB.
+The trace's arrays were not the cause. Reading it leaves large free blocks in the coordinator's heap, which NumPy has
+marked for huge pages. `occupy_free_heap` filled them before each fork, and the fillers' headers faulted them in again.
+The first processes share those pages with each other; a restarted one owns them once the coordinator trims its heap.
+
+| Fillers | Private memory after a restart |
+|---|---|
+| At most 64 KiB | 110 MiB |
+| Up to 16 MiB | 25 to 29 MiB: one huge page for each header |
+| Up to 16 MiB, with their inner pages discarded | 9 MiB |

@@ -28,6 +28,7 @@ def decode_file(path):
 def encode_file(path, codec_name):
     with av.open(path, "w") as container:
         stream = container.add_stream(codec_name, rate=RATE_HZ, layout="mono")
+        stream.codec_context.bit_rate = 64000
         for start in range(0, len(SAMPLES), 4800):
             frame = av.AudioFrame.from_ndarray(SAMPLES[None, start : start + 4800], "dbl", "mono")
             frame.sample_rate, frame.pts = RATE_HZ, start
@@ -59,6 +60,7 @@ def import_seconds(path):
         ("a.ogg", "libopus", True),
         ("a.m4a", "aac", True),
         ("a.mka", "flac", True),
+        ("a.wma", "wmav2", True),
         ("a.mp3", "libmp3lame", False),
         ("a.aac", "aac", False),
     ],
@@ -79,6 +81,16 @@ def test_lost_frames_do_not_shift_segments(tmp_path, name, codec_name, has_times
         assert {0, 1} <= seconds and 4 not in seconds and (10 in seconds) == has_timestamps
         assert all(name in file and "damaged" in reason for file, reason in report.skipped)
         assert report.warnings[0].startswith(f"{name}: damaged")
+
+
+def test_lost_first_frames_do_not_shift_segments(tmp_path):
+    encode_file(path := tmp_path / "a.m4a", "aac")
+    data = bytearray(path.read_bytes())
+    start = data.index(b"mdat") + 4
+    data[start : start + 8000] = bytes(8000)
+    path.write_bytes(data)
+    seconds = import_seconds(path)[1]
+    assert 0 not in seconds and {3, 10} <= seconds
 
 
 def test_vorbis_continues_after_a_damaged_page(tmp_path):

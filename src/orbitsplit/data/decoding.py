@@ -85,17 +85,17 @@ def _decode_stream(
     """Skip the packets that do not decode. Without timestamps, their bytes measure the loss."""
     format_name = container.format.name.partition(",")[0]
     time_base = stream.time_base if format_name in _TIMESTAMPED_FORMATS else None
-    if time_base and format_name in ("flac", "ogg"):
-        if (stream.start_time or 0) * time_base > MAX_SHIFT_S:
-            timeline.mark_times_unknown()  # The first frames are either lost or cut off.
-    elif time_base and stream.start_time is not None:
-        timeline.origin_s = float(stream.start_time * time_base)
+    start_s = float((stream.start_time or 0) * (time_base or 0))
+    if format_name in ("flac", "ogg") and start_s > MAX_SHIFT_S:
+        timeline.mark_times_unknown()  # The first frames are either lost or cut off.
     lost_byte_count, decoded_byte_count, end_offset = 0.0, 0, 0
     for packet in _read_packets(container, stream, timeline):
         try:
             frames, is_decoded = decoder.decode(packet), True
         except av.FFmpegError:
             frames, is_decoded = [], False
+            if timeline.origin_s is None:  # Otherwise, the first frame's timestamp is the origin.
+                timeline.origin_s = start_s
         if packet is not None:
             lost_byte_count += _count_lost_bytes(format_name, packet, is_decoded)
             decoded_byte_count += packet.size if frames else 0
