@@ -143,8 +143,8 @@ class ReaderAdopted(Row, tag=30):
 class Transmission(Row, tag=40):
     """Bytes on a link to, from or between satellites, at a constant rate from `time_us` on.
 
-    `kind` is control, handoff, record, version, upload or archive. A message that is preempted
-    or changes rate has several rows.
+    `kind` is control, handoff, rotation, record, version, upload or archive. A message that is
+    preempted or changes rate has several rows.
     """
 
     end_us: int
@@ -174,15 +174,17 @@ class HandoffStarted(Row, tag=50):
     successor: int
     pass_end_us: int  # the end of the aggregator's pass over its anchor region
     contribution_count: int  # in the open round
+    mechanism: str = "handoff"  # or rotation, with `round.handoff = false`
 
 
 class HandoffArrived(Row, tag=51):
     satellite: int
     predecessor: int
+    mechanism: str = "handoff"
 
 
 class TermStarted(Row, tag=52):
-    """The first quorum write of a term. `cause` is start, handoff or takeover."""
+    """The first quorum write of a term. `cause` is start, handoff, rotation or takeover."""
 
     satellite: int
     cause: str

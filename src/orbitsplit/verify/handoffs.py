@@ -4,6 +4,7 @@ A term that begins by handoff without a handoff transmission is always a violati
 that is repeated or starts no term, unless a fault hit a satellite involved. A late or
 missing handoff is a violation unless `_find_exemption` names a cause; then it is only counted.
 A cause within the promises exempts a delay of at most 3W, the time that they allow for repair.
+A rotation, which replaces the handoff with `round.handoff = false`, is judged in the same way.
 """
 
 import bisect
@@ -22,6 +23,7 @@ from orbitsplit.verify.verdict import Check
 
 # Admitting the successor takes three round trips, and its takeover up to three more.
 _SUCCESSOR_HORIZON_US = 4 * 3600 * SECOND_US  # A later pass makes no successor yet.
+_PLANNED_CAUSES = ("handoff", "rotation")
 _HANDOFF_TRIP_COUNT = 12
 _RECORD_TRIP_COUNT = 2  # to the successor, and from it to the replicas
 _RECORD_SIZE_IN_VERSIONS = 5  # the version, two moments and an int64 sum
@@ -50,7 +52,7 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
         gap_us = records.interruptions.find_event_gap_us(term.time_us, end_us)
         certain_until_us = held_until_us if gap_us is None else min(held_until_us, gap_us)
         _check_pass_end(records, check, term, certain_until_us)
-        if next_term and next_term.cause == "handoff" and end_us <= term.pass_end_us:
+        if next_term and next_term.cause in _PLANNED_CAUSES and end_us <= term.pass_end_us:
             margins_us.append(term.pass_end_us - end_us)
         elif end_us > term.pass_end_us and (term_offers or term.pass_end_us < records.stop_us):
             if exemption := _find_exemption(records, term, term_offers, held_until_us):
@@ -64,17 +66,18 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
                 )
     takeover_count = sum(term.cause == "takeover" for term in terms)
     min_margin_s = to_seconds(min(margins_us)) if margins_us else None
-    note = f"{len(margins_us)} handoffs in time"
+    mechanism = "handoff" if records.scenario.round.handoff else "rotation"
+    note = f"{len(margins_us)} {mechanism}s in time"
     if margins_us:
         note += f" (least margin {min_margin_s:.1f} s)"
     check.notes.append(f"{note}, {takeover_count} takeovers")
     check.notes += [f"{count} late: {exemption}" for exemption, count in exemption_counts.items()]
     if failed_count:
-        check.notes.append(f"{failed_count} handoffs started no term")
+        check.notes.append(f"{failed_count} {mechanism}s started no term")
     check.applies = bool(offers or margins_us or exemption_counts)
     check.measures.update(
         failed_handoff_count=failed_count,
-        timely_handoff_count=len(margins_us),
+        **{"timely_handoff_count": 0, f"timely_{mechanism}_count": len(margins_us)},
         min_margin_s=min_margin_s,
         takeover_count=takeover_count,
         late_handoff_counts=dict(exemption_counts),
@@ -91,7 +94,7 @@ def _check_offers(records: RunRecords, check: Check) -> int:
         repeat = offers[index + 1] if index + 1 < len(offers) else None
         if repeat and (term is None or repeat.time_us < term.time_us):
             end_us, outcome = repeat.time_us, "was repeated"
-        elif term and (term.cause, term.satellite) == ("handoff", offer.successor):
+        elif term and (term.cause, term.satellite) == (offer.mechanism, offer.successor):
             continue
         elif term:
             end_us = term.time_us
@@ -125,7 +128,9 @@ def _check_transmissions(records: RunRecords, check: Check) -> None:
         offers[offer.successor].append(offer)
     terms = records.get_rows(events.TermStarted)
     for previous, term in zip([None, *terms], terms, strict=False):
-        if term.cause != "handoff" or (not records.is_finished and term.time_us > records.end_us):
+        if term.cause not in _PLANNED_CAUSES or (
+            not records.is_finished and term.time_us > records.end_us
+        ):
             continue
         subject = f"satellite-{term.satellite} took over by handoff at {format_time(term.time_us)}"
         earlier = [offer for offer in offers[term.satellite] if offer.time_us <= term.time_us]

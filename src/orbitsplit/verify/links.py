@@ -99,7 +99,7 @@ def collect_transmissions(rows: list[Transmission]) -> Transmissions:
         start_us=collect_integers("time_us"),
         end_us=collect_integers("end_us"),
         byte_count=np.fromiter(map(attrgetter("byte_count"), rows), np.float64, len(rows)),
-        is_handoff=kinds == "handoff",
+        is_handoff=(kinds == "handoff") | (kinds == "rotation"),
         is_round_traffic=(kinds != "control") & (kinds != "archive"),
     )
 
