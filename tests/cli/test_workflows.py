@@ -1,14 +1,17 @@
 """A researcher's own inputs and settings, each taken through a whole job on the command line."""
 
 import csv
+import io
 import json
+from collections import Counter
 
 import numpy as np
 import pytest
 import soundfile
 
 from orbitsplit import load_run
-from orbitsplit.records.events import HandoffStarted
+from orbitsplit.records.events import HandoffStarted, ReplicasChanged
+from orbitsplit.records.export import write_history
 
 
 @pytest.fixture
@@ -164,7 +167,30 @@ def test_no_round_is_handed_off_without_handoff(run_tiny, reference_run):
         ]
 
     assert any(list_handed_off_counts(load_run(reference_run[0])))
-    assert set(list_handed_off_counts(run_tiny("run", "round.handoff=false"))) == {0}
+    run = run_tiny("run", "round.handoff=false")
+    assert set(list_handed_off_counts(run)) == {0}
+    assert run.summary["handoff_count"] == 0 < run.summary["rotation_count"]
+    for links in (False, True):
+        stream = io.StringIO()
+        write_history(run, stream, links=links, fleet=not links)
+        assert "rotation" in stream.getvalue() and "handoff" not in stream.getvalue()
+
+
+@pytest.mark.parametrize(("handoff", "kind"), [("true", "handoff"), ("false", "rotation")])
+def test_bytes_of_a_change_of_aggregator_include_the_state(run_tiny, handoff, kind):
+    run = run_tiny("run", f"round.handoff={handoff}", "model.hidden_units=[512]")
+    received_byte_counts = Counter()
+    for row in run.read_transmissions():
+        if row.kind == kind:
+            received_byte_counts[row.destination_node] += row.byte_count
+    replicas, new_successors = None, []
+    for row in run.read_events():
+        if isinstance(row, ReplicasChanged):
+            new_successors += set(row.satellites).difference(replicas or row.satellites)
+            replicas = row.satellites
+    assert new_successors
+    for satellite in new_successors:
+        assert received_byte_counts[satellite] > run.info["version_byte_count"]
 
 
 def test_memory_levels_off_and_disk_is_near_the_plan(start_command, tiny_scenario_path, tmp_path):

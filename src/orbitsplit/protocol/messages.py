@@ -15,9 +15,20 @@ from orbitsplit.protocol.consensus.record import (
 )
 from orbitsplit.protocol.stored import StoredVersion
 
-TrafficKind = Literal["control", "handoff", "record", "version", "upload", "archive"]
+# A planned change of aggregator: a handoff moves the open round, and a rotation commits it first.
+Mechanism = Literal["handoff", "rotation"]
+TrafficKind = Literal[
+    "control", Mechanism, "handoff_state", "rotation_state", "record", "version", "upload", "archive"
+]  # fmt: skip
+# The blobs for a successor are logged under their mechanism, but must not delay a quorum's.
+STATE_KINDS: dict[Mechanism, TrafficKind] = {
+    "handoff": "handoff_state",
+    "rotation": "rotation_state",
+}
+LOGGED_KINDS: dict[TrafficKind, TrafficKind] = {kind: name for name, kind in STATE_KINDS.items()}
 TRAFFIC_PRIORITIES: dict[TrafficKind, int] = {
-    "control": 0, "handoff": 1, "record": 2, "version": 3, "upload": 4, "archive": 5
+    "control": 0, "handoff": 1, "rotation": 1, "record": 2, "handoff_state": 2, "rotation_state": 2,
+    "version": 3, "upload": 4, "archive": 5
 }  # fmt: skip
 
 

@@ -8,6 +8,7 @@ from orbitsplit.protocol.archive.holder import ArchiveHolder
 from orbitsplit.protocol.consensus.election import Campaign, Election
 from orbitsplit.protocol.consensus.record import Member
 from orbitsplit.protocol.consensus.replica import Replica
+from orbitsplit.protocol.consensus.succession import get_mechanism
 from orbitsplit.protocol.consensus.transfer import split_blobs
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import InvariantError
@@ -130,7 +131,8 @@ class Satellite:
                 self._follow_term(replica.handle_resignation(message))
             case m.Prepare():
                 vote = replica.handle_prepare(message, self._aggregator is not None)
-                network.send(source, vote, "handoff" if message.is_handoff else "control")
+                mechanism = get_mechanism(self._context.environment)
+                network.send(source, vote, mechanism if message.is_handoff else "control")
                 self._follow_term(vote.is_granted and not message.is_pre_vote)
             case m.Vote():
                 self._election.handle_vote(source, message)
@@ -141,10 +143,11 @@ class Satellite:
                 for part in split_blobs(blobs, timing.part_byte_count, message.missing):
                     network.send(source, part, "record")
             case m.Handoff() if self._election.can_accept_handoff(message):
+                mechanism = get_mechanism(self._context.environment)
                 self._context.emit_observation(
-                    HandoffArrived(self._context.now_us, self._context.node, source)
+                    HandoffArrived(self._context.now_us, self._context.node, source, mechanism)
                 )
-                self._election.start_campaign("handoff", message)
+                self._election.start_campaign(mechanism, message)
 
     def _get_recorded_version(self, number: int) -> StoredVersion | None:
         return self._aggregator.responder.get_version(number) if self._aggregator else None

@@ -203,6 +203,9 @@ class _RowFormatter:
             client = "reader" if isinstance(row, events.ReaderAdopted) else "fleet"
             entry.update(client=client, event=EVENT_NAMES[type(row)])
             fields = row.__struct_fields__[1:]
+            if isinstance(row, events.HandoffStarted | events.HandoffArrived):
+                entry["event"] = entry["event"].replace("handoff", row.mechanism)
+                fields = tuple(field for field in fields if field != "mechanism")
         if isinstance(row, events.ContributionRow):
             entry["id"] = format_contribution_id(row.relay, row.base_version)
         for field in fields:

@@ -16,6 +16,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from orbitsplit.protocol.messages import (
+    LOGGED_KINDS,
     TRAFFIC_PRIORITIES,
     LinkMessage,
     TrafficKind,
@@ -182,7 +183,7 @@ class SatelliteLinks(Links):
                             self._node,
                             destination,
                             transfer.remaining_bytes,
-                            kind,
+                            transfer.kind,
                         )
                     )
                     self._complete_transfers(now_us, [(transfer, finish_us, True)])
@@ -242,7 +243,7 @@ class SatelliteLinks(Links):
             source,
             destination,
             message,
-            kind,
+            LOGGED_KINDS.get(kind, kind),
             TRAFFIC_PRIORITIES[kind],
             byte_count,
             contact.kbit_s,

@@ -107,7 +107,8 @@ class RemoteFiles(RunFiles):
         if name.startswith(LINK_DIRECTORY):
             # A handoff's transmissions are the evidence that it crossed a link.
             has_handoff = any(
-                isinstance(row, Transmission) and row.kind == "handoff" for row in rows
+                isinstance(row, Transmission) and row.kind in ("handoff", "rotation")
+                for row in rows
             )
             self._root.append_rows(self._link_log_name, rows, has_handoff)
         elif rows:

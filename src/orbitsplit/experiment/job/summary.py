@@ -134,6 +134,7 @@ def summarize_job(
         "round_duration_s": to_seconds(world.timing.round_us),
         "round_duration_note": describe_round_limit(world.scenario, world.timing),
         "handoff_count": causes.count("handoff"),
+        "rotation_count": causes.count("rotation"),
         "takeover_count": causes.count("takeover"),
         "cold_start_count": len(cold_starts),
         "faults": [describe_fault(world, row) for row in faults if row.fault_index >= 0],

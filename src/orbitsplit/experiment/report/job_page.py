@@ -58,6 +58,11 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
             "Pass window": format_number(run.info["pass_window_s"], "{:,.0f} s"),
             "Longest commit gap": format_number(summary.get("max_commit_gap_s"), "{:,.0f} s"),
             "Handoffs": format_number(summary.get("handoff_count")),
+            **(
+                {"Rotations": format_number(count)}
+                if (count := summary.get("rotation_count"))
+                else {}
+            ),
             "Takeovers": format_number(len(measures["takeovers"])),
             "Mean staleness": format_number(measures["staleness"]["mean"], "{:.2f} versions"),
         }

@@ -76,6 +76,7 @@ def plot_timeline(entries: list[TimelineEntry], region_names: list[str], end_s: 
 
     for kind, label, style in (
         ("handoff", "Handoff", {"marker": "v", "markersize": 3, "color": "black"}),
+        ("rotation", "Rotation", {"marker": "o", "markersize": 3, "color": "black"}),
         ("takeover", "Takeover", {"marker": "D", "markersize": 4, "color": RED}),
         ("cold_start", "Cold start", {"marker": "s", "markersize": 4, "color": PURPLE}),
     ):

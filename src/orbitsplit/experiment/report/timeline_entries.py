@@ -18,7 +18,7 @@ MAX_NAMED_VICTIM_COUNT = 8
 
 
 class TimelineEntry(NamedTuple):
-    """`kind` is pass, term, handoff, takeover, cold_start, round, or `fault_` and a fault's kind."""
+    """`kind` is pass, term, a term's cause, cold_start, round, or `fault_` and a fault's kind."""
 
     kind: str
     start_s: float
@@ -76,7 +76,7 @@ def _iterate_events(run: Run, end_s: float) -> Iterator[TimelineEntry]:
         ]
         region = run.info["region_names"][term.anchor_region] if term.anchor_region >= 0 else ""
         yield TimelineEntry("term", time_s, min([term_end_s, *losses_s]), name, region)
-        if term.cause in ("handoff", "takeover"):
+        if term.cause in ("handoff", "rotation", "takeover"):
             yield TimelineEntry(term.cause, time_s, time_s, name, region)
     for fault in faults:
         names = [run.names.format(node) for node in fault.nodes[:MAX_NAMED_VICTIM_COUNT]]

@@ -18,7 +18,7 @@ from orbitsplit.protocol.consensus.peers import PeerMonitor
 from orbitsplit.protocol.consensus.record import Member, Record
 from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.consensus.stall import StallDetector
-from orbitsplit.protocol.consensus.succession import Succession
+from orbitsplit.protocol.consensus.succession import Succession, get_mechanism
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
@@ -197,6 +197,8 @@ class Aggregator:
             self._write_changes(record.members)
             return
         succession.update_successor()
+        successor = succession.successor.satellite if succession.successor else None
+        self._replicator.successor = successor
         if succession.is_offered():
             self._offer_handoff()
             return
@@ -213,7 +215,6 @@ class Aggregator:
             self._ledger.close_round(context.now_us)
             self._write_changes(record.members)
             return
-        successor = succession.successor.satellite if succession.successor else None
         members = propose_members(context.node, successor, record.members, self._monitor)
         if members is not None and members != record.members:
             self._write_changes(members, old_members=record.members)
@@ -255,11 +256,17 @@ class Aggregator:
         successor = succession.successor
         if successor is None:
             return
+        mechanism = get_mechanism(context.environment)
         if not succession.is_offered():
             count = len(self._ledger.manifest)
             context.emit_observation(
                 HandoffStarted(
-                    context.now_us, context.node, successor.satellite, succession.pass_end_us, count
+                    context.now_us,
+                    context.node,
+                    successor.satellite,
+                    succession.pass_end_us,
+                    count,
+                    mechanism,
                 )
             )
         if context.now_us >= succession.resend_us:
@@ -270,7 +277,7 @@ class Aggregator:
                 successor.end_us,
                 self.stall_detector.stall_count,
             )
-            self._network.send(successor.satellite, handoff, "handoff")
+            self._network.send(successor.satellite, handoff, mechanism)
         context.set_timer(self._advance_round, succession.resend_us)
 
     def _write_changes(

@@ -32,7 +32,7 @@ MAX_BACKOFF_FACTOR = 8
 @dataclass
 class Campaign:
     prepare: Prepare
-    cause: str  # start, handoff or takeover
+    cause: str  # start, handoff, rotation or takeover
     handoff: Handoff | None
     record: Record  # the highest so far
     holders: list[int]  # of `record`, in the order of their votes
@@ -48,7 +48,9 @@ class Campaign:
     query_count: int = 0
 
     def get_traffic_kind(self) -> TrafficKind:
-        return "handoff" if self.handoff else "control"
+        if self.handoff is None:
+            return "control"
+        return "rotation" if self.cause == "rotation" else "handoff"
 
 
 class Election:

@@ -9,10 +9,18 @@ from dataclasses import dataclass, field
 
 from orbitsplit.protocol.consensus.peers import PeerMonitor
 from orbitsplit.protocol.consensus.record import NO_POSITION, Member, Position, Record
+from orbitsplit.protocol.consensus.succession import get_mechanism
 from orbitsplit.protocol.consensus.transfer import split_blobs
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
-from orbitsplit.protocol.messages import Heartbeat, MissingBlobs, ReplicaStatus, Write
+from orbitsplit.protocol.messages import (
+    STATE_KINDS,
+    Heartbeat,
+    MissingBlobs,
+    ReplicaStatus,
+    TrafficKind,
+    Write,
+)
 from orbitsplit.protocol.network import Network
 from orbitsplit.units import compute_transmission_us
 
@@ -55,6 +63,7 @@ class Replicator:
             for member in record.list_voters()
             if member != self._own_member
         }
+        self.successor: int | None = None
         self.queue_end_us = 0  # when one crosslink would have carried everything sent so far
 
     def start_write(self, record: Record, blobs: dict[bytes, bytes]) -> None:
@@ -163,15 +172,16 @@ class Replicator:
         satellites = [member.satellite for member in members]
         blobs = {digest: self.blobs[digest] for digest in digests}
         byte_count = 0 if satellites == [context.node] else sum(map(len, blobs.values()))
+        kind = self._get_bulk_kind(satellites)
         if byte_count <= timing.part_byte_count:
             self._network.multicast(
-                satellites, Write(self.record, blobs), "record" if blobs else "control"
+                satellites, Write(self.record, blobs), kind if blobs else "control"
             )
         else:
             context.count_branch("write_in_parts")
             self._network.multicast(satellites, Write(self.record, {}))
             for part in split_blobs(blobs, timing.part_byte_count, missing):
-                self._network.multicast(satellites, part, "record")
+                self._network.multicast(satellites, part, kind)
 
         start_us, duration_us = context.now_us, 0
         if byte_count:
@@ -193,6 +203,12 @@ class Replicator:
             replica.stored_digests = replica.stored_digests.intersection(self.blobs)
             replica.sent_digests = replica.sent_digests.union(digests).intersection(self.blobs)
             self._monitor.record_request(member.satellite)
+
+    def _get_bulk_kind(self, satellites: list[int]) -> TrafficKind:
+        """Blobs that only the successor lacks are the cost of the change of aggregator."""
+        if satellites == [self.successor]:
+            return STATE_KINDS[get_mechanism(self._context.environment)]
+        return "record"
 
     def _send_heartbeat(self, members: Collection[Member]) -> None:
         satellites = sorted({member.satellite for member in members})

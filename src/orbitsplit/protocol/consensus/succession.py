@@ -4,13 +4,17 @@ from orbitsplit.contacts.plan import RegionPass
 from orbitsplit.protocol.consensus.peers import PeerMonitor
 from orbitsplit.protocol.consensus.record import get_domain
 from orbitsplit.protocol.context import Environment, NodeContext
-from orbitsplit.protocol.messages import Handoff
+from orbitsplit.protocol.messages import Handoff, Mechanism
 from orbitsplit.protocol.observations import SuccessorChosen
 from orbitsplit.protocol.policies import SuccessorCandidate, rank_option
 from orbitsplit.units import NEVER_US, SECOND_US, to_seconds
 
 NO_REGION = -1
 SUCCESSOR_SEARCH_US = 4 * 3600 * SECOND_US  # within the blocks that a contact plan retains
+
+
+def get_mechanism(environment: Environment) -> Mechanism:
+    return "handoff" if environment.scenario.round.handoff else "rotation"
 
 
 def rank_passes(environment: Environment, time_us: int) -> list[RegionPass]:

@@ -130,7 +130,7 @@ class Round(Section):
     handoff: Annotated[
         bool,
         Meta(
-            description="`false` is a baseline: a round commits early, before its aggregator sets."
+            description="`false` is a baseline in which no open round changes aggregator: it commits early, before its aggregator sets, and the successor starts from that version (a rotation). The triggers `handoff_started` and `handoff_arrived` then fire at rotations."
         ),
     ] = True
     successor_factory: Annotated[
