@@ -10,7 +10,7 @@ from tests.experiment.interruptions import (
     run_until_killed,
 )
 
-from orbitsplit import InputError, load_run, run_job
+from orbitsplit import InputError, load_run, run_job, write_report
 from orbitsplit.records.events import StepSent
 
 FORK_VERSION = 3
@@ -147,3 +147,26 @@ def test_run_with_an_unplanned_fault_is_forked_only_before_it(tmp_path):
         fork_run(source, tmp_path / "fork")
     run = fork_run(source, tmp_path / "fork", version=1)
     assert json.loads((run.path / "summary.json").read_text())["unplanned_faults"] == []
+
+
+def test_results_name_each_fork_and_the_earlier_optimizer(source, tmp_path):
+    first = fork_run(source, tmp_path / "first", {"strategy.optimizer": "fedavg"}, version=2)
+    overrides = {"strategy.optimizer": "fedavg", "training.learning_rate": 0.1}
+    run = fork_run(first, tmp_path / "second", overrides, version=4)
+    assert run.summary["forks"] == [
+        {
+            "version": 2,
+            "changes": {"strategy.optimizer": {"before": "adaptive", "after": "fedavg"}},
+        },
+        {"version": 4, "changes": {"training.learning_rate": {"before": 0.05, "after": 0.1}}},
+    ]
+    assert [(row["fork_version"], row["server_optimizer"]) for row in run.metrics[:6]] == [
+        *[(None, "adaptive")] * 3,
+        *[(2, "fedavg")] * 2,
+        (4, "fedavg"),
+    ]
+    page = write_report(run.path).read_text(encoding="utf-8")
+    assert "Server optimiser: adaptive" in page and "After the fork at version 2: fedavg" in page
+    assert "training.learning_rate</td>" in page
+    assert (run.path / "figures/timeline.csv").read_text().count("\nfork,") == 2
+    assert "fork_version" in (run.path / "figures/recall_by_time.csv").read_text()

@@ -3,10 +3,12 @@
 import csv
 import hashlib
 import json
+import re
 
 import pytest
 
 import orbitsplit
+from orbitsplit.cli.formatting import describe_outcome, format_duration
 from orbitsplit.experiment.measures import compute_measures
 from orbitsplit.experiment.report.sweep_jobs import load_jobs
 from orbitsplit.records import events
@@ -113,3 +115,16 @@ def test_sweep_counts_the_uploads_of_sensors(repository_directory, tmp_path):
     for job in load_jobs(tmp_path / "out"):
         expected = totals[f"cut = {job.settings['model.cut']}"]
         assert job.metrics[-1]["uploaded_byte_count"] == expected
+
+
+def test_reported_time_and_waits_exclude_the_drain(run_tiny):
+    run = run_tiny(LATE_UPLOADS)
+    summary = run.summary
+    assert summary["drain_version_count"] > 0
+    assert f"2 versions in {format_duration(summary['final_time_s'])} " in describe_outcome(summary)
+    page = orbitsplit.write_report(run.path).read_text(encoding="utf-8")
+    assert re.search(rf"Simulated time</dt>[^/]*>{summary['final_time_s'] / 3600:.2f} h<", page)
+    checks = {check.promise: check for check in orbitsplit.verify_run(run.path).checks}
+    assert checks["F2"].measures["max_wait_versions_by_relay"] == [
+        relay["longest_wait_versions"] for relay in compute_measures(run)["relays"]
+    ]

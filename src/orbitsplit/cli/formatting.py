@@ -72,8 +72,12 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
         )
     if note := summary.get("round_duration_note"):
         outcome += f"; {note}"
+    if forks := summary.get("forks"):
+        outcome += f"; forked at version {', '.join(str(fork['version']) for fork in forks)}"
+    # Format 1 has no `final_time_s`, and counts the drain's versions.
+    time_s = summary.get("final_time_s", summary["simulated_time_s"])
     return (
         f"{outcome}; {summary['version_count']} versions in "
-        f"{format_duration(summary['simulated_time_s'])} simulated, "
+        f"{format_duration(time_s)} simulated, "
         f"{summary['wall_time_s']:.1f} s wall time"
     )

@@ -20,12 +20,12 @@ from orbitsplit.records.files import FORMAT_VERSION, format_version_stem, sync_t
 from orbitsplit.records.run import Run, load_run
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.conversion import convert_scenario
+from orbitsplit.scenario.forks import FORKED_TABLES
 from orbitsplit.scenario.keys import SettingError
 from orbitsplit.scenario.schema import BeforeFork
 from orbitsplit.scenario.validation import validate_scenario
 from orbitsplit.units import to_microseconds
 
-FORKED_TABLES = ("training", "strategy", "faults")
 FREE_TABLES = ("stop", "record", "energy")  # no version depends on them
 
 

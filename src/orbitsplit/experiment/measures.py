@@ -13,6 +13,7 @@ from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records import events
 from orbitsplit.records.names import parse_contribution_id
 from orbitsplit.records.run import Run
+from orbitsplit.scenario.forks import list_forks
 from orbitsplit.units import to_microseconds, to_seconds
 from orbitsplit.verify import verify_run
 from orbitsplit.verify.faults import is_disconnecting
@@ -42,6 +43,8 @@ def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict
     measures: dict[str, Any] = {
         key: summary.get(key) for key in ("target_version", "target_time_s")
     }
+    if forks := list_forks(run.settings):
+        measures["forks"] = forks
     if run.settings["training"]["scheme"] == "central":
         return measures
     checks = (verdict or load_saved_verdict(run.path) or verify_run(run.path).to_dict())["checks"]

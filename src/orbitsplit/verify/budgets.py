@@ -196,21 +196,26 @@ def _check_paid_bytes(records: RunRecords, check: Check) -> None:
 
 
 def _report_inclusion_waits(records: RunRecords, check: Check) -> None:
-    relay_count = records.names.relay_count
+    """Report the waits until training stopped: no relay starts new work in the drain."""
+    relay_count, last_version = (
+        records.names.relay_count,
+        records.find_latest_version(records.stop_us),
+    )
     inclusions = [
         (relay, version)
         for version, manifest in records.manifests.items()
+        if version <= last_version
         for entry in manifest.contributions
         if (relay := entry.parse_relay()) is not None and relay < relay_count
     ]
-    waits = compute_inclusion_waits(inclusions, relay_count, records.latest_version)
-    if records.latest_version > 0:
+    waits = compute_inclusion_waits(inclusions, relay_count, last_version)
+    if last_version > 0:
         check.notes.append(
             f"relays' longest waits for inclusion: median {statistics.median(waits):g} versions, "
             f"worst {max(waits)} (relay-{waits.index(max(waits))})"
         )
         if excluded_count := relay_count - len({relay for relay, _ in inclusions}):
-            check.notes.append(f"{excluded_count:,} relays were never included")
+            check.notes.append(f"{excluded_count:,} relays were never included before the drain")
     check.measures["max_wait_versions_by_relay"] = waits
 
 

@@ -204,6 +204,10 @@ class Results:
         }
         row |= {f"recall_{label}": recall for label, recall in enumerate(evaluation.recalls)}
         row["is_drain"] = int(is_drain)
+        if (scenario := self._world.scenario).before_fork:
+            phase = scenario.list_phases()[scenario.find_phase_index(number - 1)]
+            row["fork_version"] = phase.before_fork[-1].version if phase.before_fork else None
+            row["server_optimizer"] = phase.strategy.factory or phase.strategy.optimizer
         with (self._directory / METRICS_FILE).open("a", newline="") as stream:
             csv.writer(stream).writerows(
                 [row.keys(), row.values()] if number == 0 else [row.values()]

@@ -18,6 +18,8 @@ from orbitsplit.records import events
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.scenario import list_input_files
+from orbitsplit.scenario.forks import list_forks
+from orbitsplit.scenario.schema import convert_to_toml
 from orbitsplit.simulation.control import pack_nodes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
@@ -142,4 +144,5 @@ def summarize_job(
             set(range(len(world.scenario.faults))).difference(row.fault_index for row in faults)
         ),
         "unplanned_faults": unplanned,
+        **({"forks": forks} if (forks := list_forks(convert_to_toml(world.scenario))) else {}),
     }

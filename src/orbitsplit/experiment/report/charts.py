@@ -6,7 +6,7 @@ import io
 import os
 import threading
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,6 +15,7 @@ from typing import Any
 import matplotlib
 import matplotlib.style
 from matplotlib.artist import Artist
+from matplotlib.axes import Axes
 from matplotlib.backends.backend_agg import FigureCanvasAgg
 from matplotlib.figure import Figure
 from matplotlib.typing import LineStyleType
@@ -157,3 +158,11 @@ def _save_chart(chart: Chart, directory: Path) -> None:
     write_atomically(directory / f"{chart.name}.png", png.getvalue())
     write_atomically(directory / f"{chart.name}.pdf", pdf.getvalue())
     write_table(directory / f"{chart.name}.csv", chart.rows)
+
+
+def draw_forks(axes: Axes, positions: Mapping[int, float]) -> list[tuple[Artist, str]]:
+    """Draw a vertical line at each fork version's position, and return the legend's entries."""
+    return [
+        (axes.axvline(position, color=PURPLE, linestyle="-."), f"Fork at version {version}")
+        for version, position in positions.items()
+    ]

@@ -1,5 +1,6 @@
 """The content of a job's report."""
 
+import itertools
 import json
 from typing import Any
 
@@ -27,6 +28,7 @@ from orbitsplit.experiment.report.verdicts import Verdict, build_job_verdict_tab
 from orbitsplit.experiment.report.world_map import plot_map
 from orbitsplit.records.layout import MEASURES_FILE, SCENARIO_FILE
 from orbitsplit.records.run import Run
+from orbitsplit.scenario.keys import format_value
 from orbitsplit.scenario.sections.learning import Strategy
 
 
@@ -37,13 +39,15 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
     measures = compute_measures(run, verdict)
     write_json(run.path / MEASURES_FILE, measures)
     last_metrics = metrics[-1] if metrics else {}
+    end_s, has_stopped = get_end_time_s(run), run.read_stop_time_s() is not None
+    time_s = last_metrics.get("time_s") if has_stopped else end_s
     facts = {
         "State": format_state(state),
         "Promises": format_verdict(verdict),
         "Time to target": format_number(measures["target_time_s"], "{:,.2f} h", HOUR_S),
         "Final macro recall": format_number(last_metrics.get("macro_recall"), "{:.3f}"),
         "Versions": format_number(last_metrics.get("version")),
-        "Simulated time": format_number(get_end_time_s(run), "{:,.2f} h", HOUR_S),
+        "Simulated time": format_number(time_s, "{:,.2f} h", HOUR_S),
         "Wall time": format_number(summary.get("wall_time_s"), "{:,.1f} s"),
     }
     description = "Central training, without a fleet."
@@ -55,6 +59,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
             f"{_describe_optimizer(run)}."
         )
         facts |= {
+            "With the drain": format_number(end_s if has_stopped else None, "{:,.2f} h", HOUR_S),
             "Pass window": format_number(run.info["pass_window_s"], "{:,.0f} s"),
             "Longest commit gap": format_number(summary.get("max_commit_gap_s"), "{:,.0f} s"),
             "Handoffs": format_number(summary.get("handoff_count")),
@@ -72,6 +77,9 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
             _build_work_table(measures),
             _build_energy_table(measures["sensor_energy"]),
         ]
+    if forks := measures.get("forks"):
+        facts["Forked at version"] = Cell(", ".join(str(fork["version"]) for fork in forks))
+        tables.insert(0, _build_fork_table(forks))
     description += f" Seed {run.settings['seed']}."
     if state == "failed":
         description += f" The job failed: {summary.get('reason')}"
@@ -92,7 +100,30 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
 
 
 def _describe_optimizer(run: Run) -> str:
-    return msgspec.convert(run.settings["strategy"], Strategy).describe_optimizer()
+    """Return the server optimiser of each range of versions between the forks that changed it."""
+
+    def describe_phase(phase: dict[str, Any]) -> str:
+        return msgspec.convert(phase["strategy"], Strategy).describe_optimizer()
+
+    phases = [*run.settings.get("before_fork", []), run.settings]
+    text = describe_phase(phases[0])
+    for earlier, later in itertools.pairwise(phases):
+        if describe_phase(later) != describe_phase(earlier):
+            text += f". After the fork at version {earlier['version']}: {describe_phase(later)}"
+    return text
+
+
+def _build_fork_table(forks: list[dict[str, Any]]) -> Table:
+    rows = [
+        {"Fork at version": format_number(fork["version"]), "Setting": Cell(key)}
+        | {
+            side.capitalize(): Cell("absent" if value is None else format_value(value))
+            for side, value in values.items()
+        }
+        for fork in forks
+        for key, values in fork["changes"].items()
+    ]
+    return Table("forks", "Forks", "The new settings produce the versions after the fork.", rows)
 
 
 def _plot_charts(run: Run, metrics: list[dict[str, Any]], measures: dict[str, Any]) -> list[Chart]:

@@ -17,6 +17,7 @@ from orbitsplit.experiment.report.charts import (
     Chart,
     add_legend,
     create_figure,
+    draw_forks,
     get_color,
     shorten_label,
 )
@@ -38,12 +39,17 @@ def select_time_axis(metrics: Metrics) -> tuple[list[float], str]:
     return [row["version"] for row in metrics], "Version"
 
 
+def list_fork_versions(metrics: Metrics) -> list[int]:
+    return sorted({row["fork_version"] for row in metrics if row.get("fork_version") is not None})
+
+
 def plot_recall_by_time(
     metrics: Metrics, stop: dict[str, Any], target_version: int | None
 ) -> Chart:
     rows: Metrics = [
         {key: row[key] for key in ("version", "time_s", "macro_recall", "accuracy")}
         | {"worst_species_recall": min(list_class_recalls(row).values(), default=None)}
+        | {key: row[key] for key in ("fork_version", "server_optimizer") if key in row}
         for row in metrics
     ]
     figure = create_figure(2.9)
@@ -71,6 +77,9 @@ def plot_recall_by_time(
                 time, row["macro_recall"], "o", color="black", markerfacecolor="none", markersize=8
             )
             entries.append((marker, f"Reached at version {target_version}"))
+    entries += draw_forks(
+        axes, {version: times[version] for version in list_fork_versions(metrics)}
+    )
     axes.set(xlabel=time_label, ylabel="Score on the test set", xlim=(0, None), ylim=(0, None))
     axes.grid(axis="y")
     add_legend(figure, entries, len(entries) if len(entries) <= 5 else 3)
@@ -125,6 +134,9 @@ def plot_recall_by_species(metrics: Metrics, class_names: list[str]) -> Chart:
     )
     history_axes.set(xlabel="Version", yticks=[], ylabel="" if is_labeled else "Species")
     history_axes.xaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
+    fork_positions = {version: version + 0.5 for version in list_fork_versions(metrics)}
+    if entries := draw_forks(history_axes, fork_positions):
+        add_legend(figure, entries, 3)
     history_axes.spines[:].set_visible(False)
     if is_labeled:
         labels = [shorten_label(class_names[index]) for index in order]

@@ -20,6 +20,7 @@ from orbitsplit.experiment.report.charts import (
     Chart,
     add_legend,
     create_figure,
+    draw_forks,
     shorten_label,
 )
 from orbitsplit.experiment.report.timeline_entries import TimelineEntry
@@ -67,6 +68,7 @@ def plot_timeline(entries: list[TimelineEntry], region_names: list[str], end_s: 
     _label_rounds(axes, by_kind["round"], aggregator_row + 1, end_s)
     legend: list[tuple[Artist, str]] = [(Patch(color=PASS_COLOR), "Pass")] if shown_regions else []
     legend.append((Patch(color=BLUE), "Aggregator"))
+    legend += draw_forks(axes, {fork.version or 0: fork.end_s / HOUR_S for fork in by_kind["fork"]})
 
     def draw_markers(label: str, points: list[tuple[float, float]], **style: Any) -> None:
         if points:

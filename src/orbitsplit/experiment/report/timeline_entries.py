@@ -18,7 +18,7 @@ MAX_NAMED_VICTIM_COUNT = 8
 
 
 class TimelineEntry(NamedTuple):
-    """`kind` is pass, term, a term's cause, cold_start, round, or `fault_` and a fault's kind."""
+    """`kind` is pass, term, a term's cause, cold_start, round, fork, or `fault_` and a fault's kind."""
 
     kind: str
     start_s: float
@@ -31,11 +31,13 @@ class TimelineEntry(NamedTuple):
 def list_timeline_entries(run: Run, end_s: float) -> list[TimelineEntry]:
     """Return the entries in order of start, none extending past `end_s`."""
     entries = [*_iterate_passes(run), *_iterate_events(run, end_s)]
-    start_s = 0.0
+    start_s, fork_versions = 0.0, [fork["version"] for fork in run.settings.get("before_fork", [])]
     for version, commit_s in run.read_commit_times_s().items():
         if version > 0:
             entries.append(TimelineEntry("round", start_s, commit_s, version=version))
             start_s = commit_s
+        if version in fork_versions:
+            entries.append(TimelineEntry("fork", commit_s, commit_s, version=version))
     return [
         entry._replace(end_s=min(entry.end_s, end_s))
         for entry in sorted(entries, key=attrgetter("start_s"))
