@@ -1,7 +1,7 @@
 """P4's four rules, from the clients' record, `contacts.csv` and the faults in `history --fleet`.
 
-Rule 1 needs no code of its own: an interval throughout which half of the relays reach a live
-satellite, and in which a cycle fits, is eligible under rule 2.
+An interval of rule 1 is eligible under rule 2 as well, but its cycle has no allowance for lost
+transmissions or for the bytes that a gateway had not forwarded.
 """
 
 import math
@@ -13,6 +13,7 @@ from durability import list_losses
 
 QUORUM_SIZE = 3
 SAMPLES_PER_WINDOW = 40
+MAX_LOSS_IN_WINDOWS = 1 / 64
 RECORD_SIZE_IN_VERSIONS = 4  # the version, the strategy's state and a 64-bit sum
 
 
@@ -28,11 +29,11 @@ def list_node_faults(run):
 
 
 def apply_faults(spans, faults):
-    """Return the parts of the (start_s, end_s, kbit_s) `spans` that `faults` leave open."""
+    """Return the parts of the (start_s, end_s, kbit_s, satellite) `spans` that `faults` leave open."""
     for first_s, last_s, factor in faults:
         spans = [
-            part
-            for start_s, end_s, kbit_s in spans
+            (*part, satellite)
+            for start_s, end_s, kbit_s, satellite in spans
             for part in (
                 (start_s, min(end_s, first_s), kbit_s),
                 (max(start_s, first_s), min(end_s, last_s), kbit_s * factor),
@@ -43,15 +44,38 @@ def apply_faults(spans, faults):
     return spans
 
 
-def finish_transfer(spans, time_s, byte_count):
-    """Return when `byte_count` bytes have crossed the sorted `spans`, used one at a time."""
-    for start_s, end_s, kbit_s in spans:
+def send_bytes(spans, time_s, byte_count, idle_s):
+    """Return when `byte_count` bytes have crossed the sorted `spans`, and the parts that they used.
+
+    The spans are used one at a time, and their first `idle_s` carry nothing.
+    """
+    used = []
+    for start_s, end_s, kbit_s, satellite in spans:
         time_s = max(time_s, start_s)
-        capacity = max(end_s - time_s, 0) * kbit_s * 125
-        if capacity >= byte_count:
-            return time_s + byte_count / (kbit_s * 125)
-        byte_count, time_s = byte_count - capacity, max(time_s, end_s)
-    return math.inf
+        if time_s < end_s:
+            time_s, idle_s = min(time_s + idle_s, end_s), max(idle_s - (end_s - time_s), 0)
+            finish_s = time_s + byte_count / (kbit_s * 125)
+            used.append((time_s, min(finish_s, end_s), kbit_s, satellite))
+            if finish_s <= end_s:
+                return finish_s, used
+            byte_count, time_s = byte_count - (end_s - time_s) * kbit_s * 125, end_s
+    return math.inf, used
+
+
+def count_bytes(spans, start_s, end_s):
+    return sum(
+        125 * kbit_s * max(min(last_s, end_s) - max(first_s, start_s), 0)
+        for first_s, last_s, kbit_s, _ in spans
+    )
+
+
+def get_loss_fraction(run, relay):
+    links, fraction = run.scenario["links"], run.scenario["links"]["loss_fraction"]
+    region = run.info["region_names"][run.info["relay_regions"][run.relays.index(relay)]]
+    for entry in links.get("impairments", ()):
+        if entry["tier"] == "relay" and entry.get("region", region).lower() == region.lower():
+            fraction = entry.get("loss_fraction", links["loss_fraction"])
+    return fraction
 
 
 def is_in_contact(spans, start_s, end_s):
@@ -73,7 +97,8 @@ class Coverage:
                     f"satellite_{'up' if is_uplink else 'down'}link_kbit_s"
                 ]
                 limited = [
-                    (start_s, end_s, min(kbit_s, budget)) for start_s, end_s, kbit_s in spans
+                    (start_s, end_s, min(kbit_s, budget), satellite)
+                    for start_s, end_s, kbit_s in spans
                 ]
                 live = apply_faults(limited, self.faults[satellite])
                 self.planned[relay] += live
@@ -81,6 +106,12 @@ class Coverage:
                 usable += apply_faults(live, self.faults[relay])
         for spans in (*self.uplinks.values(), *self.downlinks.values()):
             spans.sort()
+        self.crosslink_bytes_per_s = 125 * np.median(
+            [span[2] for spans in run.crosslinks.values() for span in spans]
+        )
+        self.lost_rows = defaultdict(list)
+        for row in run.fleet_events["transmission_lost"]:
+            self.lost_rows[min(row["source"], row["destination"])].append(row)  # by relay
         self.recoveries = []  # no version is served or merged during each loss's W / 2
         for time_s, _ in self.losses:
             start_s = max([time_s, *(item[1] for item in self.recoveries)])
@@ -109,21 +140,64 @@ class Coverage:
         byte_count = RECORD_SIZE_IN_VERSIONS * self.run.info["version_byte_count"]
         return hop_count * (self.round_trip_s + byte_count / (125 * min(link[2] for link in links)))
 
-    def finish_fetch(self, relay, time_s, closures=()):
-        byte_count = self.run.info["version_byte_count"]
-        return finish_transfer(
-            apply_faults(self.downlinks[relay], closures), time_s + self.round_trip_s, byte_count
-        )
+    def finish_transfer(self, relay, direction, time_s, closures, has_allowances):
+        """Charge the greater of the mean loss and the real losses, if `has_allowances`."""
+        is_upload = direction == "upload"
+        spans = apply_faults((self.uplinks if is_upload else self.downlinks)[relay], closures)
+        byte_count = self.run.info["update_byte_count" if is_upload else "version_byte_count"]
+        if not has_allowances:
+            return send_bytes(spans, time_s, byte_count, self.round_trip_s)[0]
 
-    def finish_cycle(self, relay, time_s, closures=()):
-        info = self.run.info
-        time_s = (
-            self.finish_fetch(relay, time_s, closures)
-            + info["training_duration_s"]
-            + self.round_trip_s
-        )
-        return finish_transfer(
-            apply_faults(self.uplinks[relay], closures), time_s, info["update_byte_count"]
+        def finish(byte_count, lost_s):
+            end_s, used = send_bytes(spans, time_s, byte_count, self.round_trip_s + lost_s)
+            return self.repeat_unforwarded(spans, end_s, used) if is_upload else end_s
+
+        previous_s, end_s = -1, finish(byte_count, 0)
+        while previous_s < end_s:
+            lost_s = sum(
+                min(
+                    row["end_s"] - row["time_s"] + self.round_trip_s,
+                    MAX_LOSS_IN_WINDOWS * self.run.window_s,
+                )
+                for row in self.lost_rows[relay]
+                if row["time_s"] < end_s and time_s < row["end_s"]
+            )
+            previous_s, end_s = end_s, finish(byte_count, lost_s)
+        return max(end_s, finish(byte_count / (1 - get_loss_fraction(self.run, relay)), 0))
+
+    def repeat_unforwarded(self, spans, end_s, used):
+        """Return when an upload ends that repeats what a lost or slowed gateway still held."""
+        faults = [(item[0], node) for node in self.run.satellites for item in self.faults[node]]
+        for fault_s, gateway in sorted(faults):
+            own = [span for span in used if span[3] == gateway and span[0] < fault_s]
+            backlogs = [
+                count_bytes(own, span[0], fault_s)
+                - (fault_s - span[0]) * self.crosslink_bytes_per_s
+                for span in own
+            ]
+            if end_s < math.inf and max(backlogs, default=0) > 0:
+                byte_count = max(backlogs) + count_bytes(used, fault_s, end_s)
+                end_s, resent = send_bytes(spans, fault_s, byte_count, self.round_trip_s)
+                others = [span for span in used if span[3] != gateway]
+                used = apply_faults(others, [(fault_s, math.inf, 0)]) + resent
+        return end_s
+
+    def finish_fetch(self, relay, time_s, closures=(), has_allowances=True):
+        return self.finish_transfer(relay, "fetch", time_s, closures, has_allowances)
+
+    def finish_cycle(self, relay, time_s, closures=(), has_allowances=True):
+        time_s = self.finish_fetch(relay, time_s, closures, has_allowances)
+        time_s += self.run.info["training_duration_s"]
+        return self.finish_transfer(relay, "upload", time_s, closures, has_allowances)
+
+    def is_continuous(self, start_s, end_s):
+        """Return whether half of the relays can reach a live satellite throughout the range."""
+        ends_s = {span[1] for spans in self.uplinks.values() for span in spans}
+        return all(
+            2 * sum(is_in_contact(spans, time_s, time_s) for spans in self.uplinks.values())
+            >= len(self.run.relays)
+            for time_s in {start_s, *ends_s}
+            if start_s <= time_s < end_s
         )
 
     def is_eligible(self, start_s):
@@ -141,9 +215,10 @@ class Coverage:
             return False
         due_s = end_s - self.compute_quorum_write_s(start_s)
         allowance_s = self.compute_loss_allowance_s(start_s, end_s)
+        has_allowances = not self.is_continuous(start_s, end_s)
         return any(
-            self.finish_cycle(relay, start_s) + allowance_s <= due_s
-            and self.finish_cycle(relay, start_s, self.recoveries) <= due_s
+            self.finish_cycle(relay, start_s, (), has_allowances) + allowance_s <= due_s
+            and self.finish_cycle(relay, start_s, self.recoveries, has_allowances) <= due_s
             for relay in relays
         )
 

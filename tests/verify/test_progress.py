@@ -153,6 +153,63 @@ def test_transfer_on_a_lossy_link_repeats_its_mean_loss(late, loss_fraction, rul
     assert list_violated_rules(late) == rules
 
 
+def add_losses(builder, relay_node, periods_s):
+    builder.disk_rows += [
+        events.TransmissionLost(round(start_s * 1e6), round(end_s * 1e6), 2, relay_node)
+        for start_s, end_s in periods_s
+    ]
+
+
+@pytest.mark.parametrize(
+    ("relay_node", "periods_s", "rules"),
+    [
+        (6, [(600, 604)], [2]),  # It counts as W/64, or 1.56 s.
+        (6, [(600, 600.1)] * 2, [2]),  # Each counts as its 0.1 s and a round trip of 1 s.
+        (6, [(600, 604)] * 2, []),
+        (6, [(600, 604), (602, 604)], []),  # The first delays the fetch until the second.
+        (6, [(600, 604), (603, 604)], [2]),
+        (7, [(600, 604)] * 2, [2]),
+    ],
+)
+def test_transfer_is_charged_its_real_losses(late, relay_node, periods_s, rules):
+    remove_late_contacts(late, [0, 1])
+    late.add_ground_contact(0, 2, 600, 604)
+    add_losses(late, relay_node, periods_s)
+    assert list_violated_rules(late) == rules
+
+
+@pytest.mark.parametrize(("region", "rules"), [("near", []), ("far", [2])])
+def test_mean_loss_is_that_of_the_relays_region(late, region, rules):
+    remove_late_contacts(late, [0, 1])
+    late.facts["region_names"] = ["near", "far"]
+    impairment = {"tier": "relay", "region": region, "loss_fraction": 0.5}
+    late.settings = {"links": {"impairments": [impairment]}}
+    late.add_ground_contact(0, 2, 600, 601.02)
+    assert list_violated_rules(late) == rules
+
+
+def test_losses_are_charged_in_rule_4_but_not_in_rule_1(create_builder):
+    builder = create_builder(round_starts_s=(0, 200, 520, 700), upload_times_s={1: 500})
+    builder.facts["training_duration_s"] = 296
+    delay_adoptions(builder, 1, 303)
+    assert list_violated_rules(builder) == [1, 4]
+    for relay_node in RELAY_NODES:
+        add_losses(builder, relay_node, [(start_s, start_s + 1) for start_s in range(200, 230)])
+    assert list_violated_rules(builder) == [1]
+
+
+@pytest.mark.parametrize(
+    ("victim", "fault_s", "rules"), [(2, 575, []), (2, 580, [2]), (3, 575, [2])]
+)
+def test_upload_repeats_what_a_slowed_gateway_had_not_forwarded(late, victim, fault_s, rules):
+    """The upload is at 572 s, and its 456 bytes take 3.6 s on a crosslink."""
+    remove_late_contacts(late, [0, 1])
+    late.contacts = [(*row[:4], 1) if row[4] == 10000 else row for row in late.contacts]
+    late.add_ground_contact(0, 2, 571, 573)
+    late.add_fault("link_outage", [victim], fault_s, fault_s + 1, rate_factor=0.5)
+    assert list_violated_rules(late) == rules
+
+
 def test_contact_with_crashed_satellite_does_not_count(late):
     late.add_fault("crash", [1], 420, 1100)
     assert list_violated_rules(late) == []

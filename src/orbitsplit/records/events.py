@@ -169,6 +169,14 @@ class DiskListed(Row, tag=42):
     digests: list[bytes]
 
 
+class TransmissionLost(Row, tag=45):
+    """A ground link lost a message or a chunk, whose bytes took from `time_us` to `end_us`."""
+
+    end_us: int
+    source_node: int
+    destination_node: int
+
+
 class HandoffStarted(Row, tag=50):
     satellite: int
     successor: int

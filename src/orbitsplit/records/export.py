@@ -45,6 +45,7 @@ EVENT_NAMES: dict[type[Row], str] = {
     events.TrainingStopped: "training_stopped",
     events.DiskChanged: "disk_changed",
     events.DiskListed: "disk_listed",
+    events.TransmissionLost: "transmission_lost",
 }
 _LINES_PER_WRITE = 4096
 
@@ -67,7 +68,11 @@ def write_history(
         entries = _export_transmissions(run)
     elif fleet:
         disk_rows = sorted(run.read_disk_changes(), key=attrgetter("satellite"))
-        rows = sorted([*run.read_events(), *disk_rows], key=attrgetter("time_us"))
+        lost_rows = sorted(
+            (row for row in run.read_link_rows() if isinstance(row, events.TransmissionLost)),
+            key=attrgetter("source_node", "destination_node"),
+        )
+        rows = sorted([*run.read_events(), *disk_rows, *lost_rows], key=attrgetter("time_us"))
         entries = map(_RowFormatter(run).format_row, rows)
     elif contribution is not None:
         entries = iter(_trace_contribution(run, contribution))
@@ -177,6 +182,8 @@ class _RowFormatter:
             "satellites": ("satellites", lambda items: list(map(format_satellite, items))),
             "sensors": ("sensors", lambda items: [f"sensor-{item}" for item in items]),
             "nodes": ("nodes", lambda items: list(map(run.names.format, items))),
+            "source_node": ("source", run.names.format),
+            "destination_node": ("destination", run.names.format),
             "pass_end_us": ("sets_at_s", _convert_time),
             "end_us": ("end_s", _convert_time),
             # As numbers, 64-bit values would be rounded by JavaScript and jq.

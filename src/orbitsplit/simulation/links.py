@@ -25,9 +25,9 @@ from orbitsplit.protocol.messages import (
     measure_message,
 )
 from orbitsplit.protocol.policies import create_generator
-from orbitsplit.records.events import Row, Transmission
+from orbitsplit.records.events import Row, Transmission, TransmissionLost
 from orbitsplit.simulation.channel import Channel, Completion, Transfer
-from orbitsplit.simulation.conditions import Conditions, LinkQuality, get_link_quality
+from orbitsplit.simulation.conditions import CHUNK_BYTES, Conditions, LinkQuality, get_link_quality
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
@@ -236,9 +236,13 @@ class SatelliteLinks(Links):
         close_us = plan.get_real_end_us(contact) if self._has_contact_faults else contact.end_us
         if close_us <= time_us:
             return None
+        message_byte_count = measure_message(message)
         byte_count = self._get_quality(source, destination).draw_byte_count(
-            self._generator, measure_message(message)
+            self._generator, message_byte_count
         )
+        for _ in range(message_byte_count, byte_count, CHUNK_BYTES):
+            chunk_us = compute_transmission_us(CHUNK_BYTES, contact.kbit_s * factor)
+            self._log_loss(time_us, min(time_us + chunk_us, close_us), source, destination)
         return Transfer(
             source,
             destination,
@@ -251,6 +255,10 @@ class SatelliteLinks(Links):
             close_us,
             contact.delay_us,
         )
+
+    def _log_loss(self, start_us: int, end_us: int, source: int, destination: int) -> None:
+        if max(source, destination) >= self._satellite_count:
+            self.log.append(TransmissionLost(start_us, end_us, source, destination))
 
     def _split_part(self, transfer: Transfer) -> tuple[LinkMessage | None, LinkMessage]:
         """Return what had crossed of a part when its contact ended, if anything, and the rest."""
@@ -274,6 +282,9 @@ class SatelliteLinks(Links):
                 self._report_undelivered(now_us, source, destination, undelivered)
             if crossed is None:
                 continue
+            if not delays_us:
+                airtime_us = compute_transmission_us(measure_message(crossed), transfer.link_kbit_s)
+                self._log_loss(max(finish_us - airtime_us, 0), finish_us, source, destination)
             is_polled = transfer.kind == "upload" and source >= self._satellite_count
             period_us = self._get_poll_us(finish_us) if is_polled else self._slot_us
             if transfer.is_polled:

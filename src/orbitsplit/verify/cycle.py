@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.link_budget import ROUND_STATE_SIZE_IN_VERSIONS
+from orbitsplit.tables.names import normalize_name
 from orbitsplit.units import compute_transmission_us, round_up, to_microseconds
 
 # A round trip's request and reply, and the header that names the payload's digest.
@@ -14,9 +15,9 @@ ROUND_TRIP_BYTE_COUNT = 256
 class CycleCosts:
     round_trip_us: int  # between a relay and a satellite, once per transfer
     quorum_write_us: int
-    # What a transfer takes of a ground link, with its round trip and the lost chunks.
-    fetch_byte_count: float
-    upload_byte_count: float
+    # What a transfer takes of a ground link, with its round trip and without a loss.
+    fetch_byte_count: int
+    upload_byte_count: int
 
 
 def compute_cycle_costs(
@@ -27,11 +28,6 @@ def compute_cycle_costs(
     update_byte_count: int,
 ) -> CycleCosts:
     """A quorum write takes one contribution over `hop_count` crosslinks, and the commit over one."""
-    links = scenario.links
-    loss_fraction = max(
-        [links.loss_fraction]
-        + [entry.loss_fraction or 0 for entry in links.impairments if entry.tier == "relay"]
-    )
     hop_us = _compute_round_trip_us(scenario, "crosslink") + compute_transmission_us(
         update_byte_count, crosslink_kbit_s
     )
@@ -39,14 +35,22 @@ def compute_cycle_costs(
     return CycleCosts(
         _compute_round_trip_us(scenario, "relay"),
         hop_count * hop_us + compute_transmission_us(commit_byte_count, crosslink_kbit_s),
-        _add_overhead(version_byte_count, loss_fraction),
-        _add_overhead(update_byte_count, loss_fraction),
+        version_byte_count + ROUND_TRIP_BYTE_COUNT,
+        update_byte_count + ROUND_TRIP_BYTE_COUNT,
     )
 
 
-def _add_overhead(byte_count: int, loss_fraction: float) -> float:
-    """Add the round trip, and the mean share of chunks that the link repeats."""
-    return (byte_count + ROUND_TRIP_BYTE_COUNT) / (1 - loss_fraction)
+def compute_loss_factor(scenario: Scenario, region_name: str) -> float:
+    """Return how often the ground links of a region send each byte, on average."""
+    links = scenario.links
+    fractions = [
+        entry.loss_fraction
+        for entry in links.impairments
+        if entry.tier == "relay"
+        and (entry.region is None or normalize_name(entry.region) == normalize_name(region_name))
+    ]
+    fraction = fractions[-1] if fractions else None
+    return 1 / (1 - (links.loss_fraction if fraction is None else fraction))
 
 
 def _compute_round_trip_us(scenario: Scenario, tier: str) -> int:

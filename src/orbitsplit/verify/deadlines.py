@@ -28,6 +28,7 @@ from orbitsplit.verify.intervals import (
 )
 from orbitsplit.verify.links import Contacts, count_hops
 from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.transfers import Transfers
 
 # Where a relay's cycle misses 3W by very little, the search advances by at least W / this.
 _MAX_STEPS_PER_PASS_WINDOW = 256
@@ -100,20 +101,18 @@ class Deadlines:
 
     def find_delivery_deadline(self, commit_us: int, end_us: int) -> Deadline | None:
         """Rule 4, if half of the relays could have fetched the version before `end_us`."""
-        window_us, loss_count, byte_count = self._window_us, 0, self._costs.fetch_byte_count
+        window_us, loss_count = self._window_us, 0
         # The clock also stops for a fault that leaves fewer than half of the relays for over W.
         stopped = merge_intervals(
             self._stopped + [item for item in self._relay_outages if item[1] - item[0] > window_us]
         )
+        transfers, recovering_transfers = self._allowed_transfers
         while True:  # A later deadline can include more losses.
             start_us = commit_us + self._costs.quorum_write_us
             ends_us = sorted(
                 max(
-                    links.get_links(relay)[0].find_transfer_end_us(time_us, byte_count)
-                    for links, time_us in (
-                        (self._links, start_us + loss_count * window_us // 2),
-                        (self._recovering_links, start_us),
-                    )
+                    transfers.find_fetch_end_us(relay, start_us + loss_count * window_us // 2),
+                    recovering_transfers.find_fetch_end_us(relay, start_us),
                 )
                 for relay in range(self._records.names.relay_count)
             )
@@ -143,34 +142,42 @@ class Deadlines:
         if excess_us > 0:
             return time_us + max(min(excess_us, window_us), self._min_step_us)
         losses_us = self._list_losses(time_us, end_us)
-        write_us = self._costs.quorum_write_us
         continuous_us = find_time_inside(self._continuous_starts, time_us)
         bound_us = losses_us[0] + window_us // 2 if losses_us else NEVER_US
         for relay, diverged_periods in enumerate(self._diverged_periods):
             contact_us = find_time_inside(self._links.list_contact_starts(relay), time_us)
             relay_bound_us = find_time_outside(diverged_periods, min(contact_us, continuous_us))
             if relay_bound_us == time_us:
-                cycle_end_us = self._add_time(
-                    self._find_upload_end_us(self._links, relay, time_us),
-                    write_us + len(losses_us) * window_us // 2,
-                )
-                if losses_us and cycle_end_us <= end_us:
-                    upload_end_us = self._find_upload_end_us(self._recovering_links, relay, time_us)
-                    cycle_end_us = self._add_time(upload_end_us, write_us)
-                if cycle_end_us <= end_us:
+                cycle = (relay, time_us, len(losses_us))
+                cycle_end_us = self._find_cycle_end_us(self._lossless_transfers, *cycle)
+                if cycle_end_us <= end_us and (
+                    continuous_us == time_us
+                    or self._find_cycle_end_us(self._allowed_transfers, *cycle) <= end_us
+                ):
                     return time_us
-                # The cycle's end never falls as its start rises, so earlier starts cannot fit.
+                # Without the allowances, the cycle's end never falls as its start rises.
                 stopped_us = measure_overlap_us(self._stopped, end_us, cycle_end_us)
                 relay_bound_us += max(cycle_end_us - end_us - stopped_us, self._min_step_us)
             bound_us = min(bound_us, relay_bound_us)
         return bound_us
 
-    def _find_upload_end_us(self, links: GroundLinks, relay: int, time_us: int) -> int:
+    def _find_cycle_end_us(
+        self, transfers: tuple[Transfers, Transfers], relay: int, time_us: int, loss_count: int
+    ) -> int:
+        """Spend each loss's W/2 at the end or at the loss, whichever delays the cycle more."""
+        write_us = self._costs.quorum_write_us
+        upload_end_us = self._find_upload_end_us(transfers[0], relay, time_us)
+        end_us = self._add_time(upload_end_us, write_us + loss_count * self._window_us // 2)
+        if not loss_count:
+            return end_us
+        upload_end_us = self._find_upload_end_us(transfers[1], relay, time_us)
+        return max(end_us, self._add_time(upload_end_us, write_us))
+
+    def _find_upload_end_us(self, transfers: Transfers, relay: int, time_us: int) -> int:
         facts, faults = self._records.facts, self._records.faults
         training_us = to_microseconds(facts.training_duration_s)
-        downlink, uplink = links.get_links(relay)
         relay_faults = faults.list_node_faults(facts.satellite_count + relay)
-        fetched_us = downlink.find_transfer_end_us(time_us, self._costs.fetch_byte_count)
+        fetched_us = transfers.find_fetch_end_us(relay, time_us)
         for fault in relay_faults:
             if (
                 fault.kind == "crash"
@@ -179,7 +186,7 @@ class Deadlines:
             ):
                 # The relay has lost the version, and must learn the latest from a quorum write.
                 time_us = fault.end_us + self._costs.round_trip_us + self._costs.quorum_write_us
-                fetched_us = downlink.find_transfer_end_us(time_us, self._costs.fetch_byte_count)
+                fetched_us = transfers.find_fetch_end_us(relay, time_us)
         time_us = fetched_us
         pauses = [(fault.time_us, fault.end_us) for fault in relay_faults if fault.kind == "pause"]
         for first_us, last_us in sorted(pauses + self._sensor_outages[relay]):
@@ -190,7 +197,7 @@ class Deadlines:
         for first_us, last_us in self._training_periods[relay]:
             if first_us < time_us + training_us and time_us < last_us:
                 trained_us = max(trained_us, last_us - max(first_us - time_us, 0))
-        return uplink.find_transfer_end_us(trained_us, self._costs.upload_byte_count)
+        return transfers.find_upload_end_us(relay, trained_us)
 
     @cached_property
     def _costs(self) -> CycleCosts:
@@ -222,10 +229,25 @@ class Deadlines:
             self._build_links(merge_intervals(self._stopped + periods)) if periods else self._links
         )
 
+    @cached_property
+    def _lossless_transfers(self) -> tuple[Transfers, Transfers]:
+        return self._build_transfers(has_allowances=False)
+
+    @cached_property
+    def _allowed_transfers(self) -> tuple[Transfers, Transfers]:
+        return self._build_transfers(has_allowances=True)
+
+    def _build_transfers(self, has_allowances: bool) -> tuple[Transfers, Transfers]:
+        """Return the transfers on `_links`, and on `_recovering_links`."""
+        return (
+            Transfers(self._records, self._costs, self._links, has_allowances),
+            Transfers(self._records, self._costs, self._recovering_links, has_allowances),
+        )
+
     def _build_links(self, closed_periods: list[Interval]) -> GroundLinks:
         satellites = range(self._records.names.satellite_count)
         closures = [RateLimit(*period, satellites, 0.0) for period in closed_periods]
-        return GroundLinks(self._records, self._contacts, self._costs, closures + self._partitions)
+        return GroundLinks(self._records, self._contacts, closures + self._partitions)
 
     @cached_property
     def _continuous_starts(self) -> list[Interval]:

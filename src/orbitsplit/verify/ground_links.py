@@ -5,20 +5,26 @@ import itertools
 import math
 from collections.abc import Iterator, Sequence
 from functools import cached_property
-from operator import itemgetter
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
 
 from orbitsplit.records.events import FaultFired
 from orbitsplit.units import NEVER_US
-from orbitsplit.verify.cycle import CycleCosts
 from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.intervals import Interval, intersect_majority, merge_intervals
 from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.run_records import RunRecords
 
-Window = tuple[int, int, float]  # start_us, end_us and kbit_s of a usable part of a contact
+
+class Window(NamedTuple):
+    """A usable part of a contact."""
+
+    start_us: int
+    end_us: int
+    kbit_s: float
+    satellite: int
 
 
 class RateLimit(NamedTuple):
@@ -34,37 +40,41 @@ class RateLimit(NamedTuple):
 class Link:
     """One relay's usable contacts in one direction."""
 
-    def __init__(self, windows: list[Window], round_trip_us: int) -> None:
-        self.windows = sorted(windows)
-        self._round_trip_us = round_trip_us
-        self._max_ends_us = list(itertools.accumulate((item[1] for item in self.windows), max))
+    def __init__(self, windows: list[Window]) -> None:
+        self._windows = sorted(windows)
+        self._max_ends_us = list(itertools.accumulate((item.end_us for item in self._windows), max))
 
-    def find_transfer_end_us(self, time_us: int, byte_count: float) -> int:
-        """Return when a transfer that may start at `time_us` ends, on the fastest open contact.
+    def plan_transfer(
+        self, time_us: int, byte_count: float, overhead_us: int
+    ) -> tuple[int, list[Window]]:
+        """Return the end of a transfer that may start at `time_us`, and when its bytes cross.
 
-        Its round trip takes contact time too. It resumes in the next contact.
+        It first spends `overhead_us` of contact time, uses the fastest open contact, and resumes
+        in the next one.
         """
-        index = bisect.bisect_right(self._max_ends_us, time_us)
-        remaining_request_us = self._round_trip_us
+        windows, index = self._windows, bisect.bisect_right(self._max_ends_us, time_us)
         remaining_millibits = byte_count * 8000  # 1 kbit/s is 1 millibit per microsecond
         open_windows: list[Window] = []
+        segments: list[Window] = []
         while time_us < NEVER_US:
-            while index < len(self.windows) and self.windows[index][0] <= time_us:
-                open_windows.append(self.windows[index])
+            while index < len(windows) and windows[index].start_us <= time_us:
+                open_windows.append(windows[index])
                 index += 1
-            open_windows = [window for window in open_windows if window[1] > time_us]
-            next_us = self.windows[index][0] if index < len(self.windows) else NEVER_US
+            open_windows = [window for window in open_windows if window.end_us > time_us]
+            next_us = windows[index].start_us if index < len(windows) else NEVER_US
             if open_windows:
-                _, end_us, kbit_s = max(open_windows, key=itemgetter(2))
+                _, end_us, kbit_s, satellite = max(open_windows, key=attrgetter("kbit_s"))
                 next_us = min(next_us, end_us)
-                request_us = min(remaining_request_us, next_us - time_us)
-                remaining_request_us -= request_us
-                time_us += request_us
+                spent_us = min(overhead_us, next_us - time_us)
+                overhead_us -= spent_us
+                time_us += spent_us
                 if remaining_millibits <= (next_us - time_us) * kbit_s:
-                    return time_us + math.ceil(remaining_millibits / kbit_s)
+                    end_us = time_us + math.ceil(remaining_millibits / kbit_s)
+                    return end_us, [*segments, Window(time_us, end_us, kbit_s, satellite)]
                 remaining_millibits -= (next_us - time_us) * kbit_s
+                segments.append(Window(time_us, next_us, kbit_s, satellite))
             time_us = next_us
-        return NEVER_US
+        return NEVER_US, segments
 
 
 class GroundLinks:
@@ -74,11 +84,9 @@ class GroundLinks:
         self,
         records: RunRecords,
         contacts: Contacts,
-        costs: CycleCosts,
         partitions: Sequence[RateLimit],
     ) -> None:
         self._records = records
-        self._costs = costs
         self._first_relay = records.names.satellite_count
         limits = [limit for fault in records.faults.faults for limit in self._list_limits(fault)]
         is_ground = np.maximum(contacts.source, contacts.destination) >= self._first_relay
@@ -152,10 +160,9 @@ class GroundLinks:
 
     def _build_link(self, contacts: Contacts, budget_kbit_s: float) -> Link:
         kbit_s = np.minimum(contacts.kbit_s, budget_kbit_s)
-        windows = zip(
-            contacts.start_us.tolist(), contacts.end_us.tolist(), kbit_s.tolist(), strict=True
-        )
-        return Link(list(windows), self._costs.round_trip_us)
+        satellites = np.minimum(contacts.source, contacts.destination)
+        columns = (contacts.start_us, contacts.end_us, kbit_s, satellites)
+        return Link(list(map(Window, *(column.tolist() for column in columns))))
 
     def _intersect_contacts(self, contacts: Contacts, lead_us: int) -> list[Interval]:
         return intersect_majority(

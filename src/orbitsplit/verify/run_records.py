@@ -45,6 +45,7 @@ class RunFacts(msgspec.Struct):
     update_byte_count: int
     version_byte_count: int
     frozen_names: list[str] = []
+    region_names: list[str] = []
 
 
 class ManifestEntry(msgspec.Struct, gc=False):
@@ -92,6 +93,7 @@ class RunRecords:
         self.transmissions: Transmissions = collect_transmissions(
             [row for row in link_rows if isinstance(row, events.Transmission)]
         )
+        self.lost_rows = [row for row in link_rows if isinstance(row, events.TransmissionLost)]
         self.disk_rows = sorted(
             (row for row in link_rows if isinstance(row, events.DiskChanged | events.DiskListed)),
             key=attrgetter("time_us"),

@@ -16,7 +16,7 @@ from orbitsplit.contacts.rows import Rows, concatenate_contacts, select_rows
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US, to_seconds
-from orbitsplit.verify.cycle import compute_cycle_costs
+from orbitsplit.verify.cycle import compute_cycle_costs, compute_loss_factor
 
 MAX_HORIZON_US = 24 * BLOCK_US
 MAX_CONTACT_COUNT = 1_500_000  # shortens the horizon of a large fleet
@@ -117,9 +117,13 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
         uplink, downlink = uplinks.build_capacity(relay), downlinks.build_capacity(relay)
         shared_uplink = uplinks.build_capacity(relay, is_shared=True)
         shared_downlink = downlinks.build_capacity(relay, is_shared=True)
-        fetched_s = downlink.compute_end_s(start_s + round_trip_s, costs.fetch_byte_count)
+        region_name = world.relays.region_names[world.relays.region_index[relay]]
+        loss_factor = compute_loss_factor(world.scenario, region_name)
+        fetched_s = downlink.compute_end_s(
+            start_s + round_trip_s, loss_factor * costs.fetch_byte_count
+        )
         submitted_s = uplink.compute_end_s(
-            fetched_s + training_s + round_trip_s, costs.upload_byte_count
+            fetched_s + training_s + round_trip_s, loss_factor * costs.upload_byte_count
         )
         cycle_s = submitted_s + to_seconds(costs.quorum_write_us) - start_s
         # The wait for inclusion counts only the model's bytes.

@@ -1,0 +1,87 @@
+"""P4 in `checker/`, on a constructed record with W = 640 s and one relay.
+
+A version and an update take 10 s on a ground link, and the training takes 20 s.
+"""
+
+import importlib
+from collections import Counter, defaultdict
+from itertools import permutations
+from types import SimpleNamespace
+
+import pytest
+
+SATELLITES = [f"satellite-{index}" for index in range(7)]
+END_S = 20_000
+
+
+@pytest.fixture(scope="module")
+def timeliness(repository_directory):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.syspath_prepend(repository_directory / "checker")
+        return importlib.import_module("timeliness")
+
+
+def create_run(passes_s, crosslink_kbit_s=10_000):
+    crosslinks = {link: [[0, END_S, crosslink_kbit_s]] for link in permutations(SATELLITES, 2)}
+    spans = [[*period_s, 8] for period_s in passes_s]
+    links = {"slot_ms": 500, "loss_fraction": 0}
+    links |= {"satellite_uplink_kbit_s": 100, "satellite_downlink_kbit_s": 100}
+    fleet_events = defaultdict(list)
+    fleet_events["replicas_changed"].append({"time_s": 0, "satellites": SATELLITES[:5]})
+    return SimpleNamespace(
+        window_s=640,
+        satellites=SATELLITES,
+        relays=["relay-0"],
+        crosslinks=crosslinks,
+        contacts=crosslinks | dict.fromkeys(permutations(["relay-0", "satellite-0"]), spans),
+        scenario={"links": links},
+        info={
+            "version_byte_count": 10_000,
+            "update_byte_count": 10_000,
+            "training_duration_s": 20,
+            "region_names": ["region"],
+            "relay_regions": [0],
+        },
+        fleet_events=fleet_events,
+        events=defaultdict(list),
+        links=[],
+        manifests=[],
+        summary={"simulated_time_s": END_S},
+        counts=Counter(),
+    )
+
+
+def add_losses(run, count):
+    row = {"time_s": 0, "end_s": 30, "source": "satellite-0", "destination": "relay-0"}
+    run.fleet_events["transmission_lost"] += [row] * count
+
+
+def add_fault(run, kind, nodes, start_s, end_s, rate_factor=0):
+    row = {"kind": kind, "time_s": start_s, "end_s": end_s, "nodes": nodes}
+    run.fleet_events["fault_fired"].append(row | {"rate_factor": rate_factor})
+
+
+@pytest.mark.parametrize(
+    ("loss_fraction", "loss_count", "expected_s"),
+    [(0, 0, 11), (0.2, 0, 13.5), (0.2, 1, 21), (0.75, 1, 41), (0, 2, 31)],
+)
+def test_fetch_is_charged_the_greater_loss(timeliness, loss_fraction, loss_count, expected_s):
+    run = create_run([(0, 640)])
+    run.scenario["links"]["loss_fraction"] = loss_fraction
+    add_losses(run, loss_count)
+    assert timeliness.Coverage(run).finish_fetch("relay-0", 0) == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize(("pass_end_s", "is_eligible"), [(1919, False), (1920, True)])
+def test_rule_1_is_charged_no_loss(timeliness, pass_end_s, is_eligible):
+    run = create_run([(0, pass_end_s)])
+    add_losses(run, 200)
+    assert timeliness.Coverage(run).is_eligible(0) == is_eligible
+
+
+@pytest.mark.parametrize(("fault_s", "is_eligible"), [(51, False), (53, True)])
+def test_upload_repeats_unforwarded_bytes(timeliness, fault_s, is_eligible):
+    """The upload is from 32 s to 42 s, and a crosslink can have forwarded it at 52 s."""
+    run = create_run([(0, 45)], crosslink_kbit_s=4)
+    add_fault(run, "link_outage", ["satellite-0"], fault_s, 100, rate_factor=0.1)
+    assert timeliness.Coverage(run).is_eligible(0) == is_eligible
