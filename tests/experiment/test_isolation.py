@@ -58,6 +58,21 @@ class Selector:
     def get_priority(self, option):
         time.sleep(3600)
 """
+BLOCKING_MODEL = """
+import time
+import torch
+from torch import nn
+
+
+def create_model(shape, class_count):
+    if torch.initial_seed() == {seed}:
+        time.sleep(3600)
+    return nn.Sequential(nn.Flatten(), nn.Linear(shape[0] * shape[1] * shape[2], class_count))
+"""
+
+
+class SweepEndedError(Exception):
+    pass
 
 
 @pytest.mark.parametrize(
@@ -92,9 +107,6 @@ def test_job_of_a_sweep_equals_its_run(tmp_path, function, shares_hosts):
 
 
 def test_blocked_job_is_named_and_runs_after_the_others(tmp_path):
-    class SweepEndedError(Exception):
-        pass
-
     def stop_after_neighbor(jobs):
         if jobs[1].state == "ended":
             raise SweepEndedError
@@ -117,3 +129,33 @@ def test_blocked_job_is_named_and_runs_after_the_others(tmp_path):
     assert jobs[1].get_status() == "finished"
     (reason,) = jobs[0].restart_reasons
     assert "no progress for runtime.hang_timeout_s = 2" in reason
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_blocked_model_factory_does_not_hold_the_other_job(tmp_path, seed):
+    """The sweep's check and its standing hosts build the model of the first job."""
+
+    def stop_after_neighbor(jobs):
+        blocked, neighbor = jobs[seed - 1], jobs[2 - seed]
+        if neighbor.state == "ended" and blocked.restart_reasons:
+            assert neighbor.get_status() == "finished"
+            assert "no progress for runtime.hang_timeout_s = 5" in blocked.restart_reasons[0]
+            raise SweepEndedError
+
+    (tmp_path / "model.py").write_text(BLOCKING_MODEL.format(seed=seed))
+    path = tmp_path / "sweep.toml"
+    path.write_text(f'base = "{TINY_SCENARIO_PATH}"\ngrid.seed = [1, 2]\n')
+    overrides = {
+        "model.factory": f"{tmp_path}/model.py:create_model",
+        "model.cut": 1,
+        "stop.max_versions": 1,
+        "runtime.hang_timeout_s": 5,
+    }
+    with pytest.raises(SweepEndedError):
+        orbitsplit.run_sweep(
+            path,
+            tmp_path / "sweep",
+            overrides=overrides,
+            process_limit=16,
+            progress_callback=stop_after_neighbor,
+        )

@@ -50,7 +50,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     has_current_verdicts: bool = False  # For a report: every job's saved verdict was just checked.
     size: JobSize | None = None
     hosts_key: str = ""  # Jobs with one key share standing hosts. Without one, a job forks its own.
-    is_preemptible: bool = False  # The job is lost after `hang_timeout_s` without progress.
+    is_preemptible: bool = False  # The task is lost after `hang_timeout_s` without progress.
 
 
 class TaskResult(msgspec.Struct, frozen=True, kw_only=True):

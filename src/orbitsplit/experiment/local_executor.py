@@ -55,7 +55,9 @@ class _RunningTask:
     pid: int | None = None
     status_time_ns: int = 0
     progress: object = None  # Of a job, from its status.json.
+    has_status: bool = False  # Of this attempt, so the job has built its world.
     is_finishing: bool = False
+    is_preempted: bool = False
     kill_reason: str = ""
 
 
@@ -139,10 +141,11 @@ class LocalExecutor:
             self._has_started_task = True
         else:
             result = message.result
-            if reason := self._running.pop(result.task).kill_reason:
-                is_preempted = result.task.is_preemptible
-                result = msgspec.structs.replace(result, reason=reason, is_preempted=is_preempted)
-            self._results.append(result)
+            running = self._running.pop(result.task)
+            reason = running.kill_reason or result.reason
+            self._results.append(
+                msgspec.structs.replace(result, reason=reason, is_preempted=running.is_preempted)
+            )
 
     def _start_server(self) -> None:
         stream, server_end = socket.socketpair()
@@ -178,16 +181,26 @@ class LocalExecutor:
             return
         progress = {}
         for task, running in self._running.items():
-            if task.kind == "job" and running.pid:
+            if (task.kind == "job" or task.is_preemptible) and running.pid:
                 _read_status(task, running)
                 progress[running.pid] = running.progress
         timeout_s = min(task.hang_timeout_s for task in self._running)
-        preemptible_pids = {
-            running.pid or 0 for task, running in self._running.items() if task.is_preemptible
-        }
+        preemptible_pids = self._list_preemptible_pids()
         reasons = self._watchdog.kill_hung_processes(timeout_s, progress, preemptible_pids)
         for running in self._running.values():
-            running.kill_reason = reasons.get(running.pid or 0, running.kill_reason)
+            if reason := reasons.get(running.pid or 0):
+                running.kill_reason, running.is_preempted = reason, running.pid in preemptible_pids
+
+    def _list_preemptible_pids(self) -> list[int]:
+        """A job on standing hosts runs the user's code only while it builds its world.
+
+        The hosts build their first job's world too, and later jobs may only be waiting for that.
+        """
+        pids: dict[object, int] = {}
+        for task, running in self._running.items():
+            if task.is_preemptible and running.pid and not (task.hosts_key and running.has_status):
+                pids.setdefault(task.hosts_key or task, running.pid)
+        return list(pids.values())
 
 
 def _read_status(task: Task, running: _RunningTask) -> None:
@@ -197,10 +210,10 @@ def _read_status(task: Task, running: _RunningTask) -> None:
         return
     if time_ns != running.status_time_ns:
         # The first may be that of an earlier attempt.
-        is_current, running.status_time_ns = bool(running.status_time_ns), time_ns
+        running.has_status, running.status_time_ns = bool(running.status_time_ns), time_ns
         status = Run(Path(task.directory)).status or {}
         running.progress = [status.get(key) for key in ("state", "time_s", "evaluated_version")]
-        running.is_finishing = is_current and status.get("state") == "finishing"
+        running.is_finishing = running.has_status and status.get("state") == "finishing"
 
 
 def _wait_for_session(session_id: int) -> None:

@@ -87,7 +87,7 @@ ProgressCallback = Callable[[Sequence[ScheduledJob]], None]
 
 
 def run_tasks(executor: Executor, tasks: Iterable[Task]) -> dict[Task, TaskResult]:
-    """Run `tasks` to their end on an idle executor. A lost task is started again."""
+    """Run `tasks` to their end on an idle executor. A lost task restarts, unless preempted."""
     waiting = deque(tasks)
     attempt_counts = dict.fromkeys(waiting, 0)
     results: dict[Task, TaskResult] = {}
@@ -96,7 +96,8 @@ def run_tasks(executor: Executor, tasks: Iterable[Task]) -> dict[Task, TaskResul
             attempt_counts[waiting[0]] += 1
             executor.start_task(waiting.popleft())
         for result in executor.wait_for_results(POLL_INTERVAL_S):
-            if result.outcome == "lost" and attempt_counts[result.task] < MAX_ATTEMPT_COUNT:
+            is_lost = result.outcome == "lost" and not result.is_preempted
+            if is_lost and attempt_counts[result.task] < MAX_ATTEMPT_COUNT:
                 waiting.append(result.task)
             else:
                 results[result.task] = result
@@ -181,7 +182,6 @@ class Scheduler:
     def create_task(self, kind: TaskKind, directory: Path, job: ScheduledJob) -> Task:
         is_job = kind == "job"
         pending_count = sum(other.state == "pending" for other in self.jobs) if is_job else 0
-        hosts_key = self._get_hosts_key(job) if is_job and self.is_sweep else ""
         return Task(
             kind=kind,
             directory=str(directory),
@@ -195,11 +195,11 @@ class Scheduler:
             has_current_verdicts=kind == "report"
             and all(other.verdict and other.verdict.passed for other in self.jobs),
             size=job.size if is_job else None,
-            hosts_key=hosts_key,
+            hosts_key=self._get_hosts_key(job) if is_job and self.is_sweep else "",
             # The user's code may block. A job that is only slow loses at most one attempt.
-            is_preemptible=is_job
+            is_preemptible=kind in ("check", "job")
             and len(self.jobs) > 1
-            and not (hosts_key or job.was_preempted)
+            and not job.was_preempted
             and bool(list_factories(job.scenario)),
         )
 
@@ -220,14 +220,15 @@ class Scheduler:
         """Return what the jobs on one set of standing hosts have in common, or nothing.
 
         A job needs processes of its own if it kills some, or runs the user's code in them. It also
-        gets them after repeated losses, of which it may be the cause, and if it asks for so few
-        that forking costs nothing.
+        gets them after a preemption or repeated losses, of which it may be the cause, and if it asks
+        for so few that forking costs nothing.
         """
         scenario, size, data = job.scenario, job.size, job.scenario.data
         if (
             size is None
             or size.is_central
             or size.runs_user_code
+            or job.was_preempted
             or list_factories(scenario).keys() - {"model.factory"}
             or scenario.before_fork
             or len(self.jobs) == 1
