@@ -128,3 +128,10 @@ def test_reported_time_and_waits_exclude_the_drain(run_tiny):
     assert checks["F2"].measures["max_wait_versions_by_relay"] == [
         relay["longest_wait_versions"] for relay in compute_measures(run)["relays"]
     ]
+
+
+def test_central_job_counts_the_clips_of_a_full_round(run_tiny):
+    run = run_tiny({"training.scheme": "central"})
+    clip_count = 6 * 2 * 3 * 4  # relays, steps, sensors and clips per batch
+    assert [row["clip_count"] for row in run.metrics] == [0] + [clip_count] * 4
+    assert run.summary["trained_clip_count"] == run.summary["final_clip_count"] == 4 * clip_count

@@ -4,6 +4,7 @@ import itertools
 import multiprocessing
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -225,6 +226,32 @@ def test_central_training_learns_and_repeats(create_learner):
     assert first == second
     assert len(set(first)) == 5
     assert learner.evaluate(first[-1]).accuracy > 0.6
+
+
+def test_central_training_applies_the_server_optimizer(create_learner):
+    def compute_first_change(server_learning_rate):
+        overrides = {"training.scheme": "central", "strategy.optimizer": "fedavg"}
+        learner = create_learner(overrides | {"strategy.learning_rate": server_learning_rate})
+        before, after = (
+            np.concatenate([value.ravel() for value in parse_tensors(file).values()])
+            for file in (learner.initial_version, next(iterate_central_versions(learner, 1, 1)))
+        )
+        return after - before
+
+    change = compute_first_change(1)
+    assert np.abs(change).max() > 1e-3
+    assert compute_first_change(3) == pytest.approx(3 * change, abs=1e-6)
+
+
+def test_central_training_draws_a_shared_clip_as_often_as_any_other(create_learner, monkeypatch):
+    learner = create_learner({"training.scheme": "central"})
+
+    def train_on_clips(*clip_indices):
+        partition = SimpleNamespace(clip_counts=[0, 0], get_clip_indices=clip_indices.__getitem__)
+        monkeypatch.setattr(learner, "partition", partition)
+        return next(iterate_central_versions(learner, 1, 1))
+
+    assert train_on_clips([0, 1, 2], [1, 2, 3]) == train_on_clips([0, 1], [2, 3])
 
 
 def test_central_training_reports_divergence(create_learner):

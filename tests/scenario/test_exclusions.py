@@ -32,7 +32,7 @@ IGNORED_SETTINGS = [
     ({}, "constellation.max_element_age_days", 3),
     ({"admission.factory": FACTORY}, "admission.policy", "first_come"),
     ({"stop.target_macro_recall": 0}, "stop.min_class_recall", 0.2),
-    (CENTRAL, "strategy.optimizer", "fedavg"),
+    (CENTRAL, "strategy.weighting", "equal"),
     (CENTRAL, "training.update_bits", 8),
     (CENTRAL, "faults", [{"at_s": 5}]),
 ]

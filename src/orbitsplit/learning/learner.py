@@ -26,6 +26,7 @@ from orbitsplit.learning.training.losses import Evaluation, compute_evaluation
 from orbitsplit.learning.training.sessions import BackSession, FrontSession, TrainingSetup
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.sections.learning import Strategy
 
 __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "build_learner"]
 
@@ -144,6 +145,10 @@ class Learner:
             Uint8ActivationCodec() if training.activation_bits == 8 else Float32ActivationCodec(),
             *self.train_clips,
         )
+
+    @property
+    def strategy_settings(self) -> Strategy:
+        return self._scenario.strategy
 
     def describe_model(self) -> dict[str, Any]:
         """Return the model's shapes, sizes, costs and implementation, as JSON values.

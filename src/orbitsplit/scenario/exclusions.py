@@ -279,7 +279,7 @@ def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         "": "faults",
         "training": "proximal_coefficient activation_bits update_bits fixed_point_bits "
         "selector_factory",
-        "strategy": _list_names(scenario.strategy, "logit_adjustment", "logit_smoothing"),
+        "strategy": "weighting staleness_exponent staleness_scales_step factory",
         "round": "step_timeout_s handoff successor_factory",
         "admission": _list_names(scenario.admission),
         "record": "payloads",

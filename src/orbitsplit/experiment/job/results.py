@@ -16,6 +16,7 @@ from orbitsplit.experiment.job.evaluator import Evaluator
 from orbitsplit.experiment.measures import count_uploaded_bytes
 from orbitsplit.experiment.tensorboard import open_metric_writer
 from orbitsplit.learning.learner import Evaluation
+from orbitsplit.learning.training.central import count_version_clips
 from orbitsplit.protocol.consensus.record import compute_digest, decode_manifest
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import StoredVersion
@@ -178,12 +179,15 @@ class Results:
         manifest = json.loads(self._get_path(VERSION_DIRECTORY, number, ".json").read_bytes())
         contributions = manifest["contributions"]
         stalenesses = [number - 1 - entry["base_version"] for entry in contributions]
+        clip_count = sum(entry["clip_count"] for entry in contributions)
+        if number and (training := self._world.scenario.training).scheme == "central":
+            clip_count = count_version_clips(training, self._world.relays.count)
         self.versions.append(
             {
                 "version": number,
                 "time_s": commit_time_s,
                 "contribution_count": len(contributions),
-                "clip_count": sum(entry["clip_count"] for entry in contributions),
+                "clip_count": clip_count,
                 "mean_staleness": sum(stalenesses) / max(len(stalenesses), 1),
                 "digest": manifest["digest"],
             }

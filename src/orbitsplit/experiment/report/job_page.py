@@ -50,7 +50,9 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
         "Simulated time": format_number(time_s, "{:,.2f} h", HOUR_S),
         "Wall time": format_number(summary.get("wall_time_s"), "{:,.1f} s"),
     }
-    description = "Central training, without a fleet."
+    description = (
+        f"Central training, without a fleet. Server optimiser: {_describe_optimizer(run)}."
+    )
     tables = []
     if "relays" in measures:
         description = (
