@@ -3,11 +3,15 @@
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Protocol
 
+from orbitsplit.errors import RestartError
 from orbitsplit.records.events import Row
 
 
-class DiskLostError(RuntimeError):
-    """The disk was deleted, replaced or corrupted under a running node, which must now crash."""
+class DiskLostError(RestartError):
+    """The disk was deleted, replaced or corrupted under a running node, which must now crash.
+
+    In a job of one process, that ends the attempt.
+    """
 
 
 class Storage(Protocol):
