@@ -66,7 +66,9 @@ class ServerOptimizer:
         """Use the `[strategy]` table `settings`. Another optimiser starts from its initial state."""
         if self.is_adaptive != (settings["optimizer"] == "adaptive"):
             self.moments, self.grams, self.progress, self.peak_count = {}, {}, 0.0, 0.0
+            self.last_norm = self.peak_norm = 0.0
         self.is_adaptive = settings["optimizer"] == "adaptive"
+        self.revision = settings.get("revision", 1)
         self.learning_rate = settings.get("learning_rate", 0.03 if self.is_adaptive else 0.015)
         self.momentum = settings.get("momentum", 0.6 if self.is_adaptive else 0.5)
         self.decay_versions = settings.get("decay_versions", None if self.is_adaptive else 2)
@@ -90,8 +92,11 @@ class ServerOptimizer:
                     cosines.append(float(np.sum(left * right) / np.sqrt(squared_norms)))
             moment = moment + blend * (change - moment)
             self.moments[name] = moment.astype(np.float32).astype(np.float64)
-            if (lookahead := moment + blend * (change - moment)).any():
+            lookahead = self.mask_tensor(moment + blend * (change - moment), change)
+            if lookahead.any():
                 directions[name] = compute_direction(lookahead, shape, roots, 2 * self.is_adaptive)
+        if self.is_adaptive and self.revision > 1:
+            self.restart_progress(changes, count)
         divisor = self.update_progress(fraction, cosines, staleness)
         step_size = fraction * self.learning_rate / divisor
         if self.is_adaptive:
@@ -99,7 +104,23 @@ class ServerOptimizer:
             for name in directions:
                 if parent[name].ndim >= 2:
                     directions[name] -= (1 - 1 / divisor) * parent[name].astype(np.float64)
-        return {name: step_size * direction for name, direction in directions.items()}
+        return {
+            name: step_size * self.mask_tensor(direction, changes[name])
+            for name, direction in directions.items()
+        }
+
+    def mask_tensor(self, tensor, change):
+        return np.where(change == 0, 0, tensor) if self.revision > 1 else tensor
+
+    def restart_progress(self, changes, count):
+        squared_norm = math.fsum(np.sum(change * change) for change in changes.values())
+        norm = math.sqrt(squared_norm * count / self.peak_count)
+        lasting_norm, self.last_norm = min(norm, self.last_norm), norm
+        counted_norm = max(lasting_norm, norm / 4)
+        if not self.decay_versions and 0 < 3 * self.peak_norm < counted_norm:
+            factor = 3 * self.peak_norm / counted_norm
+            self.progress = max(0, (1 + self.progress) * factor * factor - 1)
+        self.peak_norm = max(lasting_norm, 0.8 * self.peak_norm)
 
     def update_roots(self, name, change, fraction):
         input_count = change.shape[1]

@@ -7,9 +7,12 @@ import shutil
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
 import orbitsplit
+from orbitsplit.learning.strategies import RoundSummary, build_strategy
+from orbitsplit.scenario.sections.learning import Strategy
 
 
 @pytest.fixture(scope="module")
@@ -285,3 +288,27 @@ def test_checker_imports_nothing_from_the_product(repository_directory):
         imports = [line for line in path.read_text().splitlines() if "import " in line]
         assert imports
         assert not [line for line in imports if "orbitsplit" in line]
+
+
+@pytest.mark.usefixtures("checker")
+@pytest.mark.parametrize("optimizer", ["adaptive", "fedmuon"])
+@pytest.mark.parametrize("revision", [1, 2])
+def test_server_step_is_recomputed_with_unchanged_elements_and_a_restart(optimizer, revision):
+    settings = {"optimizer": optimizer, "revision": revision}
+    independent = importlib.import_module("server_steps").ServerOptimizer(
+        {"model": {"conv_channels": []}}, 20
+    )
+    independent.apply_settings(settings)
+    generator, strategy = np.random.default_rng(0), build_strategy(Strategy(**settings))
+    parent = {"bias": np.ones(6), "weight": np.ones((6, 8))}
+    state = strategy.create_state(parent)
+    for version, (scale, count) in enumerate([(1, 20)] * 12 + [(9, 7), (1, 20), (300, 20)], 1):
+        changes = {
+            name: scale * generator.integers(-2, 3, value.shape).astype(float)
+            for name, value in parent.items()
+        }
+        steps = independent.compute_steps(parent, changes, count, 0.0)
+        expected = {name: parent[name] + steps[name] for name in parent}
+        summary = RoundSummary(version, count, count, 20)
+        parent, state = strategy.update_parameters(parent, changes, state, summary)
+        assert all(np.array_equal(parent[name], expected[name]) for name in parent)

@@ -162,12 +162,13 @@ def test_batch_norm_statistics_are_averaged_on_both_sides_of_the_cut(create_lear
         assert set(tensors[f"{prefix}.running_mean"]) == {3}
         counter = tensors[f"{prefix}.num_batches_tracked"]
         assert (counter.dtype, counter.shape, counter) == (np.int64, (), 3)
-    assert not any("running" in name for name in parse_tensors(state))
+    assert not any(name.startswith("first.") and "running" in name for name in parse_tensors(state))
 
 
 @pytest.mark.parametrize("staleness", [0, 2])
-def test_shrinking_variance_never_becomes_negative(staleness):
-    merger = create_merger({"strategy.optimizer": "fedavgm"}, NORM_VERSION_0, NORM_BUFFERS)
+def test_shrinking_variance_never_becomes_negative_in_revision_1(staleness):
+    overrides = {"strategy.optimizer": "fedavgm", "strategy.revision": 1}
+    merger = create_merger(overrides, NORM_VERSION_0, NORM_BUFFERS)
     versions, state = [NORM_VERSION_0], None
     for index in range(20):
         variance = parse_tensors(versions[max(index - staleness, 0)])["0.running_var"].item()

@@ -155,3 +155,42 @@ def test_adaptive_step_stays_small_for_single_or_stale_contributions():
     sizes = measure_step_sizes(settings, [1] * 60, contribution_counts=[1] * 60)
     np.testing.assert_allclose(sizes, 1 / 12)
     np.testing.assert_allclose(measure_step_sizes(settings, [1], staleness=3), 0.5)
+
+
+@pytest.mark.parametrize("optimizer", ["adaptive", "fedmuon"])
+@pytest.mark.parametrize("shape", [(24,), (6, 4), (6, 4, 3, 3)])
+def test_unchanged_element_has_no_momentum_and_no_weight_decay(optimizer, shape):
+    generator, strategy = np.random.default_rng(0), build_strategy(Strategy(optimizer=optimizer))
+    parameters, mask = {"weight": np.ones(shape)}, generator.random(shape) < 0.5
+    state = strategy.create_state(parameters)
+    for version in range(1, 9):
+        change = generator.normal(size=shape) * (mask if version > 4 else 1)
+        parent = parameters["weight"].copy()
+        parameters, state = strategy.update_parameters(
+            parameters, {"weight": change}, state, RoundSummary(version, 12, 12, 12)
+        )
+        assert np.array_equal(parameters["weight"] == parent, change == 0)
+
+
+@pytest.mark.parametrize(
+    ("settings", "last_scale", "last_count", "is_restarted"),
+    [
+        ({}, 30, 100, True),
+        ({}, 10, 100, True),
+        ({}, 2.5, 100, False),
+        ({}, 5, 4, False),  # the noise of a mean of 25 times fewer contributions
+        ({"decay_versions": 1}, 30, 100, False),
+        ({"revision": 1}, 30, 100, False),
+    ],
+)
+def test_adaptive_step_restarts_when_the_change_grows_abruptly(
+    settings, last_scale, last_count, is_restarted
+):
+    sizes = measure_step_sizes(
+        Strategy(learning_rate=1, **settings),
+        [1, -1] * 20 + [-last_scale] * 2,
+        contribution_counts=[100] * 40 + [last_count] * 2,
+    )
+    assert sizes[39] < 0.1
+    assert sizes[40] < 0.1 or last_scale > 12  # One version alone needs a rise of 3 x 4.
+    assert sizes[-1] > 0.5 if is_restarted else sizes[-1] < 0.1

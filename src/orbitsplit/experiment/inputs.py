@@ -82,6 +82,13 @@ def predates_move_limit(directory: Path) -> bool:
     return False
 
 
+def read_revision(directory: Path) -> int:
+    """Return the `strategy.revision` of the job in `directory`, or the default if there is none."""
+    with contextlib.suppress(InputError, KeyError):
+        return int(Run(directory).settings["strategy"]["revision"])
+    return Scenario().strategy.revision
+
+
 def migrate_inputs(recorded: Mapping[str, str], directory: Path) -> dict[str, str]:
     """Return the `recorded` inputs of the job in `directory`, as this release describes them."""
     with contextlib.suppress(InputError, SettingError):

@@ -15,6 +15,7 @@ from orbitsplit.experiment.inputs import (
     is_format_1_run,
     predates_move_limit,
     read_recorded_inputs,
+    read_revision,
     require_same_inputs,
 )
 from orbitsplit.experiment.local_executor import LocalExecutor
@@ -39,7 +40,11 @@ from orbitsplit.records.layout import (
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Overrides, Scenario, apply_overrides, load_scenario
 from orbitsplit.scenario.loading import read_assignments
-from orbitsplit.scenario.migration import build_format_1_continuation, remove_default_move_limit
+from orbitsplit.scenario.migration import (
+    build_format_1_continuation,
+    inherit_revision,
+    remove_default_move_limit,
+)
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
 
 if TYPE_CHECKING:
@@ -83,8 +88,10 @@ def run_job(
     scenario = _resolve_scenario(scenario, overrides)
     check_process_limit(process_limit)
     directory = Path(output_directory).absolute()
+    assigned_keys = {item.key for item in read_assignments(path, overrides)}
+    if resume or fork:
+        scenario = inherit_revision(scenario, read_revision(Path(fork or directory)), assigned_keys)
     if resume and is_format_1_run(directory):
-        assigned_keys = {item.key for item in read_assignments(path, overrides)}
         scenario = build_format_1_continuation(scenario, assigned_keys, str(directory))
     if (resume or fork) and predates_move_limit(Path(fork or directory)):
         scenario = remove_default_move_limit(scenario)

@@ -33,9 +33,13 @@ from orbitsplit.experiment.output_directory import (
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
-from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
+from orbitsplit.scenario import Overrides, Scenario, Sweep, apply_overrides, load_sweep
 from orbitsplit.scenario.link_budget import check_crosslink_rate
-from orbitsplit.scenario.migration import build_format_1_continuation, remove_default_move_limit
+from orbitsplit.scenario.migration import (
+    build_format_1_continuation,
+    inherit_revision,
+    remove_default_move_limit,
+)
 from orbitsplit.tables.writer import write_table
 
 if TYPE_CHECKING:
@@ -67,6 +71,13 @@ class SweepRecord(msgspec.Struct):
 
     jobs: dict[str, JobRecord]
     format_version: int = 1  # of the release that started the sweep, whose defaults it keeps
+
+    def get_revision(self) -> int:
+        """Return the highest `strategy.revision` of the jobs. Inputs without one have 1."""
+        return max(
+            (int(job.inputs.get("strategy.revision", 1)) for job in self.jobs.values()),
+            default=Scenario().strategy.revision,
+        )
 
 
 @dataclass(frozen=True)
@@ -108,9 +119,11 @@ def run_sweep(
         executor = create_executor(cluster, verify)
         stack.callback(executor.close)
         format_version = FORMAT_VERSION
+        revision: int = Scenario().strategy.revision
         if os.path.isfile(directory / SWEEP_FILE):
-            format_version = read_json(directory / SWEEP_FILE, SweepRecord).format_version
-        jobs = _load_jobs(sweep, overrides, directory, format_version)
+            earlier = read_json(directory / SWEEP_FILE, SweepRecord)
+            format_version, revision = earlier.format_version, earlier.get_revision()
+        jobs = _load_jobs(sweep, overrides, directory, format_version, revision)
         table = _ResultTable(directory / RESULTS_FILE, progress_callback)
         cache_directory = stack.enter_context(
             open_output_directory(directory, SWEEP_FILE, "; it is not a sweep")
@@ -185,13 +198,21 @@ class _ResultTable:
 
 
 def _load_jobs(
-    sweep: Sweep | PathLike, overrides: Overrides, directory: Path, format_version: int
+    sweep: Sweep | PathLike,
+    overrides: Overrides,
+    directory: Path,
+    format_version: int,
+    revision: int,
 ) -> list[ScheduledJob]:
     if not isinstance(sweep, Sweep):
         sweep, overrides = load_sweep(Path(sweep), overrides), ()
     scenarios = [
         apply_overrides(job.scenario, overrides) if overrides else job.scenario
         for job in sweep.jobs
+    ]
+    scenarios = [
+        inherit_revision(scenario, revision, job.assigned_keys)
+        for job, scenario in zip(sweep.jobs, scenarios, strict=True)
     ]
     if format_version == 1:
         scenarios = [

@@ -1,11 +1,13 @@
 """The byte formats of activations, gradients and contributions. No size depends on a value."""
 
+import itertools
+from collections.abc import Sequence
 from typing import Protocol
 
 import numpy as np
 
 from orbitsplit.learning import kernels
-from orbitsplit.learning.layout import Array, Buffer, FloatArray, Layout, view_bytes
+from orbitsplit.learning.layout import Array, Buffer, FloatArray, view_bytes
 
 MAX_FIXED_POINT_VALUE = 2**31 - 1
 MAX_INT8_VALUE = 127
@@ -85,8 +87,8 @@ class PayloadCodec(Protocol):
 class Int32PayloadCodec:
     """Little-endian int32 values."""
 
-    def __init__(self, layout: Layout) -> None:
-        self.byte_count = 4 * layout.value_count
+    def __init__(self, segment_sizes: Sequence[int]) -> None:
+        self.byte_count = 4 * sum(segment_sizes)
 
     def encode_values(self, values: Array) -> bytes:
         return values.astype("<i4", copy=False).tobytes()
@@ -96,12 +98,13 @@ class Int32PayloadCodec:
 
 
 class Int8PayloadCodec:
-    """One int32 step for each tensor, then each value as an int8 multiple of its step."""
+    """One int32 step for each segment, then each value as an int8 multiple of its step."""
 
-    def __init__(self, layout: Layout) -> None:
-        self._slices = list(layout.slices.values())
-        self._sizes = [indices.stop - indices.start for indices in self._slices]
-        self.byte_count = 4 * len(self._slices) + layout.value_count
+    def __init__(self, segment_sizes: Sequence[int]) -> None:
+        offsets = itertools.accumulate(segment_sizes, initial=0)
+        self._slices = [slice(*bounds) for bounds in itertools.pairwise(offsets)]
+        self._sizes = segment_sizes
+        self.byte_count = 4 * len(segment_sizes) + sum(segment_sizes)
 
     def encode_values(self, values: Array) -> bytes:
         peaks = np.array([np.abs(values[indices]).max(initial=1) for indices in self._slices])

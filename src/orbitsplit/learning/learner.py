@@ -139,6 +139,7 @@ class Learner:
             training,
             strategy.get_logit_adjustment(),
             strategy.logit_smoothing,
+            strategy.has_lag_correction(),
             dataset.class_count,
             self._model,
             self.merger,
@@ -181,7 +182,7 @@ class Learner:
             "back_stages": stage_names[1],
             "has_probability_output": model.has_probability_output,
             "batch_norm_policy": BATCH_NORM_POLICY
-            if model.has_batch_norm
+            if model.batch_norm_momenta
             else "no BatchNorm layer",
         }
 

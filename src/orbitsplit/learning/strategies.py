@@ -28,6 +28,9 @@ TARGET_COSINE = 0.4
 PROGRESS_GAIN = 2.5
 MIN_PROGRESS_RATE = -0.5
 REFINEMENT_COUNT = 2
+PEAK_NORM_DECAY = 0.8
+RESTART_NORM_RATIO = 3.0
+OUTLIER_NORM_DIVISOR = 4.0
 
 
 @dataclass(frozen=True)
@@ -133,6 +136,7 @@ class FedMuon:
     learning_rate: float
     momentum: float
     decay_versions: float
+    revision: int
     orthogonalize: Callable[..., Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
@@ -153,7 +157,9 @@ class FedMuon:
             first = state[f"first.{name}"].astype(np.float64)
             first = first + blend * (change - first)
             parameters[name] += step_size * _compute_direction(
-                first + blend * (change - first), self.orthogonalize or orthogonalize_matrix
+                first + blend * (change - first),
+                self.orthogonalize or orthogonalize_matrix,
+                _find_unchanged(change, self.revision),
             )
             state[f"first.{name}"] = first.astype(np.float32)
         state["progress"] = np.array(progress + participation)
@@ -166,23 +172,26 @@ class AdaptiveMuon:
     """`FedMuon` on whitened channels, whose step size decays only as fast as the changes require.
 
     A mean change that still points along the momentum shows that the steps are too short, so
-    `progress`, which divides the step size, falls; otherwise it rises (Kesten's rule). With
-    `decay_versions`, it counts versions instead. journal/adaptive-strategy.md has the measurements.
+    `progress`, which divides the step size, falls; otherwise it rises (Kesten's rule). It also
+    falls at once if the mean change grows abruptly, as when a region with new classes connects. With
+    `decay_versions`, it counts versions instead. journal/adaptive-strategy.md and
+    journal/late-regions.md have the measurements.
     """
 
     learning_rate: float
     momentum: float
     decay_versions: float | None
+    revision: int
     orthogonalize: Callable[..., Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
+        scalar_names = ["progress", "peak_count", "step_size", "weight_decay"]
+        if self.revision > 1:
+            scalar_names += ["last_norm", "peak_norm"]
         return (
             _create_zeros(parameters, "first")
             | create_grams(infer_channel_shapes(parameters))
-            | {
-                name: np.zeros(())
-                for name in ("progress", "peak_count", "step_size", "weight_decay")
-            }
+            | {name: np.zeros(()) for name in scalar_names}
         )
 
     def update_parameters(
@@ -194,9 +203,12 @@ class AdaptiveMuon:
         participation = min(1.0, count / full_count)
         blend = participation * (1 - self.momentum)
         shapes, directions, cosines = infer_channel_shapes(parameters), {}, []
+        unchanged, squared_norms = {}, []
         for name, change in mean_change.items():
-            if _is_zero(change):
+            squared_norms.append(float(np.sum(change * change)))
+            if squared_norms[-1] == 0:
                 continue
+            unchanged[name] = _find_unchanged(change, self.revision)
             first = state[f"first.{name}"].astype(np.float64)
             orthogonalize = functools.partial(
                 self.orthogonalize or orthogonalize_matrix, refinement_count=REFINEMENT_COUNT
@@ -210,10 +222,17 @@ class AdaptiveMuon:
                     whitened = map(preconditioner.whiten_tensor, (change, first))
                     cosines.append(_compute_cosine(*whitened))
             first = first + blend * (change - first)
-            directions[name] = _compute_direction(first + blend * (change - first), orthogonalize)
+            directions[name] = _compute_direction(
+                first + blend * (change - first), orthogonalize, unchanged[name]
+            )
             state[f"first.{name}"] = first.astype(np.float32)
 
         progress = float(state["progress"])
+        if self.revision > 1:
+            # The mean of fewer contributions has more noise, which is no sign of new data.
+            factor = _update_norms(state, math.sqrt(math.fsum(squared_norms) * count / peak_count))
+            if self.decay_versions is None and factor < 1:
+                progress = max(0.0, (1 + progress) * factor * factor - 1)
         if self.decay_versions is not None:
             divisor, progress = 1 + progress / self.decay_versions, progress + participation
         else:
@@ -226,13 +245,26 @@ class AdaptiveMuon:
         # The weights decay against overfitting, which begins only once the step size has fallen.
         weight_decay = 1 - 1 / divisor
         for name, direction in directions.items():
-            decay = weight_decay * parameters[name] if name in shapes else 0
-            parameters[name] += step_size * (direction - decay)
+            if name in shapes:
+                direction -= weight_decay * parameters[name]
+                np.copyto(direction, 0, where=unchanged[name])
+            parameters[name] += step_size * direction
         state["step_size"] = np.array(step_size)
         state["weight_decay"] = np.array(weight_decay)
         state["progress"] = np.array(progress)
         state["peak_count"] = np.array(float(peak_count))
         return parameters, state
+
+
+def _update_norms(state: Tensors, norm: float) -> float:
+    """Record the mean change's `norm`, and return a factor that is below 1 if it grew abruptly."""
+    lasting_norm, peak_norm = min(norm, float(state["last_norm"])), float(state["peak_norm"])
+    state["last_norm"] = np.array(norm)
+    state["peak_norm"] = np.array(max(lasting_norm, PEAK_NORM_DECAY * peak_norm))
+    # A rise counts in full only if it lasts for two versions.
+    counted_norm = max(lasting_norm, norm / OUTLIER_NORM_DIVISOR)
+    max_norm = RESTART_NORM_RATIO * peak_norm
+    return max_norm / counted_norm if 0 < max_norm < counted_norm else 1.0
 
 
 def _compute_progress_rate(cosine: float, staleness: float) -> float:
@@ -246,9 +278,16 @@ def build_strategy(settings: Strategy) -> MergeStrategy:
     default_momentum = {"adaptive": 0.6, "fedmuon": 0.5}.get(settings.optimizer, 0.9)
     momentum = default_momentum if settings.momentum is None else settings.momentum
     if settings.optimizer == "adaptive":
-        return AdaptiveMuon(settings.learning_rate or 0.03, momentum, settings.decay_versions)
+        return AdaptiveMuon(
+            settings.learning_rate or 0.03, momentum, settings.decay_versions, settings.revision
+        )
     if settings.optimizer == "fedmuon":
-        return FedMuon(settings.learning_rate or 0.015, momentum, settings.decay_versions or 2.0)
+        return FedMuon(
+            settings.learning_rate or 0.015,
+            momentum,
+            settings.decay_versions or 2.0,
+            settings.revision,
+        )
     if settings.optimizer == "fedadam":
         return FedAdam(settings.learning_rate or 0.005, momentum)
     if settings.optimizer == "fedavgm":
@@ -256,8 +295,20 @@ def build_strategy(settings: Strategy) -> MergeStrategy:
     return FedAvg(settings.learning_rate or 1.0)
 
 
-def _compute_direction(momentum: Array, orthogonalize: Callable[[Array], Array]) -> Array:
-    """Return a step of root mean square 1, or less for a fan-in above `FULL_STEP_FAN_IN`."""
+def _find_unchanged(change: Array, revision: int) -> Array:
+    """Return the mask of the elements that take no step, such as those with a masked gradient."""
+    return np.asarray(change == 0 if revision > 1 else False)
+
+
+def _compute_direction(
+    momentum: Array, orthogonalize: Callable[[Array], Array], unchanged: Array
+) -> Array:
+    """Return a step of root mean square at most 1, which is 0 where `unchanged` is true.
+
+    Modifies `momentum`.
+    """
+    momentum = np.asarray(momentum)
+    np.copyto(momentum, 0, where=unchanged)
     if _is_zero(momentum):
         return np.zeros_like(momentum)
     gain = 1.0
@@ -265,7 +316,8 @@ def _compute_direction(momentum: Array, orthogonalize: Callable[[Array], Array])
         matrix = momentum.reshape(len(momentum), -1)
         gain = min(1.0, np.sqrt(FULL_STEP_FAN_IN / matrix.shape[1]))
         momentum = orthogonalize(matrix).reshape(momentum.shape)
-    direction: Array = gain / np.sqrt(np.mean(momentum * momentum)) * momentum
+    direction = np.asarray(gain / np.sqrt(np.mean(momentum * momentum)) * momentum)
+    np.copyto(direction, 0, where=unchanged)
     return direction
 
 

@@ -67,12 +67,15 @@ class Run:
 
     @cached_property
     def settings(self) -> dict[str, Any]:
-        """The resolved scenario."""
+        """The resolved scenario. One without `strategy.revision` predates revision 2."""
         path = self.path / SCENARIO_FILE
         try:
-            return tomllib.loads(path.read_text(encoding="utf-8"))
-        except (OSError, ValueError) as error:
+            settings = tomllib.loads(path.read_text(encoding="utf-8"))
+            for phase in (settings, *settings.get("before_fork", ())):
+                phase.get("strategy", {}).setdefault("revision", 1)
+        except (OSError, ValueError, AttributeError, TypeError) as error:
             raise InputError(f"{path}: {error}") from error
+        return settings
 
     @cached_property
     def names(self) -> NodeNames:

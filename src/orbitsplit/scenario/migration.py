@@ -46,6 +46,7 @@ def apply_format_1_defaults(scenario: Scenario) -> Scenario:
         staleness_scales_step=False,
         logit_adjustment=1.0 if strategy.logit_adjustment is None else strategy.logit_adjustment,
         logit_smoothing=0.0,
+        revision=1,
     )
     model = replace(scenario.model, omit_frozen_parameters=scenario.model.factory is None)
     return reset_ignored_keys(replace(scenario, model=model, training=training, strategy=strategy))
@@ -71,6 +72,16 @@ def build_format_1_continuation(
                 "Remove the setting, or choose another output directory."
             )
     return migrated
+
+
+def inherit_revision(scenario: Scenario, revision: int, assigned_keys: Collection[Key]) -> Scenario:
+    """Return `scenario` with the `strategy.revision` of the run that it continues, unless assigned."""
+    if ("strategy", "revision") in assigned_keys or revision != 1:
+        return scenario
+    forks = tuple(
+        replace(fork, strategy=replace(fork.strategy, revision=1)) for fork in scenario.before_fork
+    )
+    return replace(scenario, strategy=replace(scenario.strategy, revision=1), before_fork=forks)
 
 
 def migrate_resolved_table(table: dict[str, Any]) -> dict[str, Any]:

@@ -45,17 +45,18 @@ def _check_fork(scenario: Scenario, index: int) -> None:
         raise create_value_error(
             ("training", "scheme"), scenario.training.scheme, "central training cannot be forked"
         )
-    for name, earlier, value in (
-        ("update_bits", entry.training.update_bits, scenario.training.update_bits),
+    for setting_key, earlier, value in (
+        (("strategy", "revision"), entry.strategy.revision, scenario.strategy.revision),
+        (("training", "update_bits"), entry.training.update_bits, scenario.training.update_bits),
         (
-            "fixed_point_bits",
+            ("training", "fixed_point_bits"),
             entry.training.get_fixed_point_bits(),
             scenario.training.get_fixed_point_bits(),
         ),
     ):
         if value != earlier:
             raise create_value_error(
-                ("training", name),
+                setting_key,
                 value,
                 f"must stay {earlier}, since a round can merge contributions from both sides of "
                 f"the fork at version {entry.version}",

@@ -59,7 +59,11 @@ def has_matching_step(
             tensor.tobytes() == actual[name].tobytes()
             or (
                 is_large_matrix(tensor)
-                and _is_within_tolerance(shrinkage * parents[name], tensor, actual[name])
+                and _is_within_tolerance(
+                    np.where(tensor == parents[name], tensor, shrinkage * parents[name]),
+                    tensor,
+                    actual[name],
+                )
             )
         )
         for name, tensor in expected.items()

@@ -8,6 +8,7 @@ docs/learning.md specifies the arithmetic.
 import copy
 import functools
 import math
+from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
@@ -32,7 +33,9 @@ from orbitsplit.learning.layout import (
     format_tensors,
     parse_tensors,
 )
+from orbitsplit.learning.merge.buffers import BufferHistory, list_channel_buffers, update_buffer
 from orbitsplit.learning.merge.checksums import compute_checksums
+from orbitsplit.learning.merge.fixed_point import FixedPointFormat
 from orbitsplit.learning.strategies import MergeStrategy, RoundSummary, build_strategy
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.scenario import Scenario, load_factory
@@ -89,11 +92,14 @@ class Merger:
         scales = dict.fromkeys(self._parameter_names, 2.0 ** training.get_fixed_point_bits())
         for name in self._buffer_names:
             scales[name] = BUFFER_SCALE if tensors[name].dtype.kind == "f" else 1
-        self._scales = self.layout.flatten_tensors(
-            {name: np.array(scale) for name, scale in scales.items()}
+        # A variance is in the squared unit of its layer's input, so one word's range is too small.
+        wide_names = list_channel_buffers(tensors, self._buffer_names)
+        self._format = FixedPointFormat(
+            self.layout, scales, wide_names if self._settings.revision > 1 else []
         )
+        self.word_count = sum(self._format.segment_sizes)
         codec_class = Int8PayloadCodec if training.update_bits == 8 else Int32PayloadCodec
-        self._codec: PayloadCodec = codec_class(self.layout)
+        self._codec: PayloadCodec = codec_class(self._format.segment_sizes)
         self.payload_byte_count = self._codec.byte_count
 
         # A round holds at most one contribution for each relay and admissible base version.
@@ -134,14 +140,11 @@ class Merger:
 
     def encode_change(self, change: FloatArray) -> Update:
         """Quantise `change`, a vector in the order of `layout`."""
-        with np.errstate(all="ignore"):
-            scaled = change * self._scales
-            np.rint(scaled, out=scaled)
-        defect = None
-        if not float(np.maximum(scaled.max(), -scaled.min())) <= MAX_FIXED_POINT_VALUE:
+        words, defect = self._format.quantize_change(change), None
+        if words is None:
             defect = "out_of_range" if np.isfinite(change).all() else "non_finite"
-            scaled[:] = 0
-        payload = self._codec.encode_values(scaled.astype(np.int32))
+            words = np.zeros(self.word_count, np.int32)
+        payload = self._codec.encode_values(words)
         return Update(payload, defect, compute_checksums(self._codec.decode_values(payload)))
 
     def get_weight(self, clip_count: int, staleness: int) -> int:
@@ -171,7 +174,7 @@ class Merger:
 
     def create_sum(self) -> NDArray[np.int64]:
         """Return the sum of an empty round."""
-        return np.zeros(self.layout.value_count, np.int64)
+        return np.zeros(self.word_count, np.int64)
 
     def add_payload(self, merged_sum: NDArray[np.int64], payload: Buffer, weight: int) -> None:
         """Add `weight` times a payload that `check_payload` accepted to `merged_sum`."""
@@ -181,7 +184,7 @@ class Merger:
 
     def format_payload(self, payload: Buffer) -> bytes:
         """Return a safetensors file of each tensor's change. Float64 holds it exactly."""
-        change = self._codec.decode_values(payload).astype(np.float64) / self._scales
+        change = self._format.restore_change(self._codec.decode_values(payload).astype(np.float64))
         return format_tensors(self.layout.view_tensors(change))
 
     def commit(
@@ -197,9 +200,11 @@ class Merger:
         if total_weight <= 0:
             raise ValueError(f"total_weight = {total_weight} must be positive")
         tensors = self.version_format.parse_version(parent_file)
-        change = self.layout.view_tensors(merged_sum / float(total_weight) / self._scales)
-        for name in self._buffer_names:
-            tensors[name] = _update_buffer(name, tensors[name], change[name])
+        change = self.layout.view_tensors(
+            self._format.restore_change(merged_sum / float(total_weight))
+        )
+        state_tensors = parse_tensors(state)
+        history = BufferHistory(state_tensors)
         parameters = {name: tensors[name].astype(np.float64) for name in self._parameter_names}
         staleness = sum(entry.weight * (version - 1 - entry.base_version) for entry in entries)
         summary = RoundSummary(
@@ -211,14 +216,20 @@ class Merger:
                 result = self._create_strategy().update_parameters(
                     parameters,
                     {name: change[name] for name in self._parameter_names},
-                    self._load_state(state, version),
+                    self._select_state(state_tensors, version),
                     summary,
                 )
                 new_parameters, new_state = _unpack_update(result)
                 for name, value in self._convert_parameters(new_parameters).items():
                     parent = tensors[name]
                     tensors[name] = value if discount == 1 else parent + discount * (value - parent)
-            state_file = format_tensors(_convert_finite_tensors(new_state, "state tensor", None))
+            new_state = _convert_finite_tensors(new_state, "state tensor", None)
+            if self._buffer_names:
+                fraction = self._compute_buffer_fraction(new_state, len(entries))
+                self._update_buffers(tensors, change, history, entries, version, fraction)
+                max_staleness = self._scenario.round.max_staleness_versions
+                new_state |= history.export_tensors(version - max_staleness)
+            state_file = format_tensors(new_state)
         except Exception as error:
             raise JobError(
                 f"{self._describe_strategy()} failed at version {version}: "
@@ -226,9 +237,37 @@ class Merger:
             ) from error
         return self.version_format.format_version(tensors), state_file
 
-    def _load_state(self, state: Buffer, version: int) -> Tensors:
+    def _compute_buffer_fraction(self, state: Tensors, contribution_count: int) -> float:
+        """Return how far the buffers move to the round's mean: less if the step was reduced too."""
+        if not self._settings.has_lag_correction():
+            return 1.0
+        return min(1.0, 2 * contribution_count / float(state["peak_count"]))
+
+    def _update_buffers(
+        self,
+        tensors: Tensors,
+        changes: Tensors,
+        history: BufferHistory,
+        entries: Sequence[MergedEntry],
+        version: int,
+        fraction: float,
+    ) -> None:
+        """Replace the parent's buffers in `tensors`, and add them to `history`."""
+        revision, base_weights = self._settings.revision, Counter[int]()
+        for entry in entries:
+            base_weights[entry.base_version] += entry.weight
+        for name in self._buffer_names:
+            parent, change = tensors[name], changes[name]
+            if revision > 1:
+                change = change + history.compute_base_offset(name, parent, base_weights)
+                change = fraction * change if parent.dtype.kind == "f" else change
+            tensors[name] = update_buffer(name, parent, change, revision)
+            if revision > 1:
+                history.record_change(name, version - 1, parent, tensors[name])
+
+    def _select_state(self, tensors: Tensors, version: int) -> Tensors:
         """After a fork, another strategy starts afresh, unless its state has the same tensors."""
-        tensors, forks = parse_tensors(state), self._scenario.before_fork
+        forks = self._scenario.before_fork
         if not forks or version != forks[-1].version + 1:
             return tensors
         earlier, settings = forks[-1].strategy, self._settings
@@ -342,13 +381,3 @@ def _convert_finite_tensors(
         if not np.isfinite(tensor).all():
             raise ValueError(f"{kind} {name!r} has non-finite values")
     return converted
-
-
-def _update_buffer(name: str, parent: Array, change: Array) -> Array:
-    if parent.dtype.kind != "f":
-        return np.asarray(parent + np.rint(change).astype(np.int64)).astype(parent.dtype)
-    updated = np.asarray(parent + change).astype(parent.dtype)
-    if name.endswith("running_var"):
-        # A stale contribution's decrease is relative to an older, larger variance.
-        return np.where(updated < 0, parent, updated)
-    return updated

@@ -122,7 +122,7 @@ def split_builtin_model(children: list[Child], tensors: Tensors, cut: int) -> Sp
         back_forward_flops=_list_forward_flops(children[cut:]),
         child_count=len(children),
         has_channels_last_input=children[0].kind == "block",
-        has_batch_norm=False,
+        batch_norm_momenta={},
     )
 
 

@@ -267,7 +267,7 @@ class SplitModel:
     back_forward_flops: list[int]
     child_count: int
     has_channels_last_input: bool
-    has_batch_norm: bool
+    batch_norm_momenta: dict[str, float | None]  # by the prefix of the layer's tensors
     has_probability_output: bool = False
     division: Division | None = None
     skipped_flops: tuple[int, int] = (

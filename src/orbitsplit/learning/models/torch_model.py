@@ -211,10 +211,11 @@ class TracedModel:
             has_probability_output=isinstance(
                 self._back_layers[-1].module, nn.Softmax | nn.Sigmoid
             ),
-            has_batch_norm=any(
-                isinstance(module, nn.modules.batchnorm._BatchNorm)
-                for module in self._model.modules()
-            ),
+            batch_norm_momenta={
+                name: module.momentum
+                for name, module in self._model.named_modules(remove_duplicate=False)
+                if isinstance(module, nn.modules.batchnorm._BatchNorm)
+            },
         )
 
     def _count_skipped_flops(self) -> tuple[int, int]:

@@ -24,6 +24,7 @@ from orbitsplit.learning.layout import (
     parse_tensors,
     view_bytes,
 )
+from orbitsplit.learning.merge.buffers import remove_statistics_lag
 from orbitsplit.learning.merge.merger import Merger, Update
 from orbitsplit.learning.models.stages import Batch, Chain, SplitModel
 from orbitsplit.learning.training import fused
@@ -42,6 +43,7 @@ class TrainingSetup:
     settings: Training
     logit_adjustment: float
     logit_smoothing: float
+    has_lag_correction: bool
     class_count: int
     model: SplitModel
     merger: Merger
@@ -184,6 +186,10 @@ class BackSession:
             back_terms = [(self._get_half(None).weights, 1)]
         changes = model.front.layout.view_tensors(_average_change(self._base_front, front_terms))
         changes |= model.back.layout.view_tensors(_average_change(self._base_back, back_terms))
+        if self._setup.has_lag_correction:
+            base = model.front.layout.view_tensors(self._base_front)
+            base |= model.back.layout.view_tensors(self._base_back)
+            remove_statistics_lag(changes, base, model.batch_norm_momenta)
         return merger.encode_change(merger.layout.flatten_tensors(changes))
 
     def _get_half(self, sensor: int | None) -> ModelHalf:

@@ -211,9 +211,19 @@ class Strategy(Section):
             description="`module:function` or `file.py:function`, returning a merge strategy that replaces `optimizer`."
         ),
     ] = None
+    revision: Annotated[
+        Literal[1, 2],
+        Meta(
+            description="The [merge formulas](learning.md#revision-1). A run keeps the revision that it started with, which is 1 if its `scenario.toml` has none."
+        ),
+    ] = 2
 
     def is_step_normalized(self) -> bool:
         return self.factory is None and self.optimizer in NORMALIZING_OPTIMIZERS
+
+    def has_lag_correction(self) -> bool:
+        """Return whether a contribution's BatchNorm statistics describe its own round alone."""
+        return self.revision > 1 and self.is_step_normalized()
 
     def get_logit_adjustment(self) -> float:
         if self.logit_adjustment is None:

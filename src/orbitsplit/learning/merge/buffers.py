@@ -1,0 +1,93 @@
+"""The merge of buffers: tensors that layers update themselves, such as BatchNorm's statistics.
+
+A buffer is a value, not a sum of steps. A stale contribution's change is relative to its own base
+version, so the aggregator keeps the earlier values of the buffers in the strategy's state file.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from orbitsplit.learning.layout import Array, Tensors
+
+HISTORY_PREFIX = "buffer_history/"  # then VERSION/NAME, if NAME differs in the next version
+NEGATIVE_VARIANCE_DIVISOR = 256
+
+
+class BufferHistory:
+    """The buffers of the versions that a contribution can still have as its base."""
+
+    def __init__(self, state: Tensors) -> None:
+        """Move the history's tensors out of `state`."""
+        self._values: dict[str, dict[int, Array]] = {}
+        for key in [key for key in state if key.startswith(HISTORY_PREFIX)]:
+            _, version, name = key.split("/", 2)
+            self._values.setdefault(name, {})[int(version)] = state.pop(key)
+
+    def compute_base_offset(
+        self, name: str, parent: Array, base_weights: Mapping[int, int]
+    ) -> Array:
+        """Return the mean of base - `parent`, given the total weight of each base version."""
+        values, total = self._values.get(name, {}), np.zeros(parent.shape)
+        for base_version, weight in sorted(base_weights.items()):
+            if versions := [version for version in values if version >= base_version]:
+                base = values[min(versions)]
+                with np.errstate(invalid="ignore"):  # An unchanged element may be infinite.
+                    difference = np.subtract(base, parent, dtype=np.float64)
+                total += weight * np.where(np.isfinite(parent), difference, 0)
+        return np.asarray(total / float(sum(base_weights.values())))
+
+    def record_change(self, name: str, parent_version: int, parent: Array, updated: Array) -> None:
+        if parent.tobytes() != updated.tobytes():
+            self._values.setdefault(name, {})[parent_version] = parent
+
+    def export_tensors(self, min_version: int) -> Tensors:
+        """Return the history from `min_version` on, as entries of the state file."""
+        return {
+            f"{HISTORY_PREFIX}{version}/{name}": value
+            for name, values in self._values.items()
+            for version, value in values.items()
+            if version >= min_version
+        }
+
+
+def update_buffer(name: str, parent: Array, change: Array, revision: int) -> Array:
+    """Return `parent` + `change` in the type of `parent`. A variance stays non-negative."""
+    if parent.dtype.kind != "f":
+        return np.asarray(parent + np.rint(change).astype(np.int64)).astype(parent.dtype)
+    updated = np.asarray(parent + change).astype(parent.dtype)
+    if name.endswith("running_var"):
+        # In revision 2 only rounding makes it negative, so the true value is near 0.
+        fallback = parent if revision == 1 else parent / NEGATIVE_VARIANCE_DIVISOR
+        return np.where(updated < 0, fallback, updated)
+    return updated
+
+
+def list_channel_buffers(tensors: Tensors, buffer_names: Sequence[str]) -> list[str]:
+    """Return the floating-point buffers with at most one axis longer than 1."""
+    return [
+        name
+        for name in buffer_names
+        if tensors[name].dtype.kind == "f" and sum(size > 1 for size in tensors[name].shape) <= 1
+    ]
+
+
+def remove_statistics_lag(
+    changes: Tensors, base: Tensors, momenta: Mapping[str, float | None]
+) -> None:
+    """Scale each BatchNorm layer's `changes`, so that base + change describes this round alone.
+
+    `momenta` has each layer's `momentum` by its tensors' prefix. None is a cumulative average.
+    """
+    for prefix, momentum in momenta.items():
+        counter_name = f"{prefix}.num_batches_tracked"
+        step_count = float(changes.get(counter_name, 0))
+        if not step_count > 0 or momentum == 0:
+            continue
+        if momentum is None:
+            round_fraction = step_count / (float(base[counter_name]) + step_count)
+        else:
+            round_fraction = 1 - max(1 - momentum, 0) ** step_count
+        for name in (f"{prefix}.running_mean", f"{prefix}.running_var"):
+            if name in changes:
+                changes[name] /= round_fraction
