@@ -156,11 +156,12 @@ class FedMuon:
         for name, change in mean_change.items():
             first = state[f"first.{name}"].astype(np.float64)
             first = first + blend * (change - first)
-            parameters[name] += step_size * _compute_direction(
-                first + blend * (change - first),
+            mask = _find_changed(change, self.revision)
+            direction = _compute_direction(
+                (first + blend * (change - first)) * mask,
                 self.orthogonalize or orthogonalize_matrix,
-                _find_unchanged(change, self.revision),
             )
+            parameters[name] += step_size * direction * mask
             state[f"first.{name}"] = first.astype(np.float32)
         state["progress"] = np.array(progress + participation)
         state["peak_count"] = np.array(float(peak_count))
@@ -203,12 +204,12 @@ class AdaptiveMuon:
         participation = min(1.0, count / full_count)
         blend = participation * (1 - self.momentum)
         shapes, directions, cosines = infer_channel_shapes(parameters), {}, []
-        unchanged, squared_norms = {}, []
+        masks, squared_norms = {}, []
         for name, change in mean_change.items():
             squared_norms.append(float(np.sum(change * change)))
             if squared_norms[-1] == 0:
                 continue
-            unchanged[name] = _find_unchanged(change, self.revision)
+            masks[name] = _find_changed(change, self.revision)
             first = state[f"first.{name}"].astype(np.float64)
             orthogonalize = functools.partial(
                 self.orthogonalize or orthogonalize_matrix, refinement_count=REFINEMENT_COUNT
@@ -222,9 +223,8 @@ class AdaptiveMuon:
                     whitened = map(preconditioner.whiten_tensor, (change, first))
                     cosines.append(_compute_cosine(*whitened))
             first = first + blend * (change - first)
-            directions[name] = _compute_direction(
-                first + blend * (change - first), orthogonalize, unchanged[name]
-            )
+            lookahead = (first + blend * (change - first)) * masks[name]
+            directions[name] = _compute_direction(lookahead, orthogonalize)
             state[f"first.{name}"] = first.astype(np.float32)
 
         progress = float(state["progress"])
@@ -247,7 +247,7 @@ class AdaptiveMuon:
         for name, direction in directions.items():
             if name in shapes:
                 direction -= weight_decay * parameters[name]
-                np.copyto(direction, 0, where=unchanged[name])
+            direction *= masks[name]
             parameters[name] += step_size * direction
         state["step_size"] = np.array(step_size)
         state["weight_decay"] = np.array(weight_decay)
@@ -295,20 +295,13 @@ def build_strategy(settings: Strategy) -> MergeStrategy:
     return FedAvg(settings.learning_rate or 1.0)
 
 
-def _find_unchanged(change: Array, revision: int) -> Array:
-    """Return the mask of the elements that take no step, such as those with a masked gradient."""
-    return np.asarray(change == 0 if revision > 1 else False)
+def _find_changed(change: Array, revision: int) -> Array:
+    """Return the mask of the elements that take a step: not those with a masked gradient."""
+    return np.asarray(change != 0 if revision > 1 else True)
 
 
-def _compute_direction(
-    momentum: Array, orthogonalize: Callable[[Array], Array], unchanged: Array
-) -> Array:
-    """Return a step of root mean square at most 1, which is 0 where `unchanged` is true.
-
-    Modifies `momentum`.
-    """
-    momentum = np.asarray(momentum)
-    np.copyto(momentum, 0, where=unchanged)
+def _compute_direction(momentum: Array, orthogonalize: Callable[[Array], Array]) -> Array:
+    """Return a step of root mean square 1, or less for a fan-in above `FULL_STEP_FAN_IN`."""
     if _is_zero(momentum):
         return np.zeros_like(momentum)
     gain = 1.0
@@ -316,8 +309,7 @@ def _compute_direction(
         matrix = momentum.reshape(len(momentum), -1)
         gain = min(1.0, np.sqrt(FULL_STEP_FAN_IN / matrix.shape[1]))
         momentum = orthogonalize(matrix).reshape(momentum.shape)
-    direction = np.asarray(gain / np.sqrt(np.mean(momentum * momentum)) * momentum)
-    np.copyto(direction, 0, where=unchanged)
+    direction: Array = gain / np.sqrt(np.mean(momentum * momentum)) * momentum
     return direction
 
 

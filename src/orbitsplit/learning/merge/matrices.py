@@ -64,5 +64,8 @@ def compute_inverse_root(gram: Array, squaring_count: int) -> Array:
 
 
 def _round_to_grid(matrix: Array) -> Array:
-    rounded: Array = np.rint(matrix * GRID_SCALE) / GRID_SCALE
-    return rounded
+    """Round the temporary `matrix` in place, and return it."""
+    matrix *= GRID_SCALE
+    np.rint(matrix, out=matrix)
+    matrix *= 1 / GRID_SCALE
+    return matrix
