@@ -64,7 +64,7 @@ The lab sweep, with the protocol: 40 of 40 jobs reach the target, in 3 (1 job), 
 versions; the median is 4.5. The slowest setting is cut 2 at a local learning rate of 0.05: its version 3 is
 0.04 below that of cut 1 at 0.025. I suspect drift in the local steps; no server setting closed the gap.
 
-docs/learning.md has the suite's table. Every task is within 1.3 times the versions of the fastest fixed
+The suite's table is under "Measurements of revision 1". Every task is within 1.3 times the versions of the fastest fixed
 schedule (at worst 1.21), and 11 of 12 are within 0.01 of the highest final recall. The held-out
 `wildlife-deep` misses: 0.536 against 0.556. On six other seeds the default led that schedule at version 48
 (0.545 against 0.540), so much of the miss may be the noise of a maximum over seven schedules.
@@ -78,3 +78,43 @@ schedule (at worst 1.21), and 11 of 12 are within 0.01 of the highest final reca
   has 0.80 against the 0.82 measured earlier. Up to six times the weight decay did not help. Shrinking the step
   with the norm of the mean change is the next thing to try.
 - At the lab's target, the worst species' recall is 0.01, against 0.03 three versions later with `fedmuon`.
+
+## Measurements of revision 1
+
+Versions until macro recall is 0.54 twice in succession on wildlife30, with ideal links and imposed
+staleness. The figures are the median and range over the reference sweep's 8 settings, with seeds 21 to 28.
+
+    python benchmarks/strategy_search.py benchmarks/scenarios/sweep.toml --arrivals fresh \
+        --set data.path=wildlife30.npz \
+        --variant "" --variant strategy.optimizer=fedmuon
+
+| `--arrivals` | Default | `fedmuon` |
+|---|---|---|
+| `fresh`: 10% one version stale | 4 (4 to 5) | 7 (5 to 9) |
+| `stale`: 60% one version stale | 6 (4 to 8) | 10 (6 to 13) |
+| `outage`: every fourth version has 1 to 10 old contributions | 4 (4 to 6) | 8 (6 to 11) |
+| `burst`: 50 of 200 relays, up to 3 versions stale (burst.toml, 3 seeds) | 10 (6 to 11) | 11 (8 to 12) |
+
+At the target the worst species' recall averages 0.01 (`fedmuon`: 0.03), so set
+`stop.min_class_recall` if every species matters.
+
+The next table compares the default with the best of seven fixed schedules of `adaptive` and `fedmuon`,
+chosen separately for each column, on the mean curve of three seeds. The target is 95% of the best final
+recall. The tasks run for 12 to 120 versions; those on MNIST and wildlife30 need `--data`.
+
+    python benchmarks/strategy_suite.py --data DIRECTORY
+
+| Task | Versions: default | Best fixed | `fedmuon` | Final recall: default | Best fixed | `fedmuon` |
+|---|---|---|---|---|---|---|
+| `short` | 7 | 7 | 10 | 0.797 | 0.798 | 0.782 |
+| `noisy` | 17 | 15 | never | 0.724 | 0.722 | 0.655 |
+| `long` | 57 | 47 | never | 0.615 | 0.619 | 0.279 |
+| `burst` | 19 | 19 | 27 | 0.792 | 0.794 | 0.774 |
+| `few-relays` | 9 | 11 | 11 | 0.738 | 0.740 | 0.733 |
+| `wildlife-stale` | 10 | 10 | 14 | 0.558 | 0.567 | 0.564 |
+| `mnist` | 7 | 7 | 14 | 0.982 | 0.983 | 0.960 |
+| `long-stale` (held out) | 48 | 43 | never | 0.659 | 0.661 | 0.441 |
+| `outage` (held out) | 14 | 14 | 22 | 0.813 | 0.815 | 0.800 |
+| `local-adam` (held out) | 6 | 7 | 11 | 0.821 | 0.824 | 0.813 |
+| `mnist-one-label` (held out) | 15 | 15 | 23 | 0.969 | 0.972 | 0.951 |
+| `wildlife-deep` (held out) | 16 | 19 | 44 | 0.536 | 0.556 | 0.538 |

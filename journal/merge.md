@@ -21,7 +21,7 @@ Only the fixed-point merge was built; the alternatives in this table were reject
 Keeping buffers out of the server optimiser is not enough to keep a variance positive. A stale
 contribution's decrease is relative to an older, larger variance, so parent + mean change can be
 negative. Sending absolute values would fix that, but payloads would no longer be plain changes. Such
-an element keeps the parent's value instead.
+an element kept the parent's value instead, until revision 2 (buffers.md) averaged the values.
 
 ## The split step
 
