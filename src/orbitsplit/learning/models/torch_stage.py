@@ -91,7 +91,8 @@ class TorchStage:
             output = self._call_modules(leaf.requires_grad_(self.needs_input_gradient))
         self._store_tensors(tensors)
         attributes = [dict(vars(module)) for module in self._inner_modules]
-        edge = get_gradient_edge(output) if output.requires_grad else None
+        # In PyTorch 2.6, an edge does not own a Python function's node, but a view's node does.
+        edge = get_gradient_edge(output.view_as(output)) if output.requires_grad else None
         return _convert_to_numpy(output), _Context(tensors, attributes, seed, leaf, edge)
 
     def backward(
