@@ -19,6 +19,17 @@ def directory(request, tmp_path):
     return tmp_path / request.param
 
 
+def resume_run(directory, version_count):
+    return run_job(
+        FIXTURE_DIRECTORY / "scenario.toml",
+        directory,
+        overrides={"stop.max_versions": version_count},
+        process_limit=1,
+        resume=True,
+        report=False,
+    )
+
+
 def test_run_opens_verifies_recovers_and_reports(directory, tmp_path):
     run = load_run(directory)
     assert run.info["format_version"] == 1
@@ -33,14 +44,7 @@ def test_run_opens_verifies_recovers_and_reports(directory, tmp_path):
 @pytest.mark.parametrize("version_count", [4, 8])
 def test_run_is_resumed_or_extended_and_keeps_its_versions(directory, version_count):
     versions = read_versions(directory)
-    run = run_job(
-        FIXTURE_DIRECTORY / "scenario.toml",
-        directory,
-        overrides={"stop.max_versions": version_count},
-        process_limit=1,
-        resume=True,
-        report=False,
-    )
+    run = resume_run(directory, version_count)
     assert run.verdict.passed, run.verdict.format_text()
     assert (run.summary["status"], run.final_version) == ("finished", version_count)
     assert versions.items() <= read_versions(directory).items()
@@ -49,12 +53,5 @@ def test_run_is_resumed_or_extended_and_keeps_its_versions(directory, version_co
 def test_run_keeps_its_moves_without_a_distance_limit(directory):
     assert load_scenario(directory / "scenario.toml").mobility.max_distance_km == 40_000
     for version_count in (5, 6):
-        run = run_job(
-            FIXTURE_DIRECTORY / "scenario.toml",
-            directory,
-            overrides={"stop.max_versions": version_count},
-            process_limit=1,
-            resume=True,
-            report=False,
-        )
+        run = resume_run(directory, version_count)
         assert run.settings["mobility"]["max_distance_km"] == 40_000

@@ -7,7 +7,7 @@ import numpy as np
 from orbitsplit.errors import JobError
 from orbitsplit.learning.layout import Tensors, parse_tensors
 from orbitsplit.learning.learner import Learner
-from orbitsplit.learning.strategies import RoundSummary, build_strategy
+from orbitsplit.learning.strategies import FedAvg, RoundSummary, build_strategy
 from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
 from orbitsplit.learning.training.sessions import BatchSampler, ModelHalf
 from orbitsplit.scenario.sections.learning import Training
@@ -22,10 +22,11 @@ def iterate_central_versions(learner: Learner, relay_count: int, seed: int) -> I
     """
     setup, partition = learner.setup, learner.partition
     settings, chains = setup.settings, (setup.model.front, setup.model.back)
-    held_indices = [
-        partition.get_clip_indices(sensor) for sensor in range(len(partition.clip_counts))
-    ]
-    clip_indices = np.unique(np.concatenate(held_indices))  # Several sensors can hold one clip.
+    clip_indices = np.concatenate(
+        [partition.get_clip_indices(sensor) for sensor in range(len(partition.clip_counts))]
+    )
+    if learner.strategy_settings.revision > 1:
+        clip_indices = np.unique(clip_indices)  # Several sensors can hold one clip.
     sampler_seed, front_seed, back_seed = (
         np.random.default_rng([seed % 2**64, *b"central"]).integers(2**63, size=3).tolist()
     )
@@ -73,7 +74,8 @@ class _ServerOptimizer:
         names = learner.version_format.parse_version(learner.initial_version)
         self._views = {name: views[name] for name in names if name not in learner.buffer_names}
         self._base = self._copy_parameters()
-        self._strategy = build_strategy(learner.strategy_settings)
+        settings = learner.strategy_settings
+        self._strategy = build_strategy(settings) if settings.revision > 1 else FedAvg(1.0)
         self._state = self._strategy.create_state(self._copy_parameters())
         self._learning_rate = learner.setup.settings.learning_rate
         self._relay_count, self._step_count = relay_count, 0
