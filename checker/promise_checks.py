@@ -1,12 +1,12 @@
 """One generator per promise. Each yields violation messages and updates `run.counts`."""
 
 import hashlib
-import math
 from collections import Counter, defaultdict
 from itertools import islice, pairwise
 
 import numpy as np
 from durability import check_copies_through_time
+from merge_formulas import PayloadFormat, compute_buffer
 from safetensors.numpy import load_file
 from server_steps import ServerOptimizer
 from timeliness import check_commit_gaps, check_delivery, check_open_rounds
@@ -70,37 +70,35 @@ def check_exactly_once(run):
 
 def check_merge_arithmetic(run):
     """P2, P4, docs: every version equals, bit for bit, the server step on its complete payloads."""
-    optimizer = ServerOptimizer(run.scenario, len(run.relays))
-    parent = load_file(run.directory / "versions/000000.safetensors")
-    names = sorted(parent)
-    training = run.scenario["training"]
-    change_bound = training["learning_rate"] * training["steps_per_round"]
-    scale = 2 ** training.get(
-        "fixed_point_bits", 20 + max(0, math.floor(math.log2(0.1 / change_bound)))
-    )
+    optimizer, buffer_names = ServerOptimizer(len(run.relays)), run.info["buffer_names"]
+    versions = {0: load_file(run.directory / "versions/000000.safetensors")}
+    payload_format = PayloadFormat(run, versions[0])
     for manifest in run.manifests[1:]:
-        entries, sums = manifest["contributions"], dict.fromkeys(names, 0)
+        number, entries, sums = manifest["version"], manifest["contributions"], {}
         for entry in entries:
             payload = load_file(run.directory / f"payloads/{entry['id']}.safetensors")
-            values = {name: np.rint(payload[name] * scale).astype(np.int64) for name in names}
-            encoded = b"".join(values[name].astype("<i4").tobytes() for name in names)
+            words = payload_format.compute_words(payload)
+            encoded = b"".join(value.astype("<i4").tobytes() for value in words.values())
             if hashlib.sha256(encoded).hexdigest() != entry["payload_digest"]:
                 yield f"{entry['id']}: the saved payload does not match payload_digest"
-            sums = {name: sums[name] + entry["weight"] * values[name] for name in names}
+            sums = {key: sums.get(key, 0) + entry["weight"] * value for key, value in words.items()}
         total_weight = sum(entry["weight"] for entry in entries)
-        staleness = sum(
-            entry["weight"] * (manifest["version"] - 1 - entry["base_version"]) for entry in entries
-        )
-        changes = {name: sums[name].astype(np.float64) / total_weight / scale for name in names}
-        optimizer.apply_settings(run.get_strategy(manifest["version"]))
+        staleness = sum(entry["weight"] * (number - 1 - entry["base_version"]) for entry in entries)
+        changes = payload_format.compute_changes(sums, total_weight)
+        buffer_changes = {name: changes.pop(name) for name in buffer_names}
+        parent = versions[max(versions)]
+        optimizer.apply_settings(run.get_strategy(number))
         steps = optimizer.compute_steps(parent, changes, len(entries), staleness / total_weight)
-        actual = load_file(run.directory / f"versions/{manifest['version']:06d}.safetensors")
-        for name in names:
-            expected = (parent[name].astype(np.float64) + steps.get(name, 0)).astype(np.float32)
-            if not np.array_equal(expected, actual[name]):
-                error = np.abs(expected - actual[name]).max()
-                yield f"version {manifest['version']}: {name} differs by up to {error:.3g}"
-        parent = actual
+        expected = dict(parent)
+        for name, step in steps.items():
+            expected[name] = (parent[name].astype(np.float64) + step).astype(np.float32)
+        for name, change in buffer_changes.items():
+            expected[name] = compute_buffer(name, versions, entries, change, optimizer)
+        versions[number] = load_file(run.directory / f"versions/{number:06d}.safetensors")
+        for name, actual in sorted(versions[number].items()):
+            if not np.array_equal(expected[name], actual):
+                error = np.abs(np.subtract(expected[name], actual, dtype=np.float64)).max()
+                yield f"version {number}: {name} differs by up to {error:.3g}"
         run.counts["recomputed versions"] += 1
 
 

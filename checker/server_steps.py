@@ -1,6 +1,7 @@
-"""The normalising server optimisers, from the formulas of docs/learning.md, for the built-in model."""
+"""The normalising server optimisers, from the formulas of docs/learning.md."""
 
 import math
+import re
 
 import numpy as np
 
@@ -55,11 +56,21 @@ def compute_direction(tensor, shape, roots, refinement_count):
     return gain / np.sqrt(np.mean(matrix * matrix)) * matrix
 
 
+def count_input_channels(name, tensors):
+    """A linear layer that no other one feeds has the channels of the last convolution that fits."""
+    width = tensors[name].shape[1]
+    others = [value for key, value in tensors.items() if key != name]
+    if tensors[name].ndim > 2 or any(value.ndim == 2 and len(value) == width for value in others):
+        return width
+    names = sorted(tensors, key=lambda key: re.sub(r"\d+", lambda match: match[0].zfill(9), key))
+    counts = [len(tensors[key]) for key in names if tensors[key].ndim > 2]
+    return next((count for count in reversed(counts) if width % count == 0), width)
+
+
 class ServerOptimizer:
     """`adaptive` or `fedmuon`, with its state."""
 
-    def __init__(self, scenario, relay_count):
-        self.conv_channels = scenario["model"]["conv_channels"]
+    def __init__(self, relay_count):
         self.relay_count, self.is_adaptive = relay_count, None
 
     def apply_settings(self, settings):
@@ -85,7 +96,7 @@ class ServerOptimizer:
             if self.is_adaptive and not change.any():
                 continue
             if self.is_adaptive and change.ndim >= 2:
-                shape, roots = self.update_roots(name, change, fraction)
+                shape, roots = self.update_roots(name, changes, fraction)
                 if moment.any():
                     left, right = (whiten_tensor(item, shape, roots) for item in (change, moment))
                     squared_norms = np.sum(left * left) * np.sum(right * right)
@@ -122,10 +133,8 @@ class ServerOptimizer:
             self.progress = max(0, (1 + self.progress) * factor * factor - 1)
         self.peak_norm = max(lasting_norm, 0.8 * self.peak_norm)
 
-    def update_roots(self, name, change, fraction):
-        input_count = change.shape[1]
-        if self.conv_channels and name == f"{len(self.conv_channels) + 1}.weight":
-            input_count = self.conv_channels[-1]
+    def update_roots(self, name, changes, fraction):
+        change, input_count = changes[name], count_input_channels(name, changes)
         normalized, roots = normalize_tensor(change.reshape(len(change), input_count, -1)), {}
         for axis, order in enumerate((8, 4)):
             if 1 < normalized.shape[axis] <= 256 and min(len(change), change[0].size) <= 256:

@@ -9,6 +9,7 @@ import sys
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
 import orbitsplit
 from orbitsplit.learning.strategies import RoundSummary, build_strategy
@@ -295,9 +296,7 @@ def test_checker_imports_nothing_from_the_product(repository_directory):
 @pytest.mark.parametrize("revision", [1, 2])
 def test_server_step_is_recomputed_with_unchanged_elements_and_a_restart(optimizer, revision):
     settings = {"optimizer": optimizer, "revision": revision}
-    independent = importlib.import_module("server_steps").ServerOptimizer(
-        {"model": {"conv_channels": []}}, 20
-    )
+    independent = importlib.import_module("server_steps").ServerOptimizer(20)
     independent.apply_settings(settings)
     generator, strategy = np.random.default_rng(0), build_strategy(Strategy(**settings))
     parent = {"bias": np.ones(6), "weight": np.ones((6, 8))}
@@ -312,3 +311,41 @@ def test_server_step_is_recomputed_with_unchanged_elements_and_a_restart(optimiz
         summary = RoundSummary(version, count, count, 20)
         parent, state = strategy.update_parameters(parent, changes, state, summary)
         assert all(np.array_equal(parent[name], expected[name]) for name in parent)
+
+
+BATCH_NORM_MODEL = """
+from torch import nn
+class Scale(nn.Module):
+    def forward(self, x):
+        return 300 * x
+def create(shape, class_count):
+    return nn.Sequential(
+        nn.Conv2d(1, 4, 3), Scale(), nn.BatchNorm2d(4), nn.Flatten(), nn.Linear(400, class_count)
+    )
+"""
+
+
+def test_large_statistics_from_stale_bases_are_recomputed(checker, repository_directory, tmp_path):
+    (tmp_path / "model.py").write_text(BATCH_NORM_MODEL)
+    overrides = {
+        "model.factory": f"{tmp_path}/model.py:create",
+        "record.payloads": True,
+        "round.duration_s": 30,
+        "sensors.step_time_sigma": 1.5,
+        "stop.max_versions": 8,
+    }
+    path = repository_directory / "tests/scenarios/tiny.toml"
+    run = orbitsplit.run_job(
+        path, tmp_path / "run", overrides=overrides, process_limit=1, report=False
+    )
+    assert run.verdict.passed
+    assert any(row["mean_staleness"] for row in run.metrics)
+    version_path = run.get_version_path(8)
+    tensors = safetensors.numpy.load_file(version_path)
+    assert tensors["2.running_var"].max() > 2048
+    check_arithmetic = importlib.import_module("promise_checks").check_merge_arithmetic
+    records = checker.RunRecords(run.path)
+    assert not list(check_arithmetic(records))
+    tensors["2.running_mean"] = np.nextafter(tensors["2.running_mean"], np.float32(np.inf))
+    safetensors.numpy.save_file(tensors, version_path)
+    assert next(check_arithmetic(records)).startswith("version 8: 2.running_mean differs")

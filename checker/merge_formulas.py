@@ -1,0 +1,59 @@
+"""The words of a payload and the merge of buffers, from the formulas of docs/learning.md."""
+
+import math
+from collections import Counter
+
+import numpy as np
+
+
+class PayloadFormat:
+    """The fixed-point words of a run whose version 0 has the `tensors`."""
+
+    def __init__(self, run, tensors):
+        training, buffer_names = run.scenario["training"], run.info["buffer_names"]
+        change_bound = training["learning_rate"] * training["steps_per_round"]
+        default_bit_count = 20 + max(0, math.floor(math.log2(0.1 / change_bound)))
+        names = sorted(tensors.keys() - set(run.info.get("frozen_names", ())))
+        self.scales = dict.fromkeys(names, 2 ** training.get("fixed_point_bits", default_bit_count))
+        self.wide_names = []
+        for name in sorted(buffer_names):
+            is_float = tensors[name].dtype.kind == "f"
+            self.scales[name] = 2**20 if is_float else 1
+            has_one_axis = tensors[name].squeeze().ndim <= 1
+            if is_float and has_one_axis and run.scenario["strategy"].get("revision", 1) > 1:
+                self.wide_names.append(name)
+
+    def compute_words(self, payload):
+        """Return the words by (word index, tensor name), in the payload's order."""
+        words = {(0, name): np.rint(payload[name] * scale) for name, scale in self.scales.items()}
+        for name in self.wide_names:
+            words[1, name] = np.trunc(words[0, name] / 2**31)
+            words[0, name] = words[0, name] - 2**31 * words[1, name]
+        return {key: value.astype(np.int64) for key, value in words.items()}
+
+    def compute_changes(self, sums, total_weight):
+        means = {key: value.astype(np.float64) / total_weight for key, value in sums.items()}
+        return {
+            name: (means[0, name] + 2**31 * means.get((1, name), 0)) / scale
+            for name, scale in self.scales.items()
+        }
+
+
+def compute_buffer(name, versions, entries, change, optimizer):
+    """Return the buffer `name` of the version after the last of `versions`, by number."""
+    parent = versions[max(versions)][name]
+    is_float = parent.dtype.kind == "f"
+    if optimizer.revision > 1:
+        weights = Counter()
+        for entry in entries:
+            weights[entry["base_version"]] += entry["weight"]
+        finite_parent, total = np.where(np.isfinite(parent), parent, 0), 0
+        for number, weight in sorted(weights.items()):
+            base = np.where(np.isfinite(parent), versions[number][name], 0)
+            total = total + weight * (base.astype(np.float64) - finite_parent)
+        fraction = min(1, 2 * len(entries) / optimizer.peak_count) if is_float else 1
+        change = fraction * (change + total / weights.total())
+    updated = (parent + (change if is_float else np.rint(change).astype(int))).astype(parent.dtype)
+    if name.endswith("running_var"):
+        return np.where(updated < 0, parent / 256 if optimizer.revision > 1 else parent, updated)
+    return updated
