@@ -73,3 +73,7 @@ Seeds 21 to 23, with the targets of adaptive-strategy.md's table. Revision 2 has
 | `local-adam` | 6 | 6 | 0.821 | 0.820 |
 | `mnist-one-label` | 15 | 15 | 0.969 | 0.969 |
 | `wildlife-deep` | 16 | 21 | 0.535 | 0.538 |
+
+The curve of `wildlife-deep` is flat at its target: with seeds 21 to 29, it takes 17 and 18 versions, and ends at 0.538 and 0.537.
+
+The lab sweep, with the protocol, reaches its target in 3 (4 jobs), 4 (15), 5 (15), 6 (5) and 7 (1) versions: a median of 5, as before.
