@@ -22,6 +22,13 @@ def test_f1_late_handoff(late):
     late.assert_violation("F1", "satellite-0 set at 300 s while it held the round")
 
 
+def test_f1_accepts_a_rotation_only_without_round_handoff(builder):
+    builder.events[1].mechanism = builder.events[2].cause = "rotation"
+    builder.assert_violation("F1", "by rotation at 280 s, but round.handoff = true")
+    builder.settings = {"round": {"handoff": False}}
+    assert builder.assert_clean().get_check("F1").measures["timely_rotation_count"] == 1
+
+
 def test_f1_no_handoff(builder):
     del builder.events[1:3]
     builder.assert_violation("F1", "no other term began")

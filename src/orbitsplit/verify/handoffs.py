@@ -132,7 +132,11 @@ def _check_transmissions(records: RunRecords, check: Check) -> None:
             not records.is_finished and term.time_us > records.end_us
         ):
             continue
-        subject = f"satellite-{term.satellite} took over by handoff at {format_time(term.time_us)}"
+        subject = (
+            f"satellite-{term.satellite} took over by {term.cause} at {format_time(term.time_us)}"
+        )
+        if term.cause == "rotation" and records.scenario.round.handoff:
+            check.add_violation(f"{subject}, but round.handoff = true requires a handoff")
         earlier = [offer for offer in offers[term.satellite] if offer.time_us <= term.time_us]
         if not earlier:
             check.add_violation(f"{subject}, but no handoff to it had started")
