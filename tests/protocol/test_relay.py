@@ -1,5 +1,7 @@
 """A relay's outcomes after a rollback of its disk, and the versions that it adopts."""
 
+import itertools
+import statistics
 from collections import Counter, defaultdict
 
 import pytest
@@ -66,6 +68,17 @@ def test_a_relay_trains_again_on_the_version_that_it_holds(tmp_path):
         (row.relay, row.version) for row in select_rows(history, events.RelayAdopted)
     )
     assert set(adoptions.values()) == {1}
+
+
+@pytest.mark.parametrize("kind", ["link_outage", "crash"])
+def test_a_relay_asks_silent_sensors_again_without_waiting_for_a_tick(tmp_path, kind):
+    fault = {"kind": kind, "at_s": 0, "targets": ["sensors"], "duration_s": 2 * WINDOW_S}
+    overrides = {"faults": [fault], "training.sensor_step_s": 1}
+    trial = run_job(create_ring_scenario(tmp_path, overrides=overrides), 400)
+    rows = select_rows(trial.read_history(), events.TrainingStarted)
+    starts_us = [row.time_us for row in rows if row.relay == row.base_version == 0]
+    gaps_us = [second - first for first, second in itertools.pairwise(starts_us)]
+    assert statistics.median(gaps_us) < trial.world.timing.tick_us
 
 
 def test_every_version_reaches_a_relay_while_all_of_them_train(tmp_path):

@@ -152,6 +152,12 @@ class ContactPlan:
         """Return the sets of satellites that crosslinks connect at `time_us`, largest first."""
         return graph.find_components(self._select_crosslinks(time_us), self.satellite_count)
 
+    def is_connected(self, time_us: int) -> bool:
+        """Return whether crosslinks connect all satellites at `time_us`, which may be far ahead."""
+        crosslinks = self.blocks.get_block(time_us // BLOCK_US).crosslinks
+        open_crosslinks = select_overlapping(crosslinks, time_us, time_us + 1)
+        return len(graph.find_components(open_crosslinks, self.satellite_count)) == 1
+
     def get_real_end_us(self, contact: Contact) -> int:
         """Return when the contact really closes: its start if it never opens."""
         if not self._failure_fraction and not self._early_end_fraction:

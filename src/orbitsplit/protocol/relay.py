@@ -111,7 +111,9 @@ class Relay:
             # Sensors that restarted accept only a version that was confirmed since.
             self._is_confirmed, self._confirmed_us = False, context.now_us
             self._held = self._held or job
-            self._schedule_request(self._job_started_us + context.timing.tick_us)
+            # An attempt that found no sensor took no time, so the next one waits for a poll.
+            is_empty = context.now_us - self._job_started_us <= context.timing.slot_us
+            self._schedule_request(self._job_started_us + is_empty * context.timing.poll_us)
         else:
             check_invariant(self.contribution is None, "a relay has two outstanding contributions")
             self._payload = result.update.payload

@@ -111,6 +111,8 @@ class Aggregator:
         # Only a write that begins now proves that this aggregator's latest version is the latest.
         self._is_dirty = True
         self.responder.add_request(gateway, query)
+        if not self._ledger.manifest:  # The round waits for a contribution, so not for a tick.
+            self._advance_round()
 
     def handle_replica_status(self, source: int, status: ReplicaStatus) -> None:
         if status.current_term > self.term:

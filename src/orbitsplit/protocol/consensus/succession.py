@@ -17,6 +17,9 @@ def get_mechanism(environment: Environment) -> Mechanism:
     return "handoff" if environment.scenario.round.handoff else "rotation"
 
 
+CONNECTIVITY_SAMPLE_COUNT = 4  # within the duration of a handoff
+
+
 def rank_passes(environment: Environment, time_us: int) -> list[RegionPass]:
     """Return the passes that could follow an aggregator that sets at `time_us`, best first."""
     timing = environment.timing
@@ -39,11 +42,30 @@ def rank_passes(environment: Environment, time_us: int) -> list[RegionPass]:
     )
 
 
+def find_handoff_us(environment: Environment, now_us: int, pass_end_us: int) -> int:
+    """Return the latest start of a handoff that no planned partition interrupts.
+
+    It is at most W/2 earlier than the usual start, which is the result if there is no such time.
+    """
+    timing = environment.timing
+    lead_us = timing.handoff_lead_us
+    earliest_us = max(now_us, pass_end_us - lead_us - timing.pass_window_us // 2)
+    end_us = pass_end_us
+    step_us = max(lead_us // CONNECTIVITY_SAMPLE_COUNT, 1)
+    for time_us in range(pass_end_us, earliest_us - 1, -step_us):
+        if not environment.plan.is_connected(time_us):
+            end_us = time_us - step_us
+        elif time_us - step_us < end_us - lead_us:
+            return end_us - lead_us
+    return pass_end_us - lead_us
+
+
 class Succession:
     def __init__(self, context: NodeContext, monitor: PeerMonitor, handoff: Handoff | None) -> None:
         self._context = context
         self._monitor = monitor
         self.successor: RegionPass | None = None
+        self._handoff_us = NEVER_US
         self._offered_us: int | None = None
         self.resend_us = 0  # of an offer that may have been lost
         self.has_flushed = False  # the last write for this successor has begun
@@ -80,15 +102,14 @@ class Succession:
         candidates.sort(key=lambda entry: get_domain(entry.satellite) == get_domain(context.node))
         if candidates:
             self.successor = candidates[0]
+            self._handoff_us = find_handoff_us(context.environment, now_us, self.pass_end_us)
             context.emit_observation(
                 SuccessorChosen(now_us, context.node, self.successor.satellite)
             )
 
     def get_handoff_us(self) -> int:
         """Return when the handoff begins; NEVER_US without a successor."""
-        if self.successor is None:
-            return NEVER_US
-        return self.pass_end_us - self._context.timing.handoff_lead_us
+        return NEVER_US if self.successor is None else self._handoff_us
 
     def is_offered(self) -> bool:
         return self._offered_us is not None
