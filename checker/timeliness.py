@@ -9,7 +9,6 @@ from collections import defaultdict
 from itertools import pairwise
 
 import numpy as np
-from durability import list_losses
 
 QUORUM_SIZE = 3
 SAMPLES_PER_WINDOW = 40
@@ -69,6 +68,44 @@ def count_bytes(spans, start_s, end_s):
     )
 
 
+def advance_clock(exemptions, time_s, duration_s):
+    """Return when a clock that stops during the sorted `exemptions` has run for `duration_s`."""
+    for first_s, last_s, _ in exemptions:
+        if time_s < last_s and first_s <= time_s + duration_s:
+            time_s, duration_s = last_s, duration_s - max(first_s - time_s, 0)
+    return time_s + duration_s
+
+
+def is_involved(run, satellite, time_s):
+    """Return whether `satellite` is a replica or a gateway within W / 2, or carried the round."""
+    end_s = time_s + run.window_s / 2
+    return (
+        satellite in get_replicas(run, time_s) | get_replicas(run, end_s)
+        or any(
+            is_in_contact(run.contacts.get((relay, satellite), ()), time_s, end_s)
+            for relay in run.relays
+        )
+        or any(
+            satellite in (row["source"], row["destination"])
+            and row["kind"] not in ("control", "archive")
+            and row["start_s"] <= end_s
+            and time_s - run.window_s <= row["end_s"]
+            for row in run.links
+        )
+    )
+
+
+def list_involved_losses(run):
+    """Return the time and satellite of each crash, pause or total outage that could cost time."""
+    faults = list_node_faults(run)
+    return sorted(
+        (start_s, satellite)
+        for satellite in run.satellites
+        for start_s, _, factor in faults[satellite]
+        if not factor and is_involved(run, satellite, start_s)
+    )
+
+
 def get_loss_fraction(run, relay):
     links, fraction = run.scenario["links"], run.scenario["links"]["loss_fraction"]
     region = run.info["region_names"][run.info["relay_regions"][run.relays.index(relay)]]
@@ -86,7 +123,8 @@ class Coverage:
     """What the relays could have done with the contacts that opened."""
 
     def __init__(self, run):
-        self.run, self.faults, self.losses = run, list_node_faults(run), list_losses(run)
+        self.run, self.faults, self.losses = run, list_node_faults(run), list_involved_losses(run)
+        self.exemptions = list_exemptions(run)
         self.round_trip_s = 2 * run.scenario["links"]["slot_ms"] / 1000
         self.planned, self.uplinks, self.downlinks = (defaultdict(list) for _ in range(3))
         for (source, destination), spans in run.contacts.items():
@@ -100,7 +138,7 @@ class Coverage:
                     (start_s, end_s, min(kbit_s, budget), satellite)
                     for start_s, end_s, kbit_s in spans
                 ]
-                live = apply_faults(limited, self.faults[satellite])
+                live = apply_faults(limited, self.faults[satellite] + self.exemptions)
                 self.planned[relay] += live
                 usable = (self.uplinks if is_uplink else self.downlinks)[relay]
                 usable += apply_faults(live, self.faults[relay])
@@ -125,7 +163,7 @@ class Coverage:
         )
 
     def compute_quorum_write_s(self, time_s):
-        """Return the time of a record's way across the constellation, and of the answer."""
+        """Return the time of a contribution across the constellation, and of the commit's bytes."""
         links = [
             (*link, span[2])
             for link, spans in self.run.crosslinks.items()
@@ -137,8 +175,11 @@ class Coverage:
         reached, hop_count = {links[0][0]}, 0
         while added := {second for first, second, _ in links if first in reached} - reached:
             reached, hop_count = reached | added, hop_count + 1
-        byte_count = RECORD_SIZE_IN_VERSIONS * self.run.info["version_byte_count"]
-        return hop_count * (self.round_trip_s + byte_count / (125 * min(link[2] for link in links)))
+        byte_count = (
+            hop_count * self.run.info["update_byte_count"]
+            + RECORD_SIZE_IN_VERSIONS * self.run.info["version_byte_count"]
+        )
+        return hop_count * self.round_trip_s + byte_count / self.crosslink_bytes_per_s
 
     def finish_transfer(self, relay, direction, time_s, closures, has_allowances):
         """Charge the greater of the mean loss and the real losses, if `has_allowances`."""
@@ -202,7 +243,7 @@ class Coverage:
 
     def is_eligible(self, start_s):
         run, window_s = self.run, self.run.window_s
-        end_s = start_s + 3 * window_s
+        end_s = advance_clock(self.exemptions, start_s, 3 * window_s)
         relays = [
             relay
             for relay in run.relays
@@ -213,12 +254,19 @@ class Coverage:
             or self.measure_relay_outage_s(start_s, end_s) > window_s
         ):
             return False
-        due_s = end_s - self.compute_quorum_write_s(start_s)
+        write_s = self.compute_quorum_write_s(start_s)
         allowance_s = self.compute_loss_allowance_s(start_s, end_s)
         has_allowances = not self.is_continuous(start_s, end_s)
         return any(
-            self.finish_cycle(relay, start_s, (), has_allowances) + allowance_s <= due_s
-            and self.finish_cycle(relay, start_s, self.recoveries, has_allowances) <= due_s
+            all(
+                advance_clock(
+                    self.exemptions,
+                    self.finish_cycle(relay, start_s, closures, has_allowances),
+                    write_s + delay_s,
+                )
+                <= end_s
+                for closures, delay_s in (((), allowance_s), (self.recoveries, 0))
+            )
             for relay in relays
         )
 
@@ -259,29 +307,47 @@ def separates_quorum(run, isolated, time_s):
 
 
 def list_exemptions(run):
-    """Return the periods of the faults beyond the promises."""
-    window_s, losses, periods = run.window_s, list_losses(run), []
-    for time_s in {time_s for time_s, _ in losses}:
-        recent = [
-            (lost_s, node) for lost_s, node in losses if time_s - 3 * window_s < lost_s <= time_s
-        ]
-        is_involved = any(node in get_replicas(run, lost_s) for lost_s, node in recent)
-        if len({node for _, node in recent}) >= 3 and is_involved:
-            periods.append((time_s, time_s + 3.5 * window_s))
+    """Return the periods of the faults beyond the promises, as sorted (start_s, end_s, 0)."""
+    window_s, commit_times_s = run.window_s, run.get_commit_times()
+
+    def find_repair_s(time_s):
+        """A round that closes after `time_s` and commits shows that the replicas are repaired."""
+        versions = [item["version"] for item in run.manifests if item["time_s"] > time_s]
+        return min(
+            [time_s + 3 * window_s, *(commit_times_s.get(item, math.inf) for item in versions)]
+        )
+
+    losses = list_involved_losses(run)
+    periods = [
+        (time_s, find_repair_s(time_s))
+        for time_s, _ in losses
+        if sum(time_s - 3 * window_s < lost_s <= time_s for lost_s, _ in losses) >= 3
+    ]
+    for row in run.fleet_events["cold_started"]:  # Every satellite has stopped.
+        starts_s = [link["start_s"] for link in run.links if link["start_s"] < row["time_s"]]
+        periods.append((max(starts_s, default=0), find_repair_s(row["time_s"])))
+    step_s = window_s / SAMPLES_PER_WINDOW
     for row in run.fleet_events["fault_fired"]:
         end_s = row["end_s"] or run.summary["simulated_time_s"]
-        if row["kind"] == "partition" and any(
-            separates_quorum(run, set(row["nodes"]), time_s)
-            for time_s in np.arange(row["time_s"], end_s, window_s / SAMPLES_PER_WINDOW)
-        ):
-            periods.append((row["time_s"], end_s + window_s / 2))
-    run.counts["exempt periods"] = len(periods)
-    return periods
+        periods += [
+            (time_s, min(time_s + step_s, end_s))
+            for time_s in np.arange(row["time_s"], end_s, step_s)
+            if row["kind"] == "partition" and separates_quorum(run, set(row["nodes"]), time_s)
+        ]
+    exemptions = []
+    for first_s, last_s in sorted(periods):
+        last_s += window_s / 2
+        if exemptions and first_s <= exemptions[-1][1]:
+            first_s, previous_s, _ = exemptions.pop()
+            last_s = max(last_s, previous_s)
+        exemptions.append((first_s, last_s, 0))
+    run.counts["exempt periods"] = len(exemptions)
+    return exemptions
 
 
 def check_commit_gaps(run):
     """P4, rules 1 and 2: until training stops, every eligible interval of 3W holds a commit."""
-    window_s, coverage, exemptions = run.window_s, Coverage(run), list_exemptions(run)
+    window_s, coverage = run.window_s, Coverage(run)
     median_s = np.median(
         [
             span[1] - span[0]
@@ -301,8 +367,8 @@ def check_commit_gaps(run):
     run.counts.update({"3W (s)": 3 * window_s, "longest gap (s)": max(np.diff(times_s))})
     for previous_s, next_s in pairwise(times_s):
         for start_s in np.arange(previous_s, next_s - 3 * window_s, window_s / SAMPLES_PER_WINDOW):
-            is_exempt = is_in_contact(exemptions, start_s, start_s + 3 * window_s)
-            if not is_exempt and coverage.is_eligible(start_s):
+            deadline_s = advance_clock(coverage.exemptions, start_s, 3 * window_s)
+            if deadline_s < next_s and coverage.is_eligible(start_s):
                 yield f"no commit from {previous_s} s to {next_s} s; eligible from {start_s:.1f} s"
                 break
 
@@ -316,27 +382,36 @@ def check_open_rounds(run):
         )
     for version, acknowledged_s in first_times_s.items():
         previous_s = commit_times_s.get(version - 1, math.inf)
-        deadline_s = max(previous_s + 3 * run.window_s, acknowledged_s + run.window_s)
+        deadline_s = max(
+            advance_clock(exemptions, previous_s, 3 * run.window_s),
+            advance_clock(exemptions, acknowledged_s, run.window_s),
+        )
         commit_s = commit_times_s.get(version, run.summary["simulated_time_s"])
         run.counts["rounds"] += 1
-        if commit_s > deadline_s and not is_in_contact(exemptions, previous_s, deadline_s):
+        if commit_s > deadline_s:
             yield f"version {version} was due at {deadline_s} s, but was open until {commit_s} s"
 
 
 def check_delivery(run):
     """P4, rule 4: once half of the relays could have fetched a version, one has it within W."""
-    coverage, exemptions = Coverage(run), list_exemptions(run)
+    coverage = Coverage(run)
     adoptions = [row for row in run.events["version_adopted"] if row["client"].startswith("relay")]
     for version, commit_s in run.get_commit_times().items():
         start_s = commit_s + coverage.compute_quorum_write_s(commit_s)
-        fetch_times_s = sorted(
-            coverage.finish_fetch(relay, start_s, coverage.recoveries) for relay in run.relays
-        )
-        deadline_s = fetch_times_s[(len(run.relays) - 1) // 2] + run.window_s
-        deadline_s += coverage.compute_loss_allowance_s(commit_s, deadline_s)
-        if deadline_s > run.summary["simulated_time_s"] or is_in_contact(
-            exemptions, commit_s, deadline_s
-        ):
+        previous_s, allowance_s = -1, 0
+        while previous_s < allowance_s:  # A later deadline can include more losses.
+            fetch_times_s = sorted(
+                max(
+                    coverage.finish_fetch(relay, start_s + allowance_s),
+                    coverage.finish_fetch(relay, start_s, coverage.recoveries),
+                )
+                for relay in run.relays
+            )
+            fetched_s = fetch_times_s[(len(run.relays) - 1) // 2]
+            deadline_s = advance_clock(coverage.exemptions, fetched_s, run.window_s)
+            previous_s = allowance_s
+            allowance_s = coverage.compute_loss_allowance_s(commit_s, deadline_s)
+        if deadline_s > run.summary["simulated_time_s"]:
             continue
         run.counts["deliveries"] += 1
         if not any(row["version"] >= version and row["time_s"] <= deadline_s for row in adoptions):

@@ -272,6 +272,17 @@ def test_delay_that_the_promise_permits_passes(checker, records, kind, victims):
     replicas = [row for row in run.fleet_events["replicas_changed"] if row["time_s"] <= start_s][
         -1
     ]["satellites"]
+    if kind == "partition":  # The replicas stay on a side that no relay reaches.
+        replicas = [
+            satellite
+            for satellite in run.satellites
+            if not any(
+                span[0] < run.get_commit_times()[2] and start_s < span[1]
+                for relay in run.relays
+                for span in run.contacts.get((relay, satellite), ())
+            )
+        ][:5]
+        run.fleet_events["replicas_changed"] = [{"time_s": 0, "satellites": replicas}]
     nodes = {"relays": run.relays, "satellites": replicas[:3], "half": replicas}[victims]
     add_fault(run, kind, start_s, run.get_commit_times()[2], nodes)
     assert run_check(checker, "check_commit_gaps", run) == []

@@ -48,6 +48,7 @@ def create_run(passes_s, crosslink_kbit_s=10_000):
         manifests=[],
         summary={"simulated_time_s": END_S},
         counts=Counter(),
+        get_commit_times=lambda: {1: 0},
     )
 
 
@@ -85,3 +86,34 @@ def test_upload_repeats_unforwarded_bytes(timeliness, fault_s, is_eligible):
     run = create_run([(0, 45)], crosslink_kbit_s=4)
     add_fault(run, "link_outage", ["satellite-0"], fault_s, 100, rate_factor=0.1)
     assert timeliness.Coverage(run).is_eligible(0) == is_eligible
+
+
+@pytest.mark.parametrize(("commit_s", "is_kept"), [(1920 + 321, True), (1920 + 322, False)])
+def test_partition_stops_the_clock_for_its_duration_and_half_a_window(
+    timeliness, commit_s, is_kept
+):
+    run = create_run([(0, END_S)])
+    run.get_commit_times = lambda: {1: 0, 2: commit_s}
+    run.events["contribution_acknowledged"].append({"time_s": 50, "version": 2})
+    add_fault(run, "partition", ["satellite-0"], 100, 101)
+    assert (list(timeliness.check_open_rounds(run)) == []) == is_kept
+
+
+@pytest.mark.parametrize(
+    ("victim", "adoption_s", "is_kept"), [(4, 972, True), (4, 973, False), (6, 653, False)]
+)
+def test_delivery_gets_half_a_window_once_for_an_involved_loss(
+    timeliness, victim, adoption_s, is_kept
+):
+    run = create_run([(0, END_S)])
+    run.events["version_adopted"].append({"client": "relay-0", "version": 1, "time_s": adoption_s})
+    add_fault(run, "crash", [SATELLITES[victim]], 0, 10)
+    assert (list(timeliness.check_delivery(run)) == []) == is_kept
+
+
+@pytest.mark.parametrize(("third_victim", "expected"), [(4, [(100, 520, 0)]), (6, [])])
+def test_third_involved_loss_exempts_until_the_repair(timeliness, third_victim, expected):
+    run = create_run([(0, END_S)])
+    run.manifests, run.get_commit_times = [{"version": 2, "time_s": 199}], lambda: {2: 200}
+    add_fault(run, "crash", [SATELLITES[index] for index in (2, 3, third_victim)], 100, 110)
+    assert timeliness.list_exemptions(run) == expected
