@@ -1,9 +1,18 @@
 """The campaign's verdict: every check of `verify`, and the protocol's stricter design rules."""
 
-from orbitsplit.records import events
-from orbitsplit.verify import verify_run
+from msgspec.structs import replace
 
-TIMED_PROMISES = ("P3", "P4", "F1")
+from orbitsplit.records import events
+from orbitsplit.records.run import load_run
+from orbitsplit.units import NEVER_US
+from orbitsplit.verify import verify_run
+from orbitsplit.verify.copies import check_copies
+from orbitsplit.verify.handoffs import check_handoffs
+from orbitsplit.verify.progress import check_progress
+from orbitsplit.verify.run_records import RunRecords
+from orbitsplit.verify.verdict import Check
+
+TIMED_PROMISES = {"P3": check_copies, "P4": check_progress, "F1": check_handoffs}
 
 
 class ViolationError(Exception):
@@ -23,6 +32,19 @@ def find_promise_violations(run_directory, has_time_bounds):
     for check in verify_run(run_directory, exact=True).checks:
         if has_time_bounds or check.promise not in TIMED_PROMISES:
             yield from (f"{check.promise}: {text}" for text in check.violations + check.unconfirmed)
+
+
+def find_timed_violations(run_directory, start_us, end_us):
+    """Judge P3, P4 and F1 in a range without late or dropped messages. No clock runs outside it."""
+    records = RunRecords(load_run(run_directory))
+    records.exempt_periods = [(0, start_us), (end_us, NEVER_US)]
+    links = records.scenario.links
+    impairments = [replace(entry, late_fraction=0.0) for entry in links.impairments]
+    records.scenario = replace(records.scenario, links=replace(links, impairments=impairments))
+    for promise, check_promise in TIMED_PROMISES.items():
+        check = Check(promise, promise)
+        check_promise(records, check)
+        yield from (f"{promise}: {text}" for text in check.violations + check.unconfirmed)
 
 
 def find_repeated_handoffs(rows):

@@ -6,8 +6,9 @@ Only the profile `disks_lost` may fail, and only by saying that a client saw wha
 import dataclasses
 import random
 import tempfile
-from itertools import filterfalse
+from itertools import chain, filterfalse
 from pathlib import Path
+from unittest import mock
 
 from msgspec.structs import replace
 from tests.seeded import promises
@@ -21,11 +22,13 @@ from orbitsplit.errors import JobError
 from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.protocol.stored import format_blob_key, read_record
 from orbitsplit.records import events
+from orbitsplit.simulation.conditions import LinkQuality
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.world import build_world
-from orbitsplit.units import SECOND_US
+from orbitsplit.units import NEVER_US, SECOND_US
 
 RECOVERY_VERSION_COUNT = 2
+JUDGED_WINDOW_COUNT = 5  # after unbounded delays have stopped, and before the drain
 # Duplicates may multiply the transmissions by this factor, whatever the length of the routes.
 MAX_DUPLICATION_FACTOR = 2
 
@@ -44,6 +47,7 @@ class Trial:
         self._restart_us = specification.resume_s * SECOND_US
         self._victims, self._loss_times_us = [], []
         self._reserved_us = 0
+        self._judged_range_us = None  # of a trial without time bounds
         self._was_version_destroyed = False
         self._max_transmission_count = None
         self.events, self.versions = [], []
@@ -208,8 +212,31 @@ class Trial:
         expected_count = len(self.versions) + RECOVERY_VERSION_COUNT
         while len(self.versions) < expected_count:  # the simulation fails a job that stalls
             self._simulation.run_slot()
+        if not self.specification.has_time_bounds:
+            self._run_without_delays()
         self._simulation.request_stop("max_versions")
         self._simulation.run()
+
+    def _run_without_delays(self):
+        """Stop the late messages for the period in which P3, P4 and F1 are judged.
+
+        The recovery before it and the drain after it must succeed despite them.
+        """
+        impairments = self.world.scenario.links.impairments
+        delay_s = max((item.late_delay_s for item in impairments if item.late_fraction), default=0)
+        start_us = self._simulation.now_us + delay_s * SECOND_US if delay_s else self._fault_end_us
+        end_us = start_us + JUDGED_WINDOW_COUNT * self.world.timing.pass_window_us
+        draw_delays_us = LinkQuality.draw_delays_us
+
+        def draw_bounded_delays_us(quality, generator):
+            return draw_delays_us(dataclasses.replace(quality, late_fraction=0), generator)
+
+        self._judged_range_us = (round(start_us), NEVER_US)
+        with mock.patch.object(LinkQuality, "draw_delays_us", draw_bounded_delays_us):
+            while self._simulation.now_us < end_us:
+                self._simulation.run_slot()
+        if delay_s:
+            self._judged_range_us = (round(start_us), self._simulation.now_us)
 
     def _get_drop_fraction(self):
         return (
@@ -246,6 +273,9 @@ class Trial:
     def _find_violations(self, run_directory, is_finished):
         specification, history, rows = self.specification, self.read_history(), self.events
         violations = promises.find_promise_violations(run_directory, specification.has_time_bounds)
+        if self._judged_range_us:
+            timed = promises.find_timed_violations(run_directory, *self._judged_range_us)
+            violations = chain(violations, timed)
         if self.profile == "disks_lost" and (
             self._was_version_destroyed or self._has_destroyed_version()
         ):
@@ -256,8 +286,7 @@ class Trial:
         yield from promises.find_repeated_adoptions(history, rows, len(self._satellites))
         links = specification.scenario.links
         if not links.loss_fraction and self.profile not in KILL_PROFILES:
-            if self.profile != "orbits":  # where two losses can cut a satellite off
-                yield from promises.find_slow_takeovers(rows, self.world.timing.pass_window_us)
+            yield from promises.find_slow_takeovers(rows, self.world.timing.pass_window_us)
             if not select_rows(rows, events.FaultFired):
                 yield from promises.find_repeated_handoffs(rows)
         cold_starts = select_rows(rows, events.ColdStarted)

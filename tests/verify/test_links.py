@@ -134,6 +134,38 @@ def test_f1_no_pass_to_hand_off_to(late):
     assert "no other satellite had a pass" in late.verify_files().get_check("F1").detail
 
 
+@pytest.mark.parametrize(
+    ("rise_s", "is_kept"), [(300 + 4 * 3600 - 1, False), (300 + 4 * 3600, True)]
+)
+def test_f1_next_pass_within_four_hours_needs_a_handoff(late, rise_s, is_kept):
+    late.contacts = [row for row in late.contacts if row[2] != 250]
+    late.add_ground_contact(0, 1, rise_s, rise_s + 100)
+    assert late.verify_files().get_check("F1").passed == is_kept
+
+
+@pytest.mark.parametrize(
+    ("victim", "term_s", "is_kept"), [(1, 610, True), (1, 611, False), (5, 610, False)]
+)
+def test_f1_clock_stops_only_while_the_successor_is_cut_off(
+    create_builder, victim, term_s, is_kept
+):
+    """Satellite 2 serves the relays, so the partition of 10 s is no exemption of P4."""
+    builder = create_builder(round_starts_s=(0, 200, 400, 600, 800))
+    for relay in (0, 1):
+        builder.add_ground_contact(relay, 2, 400, 700)
+    builder.add_fault("crash", [4], 290)
+    builder.add_fault("partition", [victim], 500, 510)
+    builder.events[2].time_us = term_s * SECOND_US
+    assert builder.verify_files().get_check("F1").passed == is_kept
+
+
+def test_f1_planned_partition_that_ends_before_the_setting_exempts_nothing(late):
+    for row in [row for row in late.contacts if row[4] == 10000 and "satellite-1" in row]:
+        late.contacts.remove(row)
+        late.contacts += [(*row[:2], 0, 275, row[4]), (*row[:2], 295, *row[3:])]
+    late.assert_violation("F1", "set at 300 s")
+
+
 def test_f1_reported_setting_time_after_the_end_of_the_job(builder):
     del builder.events[1:3]
     builder.events[0].pass_end_us = 10_000 * SECOND_US

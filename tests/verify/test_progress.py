@@ -1,6 +1,7 @@
 """P4 on a constructed run with W = 100 s."""
 
 import pytest
+from tests.seeded.promises import find_timed_violations
 
 from orbitsplit.records import events
 from orbitsplit.verify.intervals import add_running_time
@@ -129,15 +130,40 @@ def test_cycle_takes_as_long_as_the_sensors_really_did(late, finish_s, rules):
 
 @pytest.mark.parametrize(
     ("sensor_groups", "end_s", "rules"),
-    [([[8, 9], [10, 11]], 1110, [1]), ([[8, 9], [10, 11]], 1120, []), ([[8, 9], [10]], 1120, [1])],
+    [([[8, 9], [10, 11]], 1165, [1]), ([[8, 9], [10, 11]], 1167, []), ([[8, 9], [10]], 1167, [1])],
 )
-def test_training_resumes_half_a_window_after_the_sensors_return(late, sensor_groups, end_s, rules):
+def test_training_resumes_one_round_trip_after_the_sensors_return(
+    late, sensor_groups, end_s, rules
+):
     for nodes in sensor_groups:
         late.add_fault("pause", nodes, 402, end_s)
     assert list_violated_rules(late) == rules
 
 
-@pytest.mark.parametrize(("crash_s", "rules"), [(410, [2]), (427, [])])
+def test_failed_attempt_does_not_lengthen_the_training(late):
+    late.history.append(events.TrainingFinished(416 * 10**6, 0, 2, 0, 900, 0))
+    late.history.append(events.TrainingStarted(1150 * 10**6, 0, 2, 2))
+    for row in late.history:
+        if isinstance(row, events.TrainingFinished) and row.base_version == 2 and row.clip_count:
+            row.time_us = 1180 * 10**6
+    late.assert_violation("P4", "the interval of 3W from 400 s was eligible")
+
+
+@pytest.mark.parametrize(("arrival_s", "rules"), [(800, [1]), (1170, [])])
+def test_relay_without_a_sensor_has_no_cycle_until_one_arrives(late, arrival_s, rules):
+    for relay in (0, 1):
+        late.history.append(events.TrainingStarted(411 * 10**6, relay, 2, 0))
+        late.history.append(events.SensorMoved(arrival_s * 10**6, 2 * relay, relay, 1))
+    assert list_violated_rules(late) == rules
+
+
+def test_relay_outage_does_not_stop_the_clock_of_a_delivery(builder):
+    delay_adoptions(builder, 1, 390)
+    builder.add_fault("link_outage", RELAY_NODES, 280, 385)
+    assert list_violated_rules(builder) == [4]
+
+
+@pytest.mark.parametrize(("crash_s", "rules"), [(410, [2]), (426, [2]), (427, [])])
 def test_restarted_relay_fetches_again(late, crash_s, rules):
     remove_late_contacts(late, [0, 1])
     late.facts["training_duration_s"] = 30.0
@@ -397,6 +423,14 @@ def test_pause_counts_as_a_loss_only_while_it_lasts(late, start_s, end_s, is_kep
     late.add_fault("pause", [3, 4], 500, 1100)
     late.add_fault("pause", [0], start_s, end_s)
     assert late.verify_files().get_check("P4").passed == is_kept
+
+
+@pytest.mark.parametrize(
+    ("start_s", "end_s", "is_kept"), [(899, 3000, False), (900, 3000, True), (0, 700, True)]
+)
+def test_seeded_trial_is_judged_in_its_range_without_delays(late, start_s, end_s, is_kept):
+    violations = find_timed_violations(late.write_files(), start_s * 10**6, end_s * 10**6)
+    assert any(text.startswith("P4") for text in violations) != is_kept
 
 
 def test_running_time_skips_the_stopped_periods():

@@ -28,12 +28,12 @@ def compute_cycle_costs(
     update_byte_count: int,
 ) -> CycleCosts:
     """A quorum write takes one contribution over `hop_count` crosslinks, and the commit over one."""
-    hop_us = _compute_round_trip_us(scenario, "crosslink") + compute_transmission_us(
+    hop_us = compute_round_trip_us(scenario, "crosslink") + compute_transmission_us(
         update_byte_count, crosslink_kbit_s
     )
     commit_byte_count = ROUND_STATE_SIZE_IN_VERSIONS * version_byte_count
     return CycleCosts(
-        _compute_round_trip_us(scenario, "relay"),
+        compute_round_trip_us(scenario, "relay"),
         hop_count * hop_us + compute_transmission_us(commit_byte_count, crosslink_kbit_s),
         version_byte_count + ROUND_TRIP_BYTE_COUNT,
         update_byte_count + ROUND_TRIP_BYTE_COUNT,
@@ -53,7 +53,7 @@ def compute_loss_factor(scenario: Scenario, region_name: str) -> float:
     return 1 / (1 - (links.loss_fraction if fraction is None else fraction))
 
 
-def _compute_round_trip_us(scenario: Scenario, tier: str) -> int:
+def compute_round_trip_us(scenario: Scenario, tier: str) -> int:
     """A message arrives at the first slot boundary after its latency."""
     links = scenario.links
     latency_s = max((item.latency_s for item in links.impairments if item.tier == tier), default=0)

@@ -7,13 +7,21 @@ stops the clocks and closes the ground contacts while it lasts, and has no other
 import bisect
 from collections.abc import Sequence
 from functools import cached_property
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
 
-from orbitsplit.records.events import DEFECTS, ContributionRefused, GradientsSent, TrainingFinished
+from orbitsplit.records.events import (
+    DEFECTS,
+    ContributionRefused,
+    GradientsSent,
+    SensorMoved,
+    TrainingFinished,
+    TrainingStarted,
+)
 from orbitsplit.units import NEVER_US, to_microseconds
-from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs
+from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs, compute_round_trip_us
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
 from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.ground_links import GroundLinks, RateLimit
@@ -102,10 +110,6 @@ class Deadlines:
     def find_delivery_deadline(self, commit_us: int, end_us: int) -> Deadline | None:
         """Rule 4, if half of the relays could have fetched the version before `end_us`."""
         window_us, loss_count = self._window_us, 0
-        # The clock also stops for a fault that leaves fewer than half of the relays for over W.
-        stopped = merge_intervals(
-            self._stopped + [item for item in self._relay_outages if item[1] - item[0] > window_us]
-        )
         transfers, recovering_transfers = self._allowed_transfers
         while True:  # A later deadline can include more losses.
             start_us = commit_us + self._costs.quorum_write_us
@@ -119,7 +123,7 @@ class Deadlines:
             fetched_us = ends_us[(len(ends_us) - 1) // 2]
             if fetched_us >= end_us:
                 return None
-            deadline_us = add_running_time(stopped, fetched_us, window_us)
+            deadline_us = self._add_time(fetched_us, window_us)
             previous_count, loss_count = loss_count, len(self._list_losses(commit_us, deadline_us))
             if loss_count <= previous_count:
                 reason = f"half of the relays could have fetched it by {format_time(fetched_us)}"
@@ -184,8 +188,7 @@ class Deadlines:
                 and fault.time_us < fetched_us + training_us
                 and time_us < fault.end_us
             ):
-                # The relay has lost the version, and must learn the latest from a quorum write.
-                time_us = fault.end_us + self._costs.round_trip_us + self._costs.quorum_write_us
+                time_us = fault.end_us  # The relay has lost the version.
                 fetched_us = transfers.find_fetch_end_us(relay, time_us)
         time_us = fetched_us
         pauses = [(fault.time_us, fault.end_us) for fault in relay_faults if fault.kind == "pause"]
@@ -193,7 +196,7 @@ class Deadlines:
             if first_us < time_us + training_us and time_us < last_us:
                 time_us = last_us
         trained_us = time_us + training_us
-        # Slow, absent or silent sensors would have delayed this training as they did a real one.
+        # Slow sensors would have delayed this training as they did a real one.
         for first_us, last_us in self._training_periods[relay]:
             if first_us < time_us + training_us and time_us < last_us:
                 trained_us = max(trained_us, last_us - max(first_us - time_us, 0))
@@ -280,11 +283,12 @@ class Deadlines:
 
     @cached_property
     def _sensor_outages(self) -> list[list[Interval]]:
-        """By relay, when all of the sensors that it ever used are silent, and W/2 more.
+        """By relay, when all of the sensors that it ever used are silent, or it has none.
 
-        A relay learns of their return only by asking them again.
+        A relay learns of their return only by asking them, which takes one round trip.
         """
         names = self._records.names
+        round_trip_us = compute_round_trip_us(self._records.scenario, "sensor")
         first_sensor = names.satellite_count + names.relay_count
         faults = [
             (fault, {node - first_sensor for node in fault.nodes if node >= first_sensor})
@@ -294,26 +298,49 @@ class Deadlines:
         used_sensors: list[set[int]] = [set() for _ in range(names.relay_count)]
         for row in self._records.get_rows(GradientsSent) if faults else ():
             used_sensors[row.relay].update(row.sensors)
-        return [
-            [
-                (fault.time_us, fault.end_us + self._window_us // 2)
+        outages = self._list_empty_periods()
+        for relay_outages, sensors in zip(outages, used_sensors, strict=True):
+            relay_outages += [
+                (fault.time_us, fault.end_us)
                 for fault, victims in faults
                 if len(victims) == names.sensor_count or (sensors and sensors <= victims)
             ]
-            for sensors in used_sensors
-        ]
+        return [[(first, last + round_trip_us) for first, last in item] for item in outages]
+
+    def _list_empty_periods(self) -> list[list[Interval]]:
+        """By relay, from each attempt without a sensor until one arrives, or the next attempt."""
+        records = self._records
+        periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
+        starts_us: dict[int, int] = {}
+        rows: list[TrainingStarted | SensorMoved] = [*records.get_rows(TrainingStarted)]
+        if any(row.sensor_count == 0 for row in records.get_rows(TrainingStarted)):
+            rows += records.get_rows(SensorMoved)
+        for row in sorted(rows, key=attrgetter("time_us")):
+            if row.relay in starts_us:
+                periods[row.relay].append((starts_us.pop(row.relay), row.time_us))
+            if isinstance(row, TrainingStarted) and row.sensor_count == 0:
+                starts_us[row.relay] = row.time_us
+        for relay, start_us in starts_us.items():
+            periods[relay].append((start_us, records.end_us))
+        return periods
 
     @cached_property
     def _training_periods(self) -> list[list[Interval]]:
-        """By relay, its work on each base that took over the planned time, without a crash."""
+        """By relay, each completed training that took over the planned time, without a crash."""
         records = self._records
         training_us = to_microseconds(records.facts.training_duration_s)
-        periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
+        starts_us: list[list[int]] = [[] for _ in range(records.names.relay_count)]
+        for started in records.get_rows(TrainingStarted):
+            bisect.insort(starts_us[started.relay], started.time_us)
+        periods: list[list[Interval]] = [[] for _ in starts_us]
         for row in records.get_rows(TrainingFinished):
-            start_us = records.training_starts_us.get((row.relay, row.base_version), row.time_us)
+            index = bisect.bisect_left(starts_us[row.relay], row.time_us)
+            start_us = starts_us[row.relay][index - 1] if index else row.time_us
             node = records.names.satellite_count + row.relay
-            if row.time_us - start_us > training_us and not records.faults.has_crashed(
-                node, start_us, row.time_us
+            if (
+                row.clip_count
+                and row.time_us - start_us > training_us
+                and not records.faults.has_crashed(node, start_us, row.time_us)
             ):
                 periods[row.relay].append((start_us, row.time_us))
         return periods

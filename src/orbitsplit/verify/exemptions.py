@@ -61,7 +61,8 @@ def list_repair_periods(records: RunRecords, losses: list[Loss]) -> list[Interva
         for row in records.get_rows(events.ColdStarted)
         if row.reason == "resume"
     ]
-    return [(first_us, last_us + window_us // 2) for first_us, last_us in periods]
+    periods = [(first_us, last_us + window_us // 2) for first_us, last_us in periods]
+    return periods + records.exempt_periods
 
 
 def _sample_partitions(

@@ -213,5 +213,4 @@ def _split_contact(
         active = [item for item in limits if item.start_us <= left_us < item.end_us]
         factor = min((item.rate_factor for item in active), default=1.0)
         crosslink_kbit_s = min((item.crosslink_kbit_s for item in active), default=math.inf)
-        # Store and forward: the times on the two links add up.
-        yield left_us, right_us, factor * kbit_s / (1 + factor * kbit_s / crosslink_kbit_s)
+        yield left_us, right_us, min(factor * kbit_s, crosslink_kbit_s)

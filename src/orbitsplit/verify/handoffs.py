@@ -21,9 +21,9 @@ from orbitsplit.verify.links import Contacts, count_hops
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
-# Admitting the successor takes three round trips, and its takeover up to three more.
 _SUCCESSOR_HORIZON_US = 4 * 3600 * SECOND_US  # A later pass makes no successor yet.
 _PLANNED_CAUSES = ("handoff", "rotation")
+# Admitting the successor takes three round trips, and its takeover up to three more.
 _HANDOFF_TRIP_COUNT = 12
 _RECORD_TRIP_COUNT = 2  # to the successor, and from it to the replicas
 _RECORD_SIZE_IN_VERSIONS = 5  # the version, two moments and an int64 sum
@@ -235,9 +235,7 @@ def _find_exemption(
         return "a satellite fault intervened"
     if exemption := _find_geometry_exemption(records, contacts, term):
         return exemption
-    # As for an injected partition, the recovery from a planned one may take W/2.
-    since_us = max(term.time_us, term.pass_end_us - records.pass_window_us // 2)
-    if _has_link_intervened(records, min(since_us, term.pass_end_us), term.pass_end_us):
+    if _has_link_intervened(records, term.pass_end_us, term.pass_end_us):
         return "the crosslinks are unreliable"
     links = records.scenario.links
     has_message_loss = links.loss_fraction or any(
@@ -323,6 +321,7 @@ def _has_link_intervened(records: RunRecords, start_us: int, end_us: int) -> boo
     links, contacts = records.scenario.links, records.contacts
     if (
         contacts is None
+        or any(first <= end_us and start_us < last for first, last in records.exempt_periods)
         or links.contact_failure_fraction
         or links.contact_early_end_fraction
         or any(item.tier == "crosslink" and item.late_fraction for item in links.impairments)

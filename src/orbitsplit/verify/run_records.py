@@ -23,6 +23,7 @@ from orbitsplit.scenario.migration import apply_format_1_defaults
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 from orbitsplit.verify.faults import FaultTimeline, Loss
 from orbitsplit.verify.interruptions import Interruptions
+from orbitsplit.verify.intervals import Interval
 from orbitsplit.verify.links import Contacts, Transmissions, collect_transmissions, load_contacts
 from orbitsplit.verify.measures import Adoption, list_commit_times
 from orbitsplit.verify.roles import Roles
@@ -109,6 +110,8 @@ class RunRecords:
             + ([watermark.create_interruption(NEVER_US)] if watermark else []),
             self._rows.values(),
         )
+        # The periods of faults beyond the promises that the logs do not show. A test sets them.
+        self.exempt_periods: list[Interval] = []
         self.latest_version = max(self.manifests, default=0)
         self.faults = FaultTimeline(
             self.get_rows(events.FaultFired), self.get_rows(events.ColdStarted), self.names
