@@ -60,3 +60,37 @@ The large model's time was FedMuon's Newton-Schulz iteration, which is cubic. Ap
 vector is no cheaper, since its degree is 5^5. So a large matrix is checked by what its step must satisfy: the right norm,
 and symmetric products with the momentum. That finds a wrong sum, parent, sign or scale, but neither an error below 1%
 nor wrong singular values. `--exact` remains for those.
+
+## Checks that had been weakened
+
+A review found that several rows of the table above hid real misses. These readings replace them:
+
+| Check | Before | Now | What then failed, and its fix |
+|---|---|---|---|
+| Silent sensors | W/2 after their return | One round trip | A relay waited a tick between attempts. Retrying at once changed no gap: its boot query waited for the aggregator's tick as well. An empty round now writes at once. |
+| Training time | From the first attempt on a base | The completed attempt alone. A relay without a sensor waits until one arrives. | Seed 5017247, for the same reason |
+| A planned partition within W/2 before a setting | Excused F1 | Excuses nothing | Geometry 1096. The handoff now moves before the partition, by at most W/2: 1,504.5 s instead of 1,642.5 s, for a setting at 1,624 s. |
+| A restarted relay | A round trip and a quorum write before its fetch | Only the fetch | |
+| Rule 4 | A relay outage over W stopped its clock. | It does not. | |
+| A slow gateway | The times on both links added up. | The slower link's rate | |
+| Mean loss | The worst region's, in every rule | The relay's own, and not in rule 1 | |
+| The independent checker | Excused each interval that touched an exemption, and counted uninvolved losses | The clock stops, as in `verify`. | |
+
+A relay whose training diverges still has no cycle: it cannot upload a contribution, and no version may be empty.
+
+The link log did not show losses, so `transmission_lost` was added for the allowance of real losses. With it, 5 of 30
+seeds of a minimal lossy adversary still miss rule 2. A loss repeats 32 KiB there, and counts as at most W/64.
+
+## Bounding a large matrix's step
+
+The symmetry test accepted any singular values, and so an error of 137%. The audit now applies the iteration's scalar
+polynomial to the singular values from one eigendecomposition. CPU seconds on one thread of a loaded machine, for random
+matrices whose spectra decay with exponents 0 to 2:
+
+| Matrix | Exact | Estimate | Its relative error |
+|---|---|---|---|
+| 512 x 4,608 | 1.1 to 1.2 | 0.2 | 0.006% to 0.14% |
+| 1,024 x 4,096 | 3.1 to 3.5 | 0.7 to 0.8, or 3.4 with the fallback | 0.006% to 0.03% |
+| 1,500 x 1,500 | 2.6 to 3.1 | 0.8 to 1.0 | 0.003% to 0.13% |
+
+At a very low rank the iteration amplifies its own rounding, so the audit then runs the iteration itself.
