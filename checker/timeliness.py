@@ -202,6 +202,7 @@ class Coverage:
                 )
                 for row in self.lost_rows[relay]
                 if row["time_s"] < end_s and time_s < row["end_s"]
+                if row["kind"] in ("control", "upload" if is_upload else "version")
             )
             previous_s, end_s = end_s, finish(byte_count, lost_s)
         return max(end_s, finish(byte_count / (1 - get_loss_fraction(self.run, relay)), 0))

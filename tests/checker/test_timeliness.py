@@ -52,9 +52,9 @@ def create_run(passes_s, crosslink_kbit_s=10_000):
     )
 
 
-def add_losses(run, count):
+def add_losses(run, count, kind="version"):
     row = {"time_s": 0, "end_s": 30, "source": "satellite-0", "destination": "relay-0"}
-    run.fleet_events["transmission_lost"] += [row] * count
+    run.fleet_events["transmission_lost"] += [row | {"kind": kind}] * count
 
 
 def add_fault(run, kind, nodes, start_s, end_s, rate_factor=0):
@@ -70,6 +70,13 @@ def test_fetch_is_charged_the_greater_loss(timeliness, loss_fraction, loss_count
     run = create_run([(0, 640)])
     run.scenario["links"]["loss_fraction"] = loss_fraction
     add_losses(run, loss_count)
+    assert timeliness.Coverage(run).finish_fetch("relay-0", 0) == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize(("kind", "expected_s"), [("control", 21), ("upload", 11)])
+def test_fetch_is_not_charged_the_losses_of_an_upload(timeliness, kind, expected_s):
+    run = create_run([(0, 640)])
+    add_losses(run, 1, kind)
     assert timeliness.Coverage(run).finish_fetch("relay-0", 0) == pytest.approx(expected_s)
 
 

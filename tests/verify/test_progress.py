@@ -179,9 +179,9 @@ def test_transfer_on_a_lossy_link_repeats_its_mean_loss(late, loss_fraction, rul
     assert list_violated_rules(late) == rules
 
 
-def add_losses(builder, relay_node, periods_s):
+def add_losses(builder, relay_node, periods_s, kind="control"):
     builder.disk_rows += [
-        events.TransmissionLost(round(start_s * 1e6), round(end_s * 1e6), 2, relay_node)
+        events.TransmissionLost(round(start_s * 1e6), round(end_s * 1e6), 2, relay_node, kind)
         for start_s, end_s in periods_s
     ]
 
@@ -212,6 +212,15 @@ def test_mean_loss_is_that_of_the_relays_region(late, region, rules):
     late.settings = {"links": {"impairments": [impairment]}}
     late.add_ground_contact(0, 2, 600, 601.02)
     assert list_violated_rules(late) == rules
+
+
+@pytest.mark.parametrize(("kind", "rules"), [("version", []), ("upload", [4])])
+def test_fetch_is_not_charged_the_losses_of_an_upload(builder, kind, rules):
+    delay_adoptions(builder, 1, 303)
+    periods_s = [(start_s, start_s + 1) for start_s in range(200, 230)]
+    for relay_node in RELAY_NODES:
+        add_losses(builder, relay_node, periods_s, kind)
+    assert list_violated_rules(builder) == rules
 
 
 def test_losses_are_charged_in_rule_4_but_not_in_rule_1(create_builder):

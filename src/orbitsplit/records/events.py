@@ -175,6 +175,7 @@ class TransmissionLost(Row, tag=45):
     end_us: int
     source_node: int
     destination_node: int
+    kind: str  # as in `Transmission`
 
 
 class HandoffStarted(Row, tag=50):

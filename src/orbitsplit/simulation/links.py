@@ -242,7 +242,7 @@ class SatelliteLinks(Links):
         )
         for _ in range(message_byte_count, byte_count, CHUNK_BYTES):
             chunk_us = compute_transmission_us(CHUNK_BYTES, contact.kbit_s * factor)
-            self._log_loss(time_us, min(time_us + chunk_us, close_us), source, destination)
+            self._log_loss(time_us, min(time_us + chunk_us, close_us), source, destination, kind)
         return Transfer(
             source,
             destination,
@@ -256,9 +256,11 @@ class SatelliteLinks(Links):
             contact.delay_us,
         )
 
-    def _log_loss(self, start_us: int, end_us: int, source: int, destination: int) -> None:
+    def _log_loss(
+        self, start_us: int, end_us: int, source: int, destination: int, kind: str
+    ) -> None:
         if max(source, destination) >= self._satellite_count:
-            self.log.append(TransmissionLost(start_us, end_us, source, destination))
+            self.log.append(TransmissionLost(start_us, end_us, source, destination, kind))
 
     def _split_part(self, transfer: Transfer) -> tuple[LinkMessage | None, LinkMessage]:
         """Return what had crossed of a part when its contact ended, if anything, and the rest."""
@@ -284,7 +286,8 @@ class SatelliteLinks(Links):
                 continue
             if not delays_us:
                 airtime_us = compute_transmission_us(measure_message(crossed), transfer.link_kbit_s)
-                self._log_loss(max(finish_us - airtime_us, 0), finish_us, source, destination)
+                start_us = max(finish_us - airtime_us, 0)
+                self._log_loss(start_us, finish_us, source, destination, transfer.kind)
             is_polled = transfer.kind == "upload" and source >= self._satellite_count
             period_us = self._get_poll_us(finish_us) if is_polled else self._slot_us
             if transfer.is_polled:

@@ -45,17 +45,28 @@ class Transfers:
             relay,
             time_us,
             self._costs.fetch_byte_count,
+            "version",
         )
 
     def find_upload_end_us(self, relay: int, time_us: int) -> int:
         _, uplink = self._links.get_links(relay)
         find_end_us = partial(self._find_forwarded_end_us, uplink, time_us)
-        return self._charge_losses(find_end_us, relay, time_us, self._costs.upload_byte_count)
+        return self._charge_losses(
+            find_end_us, relay, time_us, self._costs.upload_byte_count, "upload"
+        )
 
     def _charge_losses(
-        self, find_end_us: Callable[[float, int], int], relay: int, time_us: int, byte_count: int
+        self,
+        find_end_us: Callable[[float, int], int],
+        relay: int,
+        time_us: int,
+        byte_count: int,
+        kind: str,
     ) -> int:
-        """`find_end_us` takes the transfer's bytes, and its overhead in link time."""
+        """Charge the losses of `kind` and of control messages.
+
+        `find_end_us` takes the transfer's bytes, and its overhead in link time.
+        """
         records, round_trip_us = self._records, self._costs.round_trip_us
         end_us = find_end_us(byte_count, round_trip_us)
         if not self._has_allowances:
@@ -65,7 +76,7 @@ class Transfers:
             lost_us = sum(
                 min(row.end_us - row.time_us + round_trip_us, max_loss_us)
                 for row in self._lost_rows[relay]
-                if row.time_us < end_us and time_us < row.end_us
+                if row.kind in (kind, "control") and row.time_us < end_us and time_us < row.end_us
             )
             if lost_us <= charged_us:
                 break
