@@ -16,16 +16,15 @@ from torch.nn import functional
 
 from orbitsplit.learning import kernels
 from orbitsplit.learning.models.layer_stages import (
-    Activation,
     ConvolutionStage,
-    Function,
     Normalization,
     PointwiseStage,
     WindowStage,
 )
-from orbitsplit.learning.models.stages import Division
+from orbitsplit.learning.models.stages import Division, ReluStage
+from orbitsplit.learning.models.torch_layers import Layer, describe_activation
 from orbitsplit.learning.models.torch_model import TracedModel
-from orbitsplit.learning.models.torch_stage import LargeConvolutionStage, TorchStage
+from orbitsplit.learning.models.torch_stage import TorchStage
 
 pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
 
@@ -219,8 +218,10 @@ def test_a_step_equals_autograd_and_ignores_the_division_into_buffers(seed):
     assume(are_close(rounded, expected, 2e-5))
     split = TracedModel(model, cut, shape, CLASS_COUNT).split(Division(True, True))
     stages = split.front.stages + split.back.stages
-    assert not any(isinstance(stage, TorchStage) for stage in stages), model
+    if not any(isinstance(layer, Block) for layer in model):
+        assert not any(isinstance(stage, TorchStage) for stage in stages), model
     results = take_step(split, images, logit_gradient, 1)
+    assert not any(getattr(stage, "abandoned_pass_count", 0) for stage in stages), model
     assert are_close(results, expected, 2e-4), model
     for name, value in take_step(split, images, logit_gradient, 3).items():
         np.testing.assert_array_equal(value, results[name], name)
@@ -258,32 +259,19 @@ def test_kernels_refuse_wrong_sizes():
         stage.evaluate(inputs, {})
     with pytest.raises(ValueError, match="window 0 of axis 0 exceeds the input"):
         WindowStage((1, 4, 4), [[(0, 5, 5)]] * 2, True).evaluate(inputs, {})
-    stage = PointwiseStage((16,), Normalization(), Activation(Function.TANH))
-    with pytest.raises(ValueError, match="addend has 2 samples, expected 1"):
-        stage.evaluate(inputs, {}, np.zeros(32, np.float32))
 
 
-@pytest.mark.parametrize(
-    "function",
-    [
-        lambda self, x: self.parts[0](x) if self.training else x,
-        lambda self, x: self.parts[0](x) if random.random() < 2 else x,
-        lambda self, x: self.parts[0](self.parts[0](x)),
-        lambda self, x: self.parts[0](x) + functional.relu(x, inplace=True),
-        lambda self, x: self.parts[0](x) + self.parts[0].bias.sum(),
-        lambda self, x: self.parts[0](x) + 1,
-        lambda self, x: self.parts[0](x) * 2,
-        lambda self, x: functional.dropout(self.parts[0](x)),
-        lambda self, x: torch.add(self.parts[0](x), x, alpha=2),
-        lambda self, x: self.parts[0](x) + x.mean((2, 3), keepdim=True),
-        lambda self, x: setattr(self, "last", x) or self.parts[0](x),
-    ],
-)
-def test_a_module_that_is_no_fixed_graph_of_kernels_runs_in_pytorch(function):
-    block = Block(function, nn.Conv2d(2, 2, 1))
-    model = nn.Sequential(nn.Conv2d(1, 2, 1), block, nn.Flatten(), nn.Linear(18, CLASS_COUNT))
-    stages = TracedModel(model, 1, (1, 3, 3), CLASS_COUNT).split(Division(True, True)).back.stages
-    assert isinstance(stages[0], TorchStage)
+@pytest.mark.parametrize("module", ACTIVATIONS, ids=str)
+def test_an_activation_masks_a_non_finite_gradient_where_pytorch_does(module):
+    inputs = torch.linspace(-7, 7, 16)[None].requires_grad_()
+    gradient = torch.full_like(inputs, torch.nan)
+    module(inputs).backward(gradient)
+    activation = describe_activation(Layer("", module, (16,), (16,)))
+    stages = [PointwiseStage((16,), Normalization(), activation)]
+    for stage in stages + [ReluStage(16)] * (type(module) is nn.ReLU):
+        _, context = stage.forward(inputs.detach().numpy(), {}, 0)
+        actual = stage.backward(context, gradient.numpy(), {}, True)
+        np.testing.assert_array_equal(actual, inputs.grad)
 
 
 @pytest.mark.parametrize(
@@ -294,8 +282,7 @@ def test_a_module_that_is_no_fixed_graph_of_kernels_runs_in_pytorch(function):
 def test_dropout_draws_the_masks_of_pytorch(dropout):
     model = nn.Sequential(nn.Conv2d(1, 4, 1), dropout, nn.Dropout(), nn.Flatten(), nn.Linear(36, 3))
     traced, images = TracedModel(model, 1, (1, 3, 3), 3), torch.randn(4, 1, 3, 3).numpy()
-    native, plain = (traced.split(Division(uses_kernels, True)) for uses_kernels in (True, False))
-    assert not any(isinstance(stage, TorchStage) for stage in native.back.stages)
+    native, plain = (traced.split(Division(is_fast, is_fast)) for is_fast in (True, False))
     gradient = torch.randn(4, 3).numpy()
     assert are_close(*(take_step(split, images, gradient, 1) for split in (native, plain)), 1e-5)
 
@@ -318,5 +305,5 @@ def test_a_large_convolution_equals_autograd(size, geometry):
     images, gradient = torch.randn(4, 1, *size).numpy(), torch.randn(4, 3).numpy()
     expected = take_autograd_step(copy.deepcopy(model).double(), images, gradient)
     split = TracedModel(model, 1, (1, *size), 3).split(Division(True, True))
-    assert isinstance(split.back.stages[0], LargeConvolutionStage)
     assert are_close(take_step(split, images, gradient, 2), expected, 1e-4)
+    assert split.back.stages[0].abandoned_pass_count == 0

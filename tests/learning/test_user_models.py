@@ -15,7 +15,7 @@ from orbitsplit.learning.training.sessions import BatchSampler
 from orbitsplit.scenario import load_factory
 
 DEFINITIONS = """
-import random
+import array, collections, itertools, random, types
 import numpy as np
 from torch.nn.utils import parametrizations, parametrize, prune
 from torch.utils.checkpoint import checkpoint
@@ -116,6 +116,37 @@ def create_shared_memory():
     second.weight.data = first.weight.data
     return first, second
 
+CALL_COUNT = 0
+
+def count_globally(self, x):
+    global CALL_COUNT
+    CALL_COUNT += 1
+    return x
+
+class ClassCounter(Module):
+    call_count = 0
+    def forward(self, inputs):
+        type(self).call_count += 1
+        return inputs
+
+class Slotted:
+    __slots__ = ("count",)
+
+def cache_in_evaluation(self, x):
+    if self.training:
+        return x * self.gain
+    self.cache = self.gain.clone() if self.cache is None else self.cache
+    return x + 1e-6 * self.cache
+
+def keep_first_mean(self, x):
+    self.mean = float(x.detach().mean()) if self.mean is None else self.mean
+    return x + 1e-6 * self.mean
+
+def freeze_later(self, x, step_count=5):
+    if self.count.add_(self.training) > step_count:
+        self.body.requires_grad_(False)
+    return self.body(x)
+
 def create_closure_counter():
     calls = []
     return Custom(lambda _, x: calls.append(0) or x * len(calls))
@@ -153,6 +184,20 @@ SUPPORTED_LAYERS = {
     "skip_by_hook": "(skip := create_skip())[0], Tanh(), skip[1]",
     "unregistered_alias": "(alias := create_alias())[0], Tanh(), alias[1]",
 }
+MUTABLE_STATES = [  # an initial value, and an expression that changes it
+    ("collections.deque(maxlen=32)", "self.state.append(1)"),
+    ("set()", "self.state.add(len(self.state))"),
+    ("bytearray()", "self.state.append(1)"),
+    ("array.array('d')", "self.state.append(1)"),
+    ("itertools.count()", "next(self.state)"),
+    ("iter(range(10**6))", "next(self.state)"),
+    ("(index for index in range(10**6))", "next(self.state)"),
+    ("Slotted()", "setattr(self.state, 'count', getattr(self.state, 'count', 0) + 1)"),
+    ("[[[[[[[]]]]]]]", "self.state[0][0][0][0][0][0].append(1)"),
+    ("random.Random(0)", "self.state.random()"),
+    ("torch.Generator()", "torch.rand(1, generator=self.state)"),
+    ("np.random.RandomState(0)", "self.state.rand()"),
+]
 RANDOM_LAYERS = {
     "dropout": "Dropout()",
     "checkpointed_dropout": "checkpointed(False, Dropout())",
@@ -237,7 +282,22 @@ def test_random_layers_do_not_depend_on_other_sensors(create_user_learner, name)
             "'rng' of layer 1.0",
         ),
         ("Custom(add_previous, previous=0.0)", r"does not train as.*layer 1.0 \(Custom\)"),
-        ("create_closure_counter()", r"does not train as.*layer 1.0 \(Custom\)"),
+        ("create_closure_counter()", r"'function' of layer 1.0 \(Custom\)"),
+        *(
+            (f"Custom(lambda self, x: ({update}, x)[1], state={state})", "'state' of layer 1.0")
+            for state, update in MUTABLE_STATES
+        ),
+        ("Custom(count_globally)", "'function' of layer 1.0"),
+        ("ClassCounter()", r"class attribute or global variable of layer 1.0 \(ClassCounter\)"),
+        (
+            "Custom(cache_in_evaluation, cache=None, gain=Parameter(torch.ones(1)))",
+            "'cache' of layer 1.0",
+        ),
+        ("Custom(keep_first_mean, mean=None)", "'mean' of layer 1.0"),
+        (
+            "Custom(freeze_later, count=torch.zeros(()), body=conv())",
+            "requires_grad of 1.0.body.weight",
+        ),
         ("*create_shared_memory()", "1.0.weight and 1.1.weight are separate tensors that share"),
         (
             "modify(conv(), lambda m: m.register_state_dict_post_hook("
@@ -287,7 +347,7 @@ def test_global_hook_is_refused(create_user_learner):
 def test_patched_class_runs_in_pytorch(create_user_learner, train_version, monkeypatch):
     monkeypatch.setattr(nn.ReLU, "forward", lambda _, inputs: inputs.abs())
     learner = create_user_learner("conv()", 2)
-    assert learner.describe_model()["front_stages"] == ["torch"]
+    assert learner.describe_model()["front_stages"] == ["convolution", "convolution", "torch"]
     assert_same_state(train_version(learner, [0])[0], train_in_pytorch(learner, [0]))
 
 
@@ -317,6 +377,7 @@ def test_checkpointing_changes_no_digest_on_any_placement(
 
         class Block(nn.Sequential):
             def forward(self, inputs):
+                inputs.stride()  # Both variants then round as plain PyTorch does.
                 run = super().forward
                 return checkpoint(run, inputs, use_reentrant=False) if self.recomputes else run(inputs)
 
@@ -381,6 +442,27 @@ def test_a_frozen_parameter_that_changes_at_a_later_step_ends_the_job(
     learner = create_learner(settings | {"model.omit_frozen_parameters": False})
     initial, trained = map(parse_tensors, (learner.initial_version, train_version(learner)[0]))
     np.testing.assert_allclose(trained["1.weight"], initial["1.weight"] / 2, atol=1e-6)
+
+
+def test_requires_grad_that_changes_at_a_later_step_ends_the_job(
+    create_user_learner, train_version
+):
+    layer = "Custom(lambda self, x: freeze_later(self, x, 20), count=torch.zeros(()), body=conv())"
+    learner = create_user_learner(layer, 1, {"training.steps_per_round": 30})
+    with pytest.raises(orbitsplit.JobError, match=r"changed requires_grad of 1\.0\.body\.weight"):
+        train_version(learner)
+
+
+def test_tied_weights_load_from_a_file_of_save_model(create_user_learner, tmp_path):
+    layers, path = SUPPORTED_LAYERS["tied"], tmp_path / "weights.safetensors"
+    model = load_factory(create_user_learner(layers, 1).scenario.model.factory)((2, 12, 10), 5)
+    safetensors.torch.save_model(model, path)
+    settings = {"model.initial_weights_path": str(path)}
+    assert_same_state(create_user_learner(layers, 1, settings).initial_version, model.state_dict())
+    state = {name: torch.rand_like(value) for name, value in model.state_dict().items()}
+    safetensors.torch.save_file(state, path)
+    with pytest.raises(InputError, match=r"'1\.0\.weight' and '1\.2\.weight' differ"):
+        create_user_learner(layers, 1, settings)
 
 
 def test_frozen_layers_take_no_backward_pass(

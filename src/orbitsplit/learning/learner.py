@@ -202,8 +202,10 @@ class Learner:
             name: value.astype(np.float32) for name, value in parse_tensors(version_file).items()
         }
         logits = []
-        for start in range(0, len(images), EVALUATION_BATCH_SIZE):
-            inputs = self._order_images(images[start : start + EVALUATION_BATCH_SIZE])
+        # A last clip joins the previous batch: `squeeze()` and batch statistics fail on one clip.
+        starts = range(EVALUATION_BATCH_SIZE, len(images) - 1, EVALUATION_BATCH_SIZE)
+        for batch in np.split(images, starts):
+            inputs = self._order_images(batch)
             logits.append(back.evaluate(front.evaluate(inputs, tensors), tensors))
         return compute_evaluation(np.concatenate(logits), self.dataset.test_labels)
 

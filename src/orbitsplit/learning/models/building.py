@@ -82,6 +82,15 @@ def _load_initial_tensors(path: Path, model: SplitModel) -> Tensors:
         if entry["dtype"] == "BF16":  # the upper half of a float32
             values = (values.astype(np.uint32) << 16).view(np.float32)
         tensors[name] = values.reshape(entry["shape"])
+    for names in model.tied_names:  # `safetensors.torch.save_model` stores one name of each.
+        stored_names = [name for name in names if name in tensors]
+        for name in names if stored_names else ():
+            value = tensors[stored_names[0]]
+            if not np.array_equal(tensors.setdefault(name, value), value, equal_nan=True):
+                raise InputError(
+                    f"{source}: tensors {stored_names[0]!r} and {name!r} differ, "
+                    "but the model ties them"
+                )
     expected_tensors = model.initial_tensors
     if tensors.keys() != expected_tensors.keys():
         raise InputError(

@@ -132,7 +132,7 @@ class WindowStage(NativeStage):
 
 
 class PointwiseStage(NativeStage):
-    """`activation(normalization(inputs) + addend)`. Only a `GraphStage` passes an addend."""
+    """`activation(normalization(inputs))`."""
 
     def __init__(self, shape: Shape, normalization: Normalization, activation: Activation) -> None:
         prefix, self._statistics, group_size, *settings = normalization
@@ -150,56 +150,37 @@ class PointwiseStage(NativeStage):
             *activation,
         )
 
-    def forward(
-        self, inputs: Batch, tensors: Tensors, seed: int, addend: Batch | None = None
-    ) -> tuple[FloatArray, Any]:
-        output, statistics = self._compute_output(inputs, tensors, addend, self._statistics)
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+        output, statistics = self._compute_output(inputs, tensors, self._statistics)
         if self._statistics == Statistics.BATCH:
             if output.size == self._width:
                 raise ValueError("BatchNorm expects more than 1 value per channel when training")
             if self._counter_name in tensors:
                 tensors[self._counter_name][...] += 1
-        return output, (inputs, tensors, addend, statistics)
+        return output, (inputs, tensors, statistics)
 
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> FloatArray:
-        return self.backward_to_sources(context, gradient, gradients)[0]
-
-    def backward_to_sources(
-        self, context: Any, gradient: Batch, gradients: Tensors
-    ) -> tuple[FloatArray, FloatArray]:
-        """Return the gradients of the input and of the addend, which may be one array."""
-        inputs, tensors, addend, statistics = context
-        result = addend_result = self._allocate_batch(inputs, self._input_shape)
-        if addend is not None and self._statistics:
-            addend_result = allocate_array(*result.shape)
+        inputs, tensors, statistics = context
+        result = self._allocate_batch(inputs, self._input_shape)
         operands = self._list_operands(inputs, tensors, gradient, result, gradients)
-        native.run_pointwise(
-            self._settings,
-            self._statistics,
-            operands,
-            addend,
-            addend_result,
-            statistics,
-            None,
-            None,
-        )
-        return result, addend_result
+        native.run_pointwise(self._settings, self._statistics, operands, statistics, None, None)
+        return result
 
-    def evaluate(self, inputs: Batch, tensors: Tensors, addend: Batch | None = None) -> FloatArray:
+    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
         mode = Statistics.RUNNING if self._mean_name in tensors else self._statistics
-        return self._compute_output(inputs, tensors, addend, mode)[0]
+        return self._compute_output(inputs, tensors, mode)[0]
 
     def _compute_output(
-        self, inputs: Batch, tensors: Tensors, addend: Batch | None, mode: Statistics
+        self, inputs: Batch, tensors: Tensors, mode: Statistics
     ) -> tuple[FloatArray, FloatArray]:
         output = self._allocate_batch(inputs, self._output_shape)
         segment_count = len(output) if mode == Statistics.SAMPLE else 1
         statistics = np.empty((segment_count, 2, self._width), np.float32)
         operands = self._list_operands(inputs, tensors, None, output, {})
         running = tensors.get(self._mean_name), tensors.get(self._variance_name)
-        native.run_pointwise(self._settings, mode, operands, addend, None, statistics, *running)
+        native.run_pointwise(self._settings, mode, operands, statistics, *running)
         return output, statistics
 
 

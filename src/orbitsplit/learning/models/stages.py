@@ -148,9 +148,7 @@ class ReluStage:
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> FloatArray | None:
-        with np.errstate(all="ignore"):
-            input_gradient: FloatArray = concatenate_batch(gradient, self._shape) * context
-        return input_gradient
+        return np.where(context, concatenate_batch(gradient, self._shape), np.float32(0))
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
         return np.maximum(concatenate_batch(inputs, self._shape), np.float32(0))
@@ -249,9 +247,10 @@ class Chain:
 class Division(NamedTuple):
     """How a user's model is divided into stages."""
 
-    uses_kernels: bool
-    is_channels_last: bool
+    uses_kernels: bool  # for standard layers that precede the user's own code
+    uses_kernel_mode: bool  # for the other layers
     frozen_names: tuple[str, ...] = ()  # constant parameters, which are in no half's vector
+    plain_prefixes: tuple[str, ...] = ()  # of the stages that abandoned a `KernelMode` in the check
 
 
 @dataclasses.dataclass(frozen=True)
@@ -270,6 +269,7 @@ class SplitModel:
     batch_norm_momenta: dict[str, float | None]  # by the prefix of the layer's tensors
     has_probability_output: bool = False
     division: Division | None = None
+    tied_names: Sequence[Sequence[str]] = ()  # the names of each tensor that has several
     skipped_flops: tuple[int, int] = (
         0,
         0,

@@ -2,21 +2,22 @@
 layer, or a setting of one, that they do not compute."""
 
 import math
-from typing import Any
+import operator
+from typing import Any, NamedTuple
 
 from torch import nn
-from torch.nn.modules.utils import _pair
 
 from orbitsplit.learning.models.layer_stages import (
     Activation,
     ConvolutionStage,
     Function,
     Normalization,
+    Pair,
+    Shape,
     Statistics,
     Window,
     WindowStage,
 )
-from orbitsplit.learning.models.torch_stage import LargeConvolutionStage, Layer
 
 # The kernel reorders the weights in every pass. Beyond this, PyTorch's convolution is faster.
 MAX_WEIGHT_COUNT = 200_000
@@ -31,6 +32,21 @@ _PLAIN_ACTIVATIONS = {
     nn.Hardsigmoid: Activation(Function.HARDSIGMOID),
     nn.Hardswish: Activation(Function.HARDSWISH),
 }
+
+
+class Layer(NamedTuple):
+    """A module, its prefix in the `state_dict`, and the channels-first shapes of one clip."""
+
+    prefix: str
+    module: nn.Module
+    input_shape: Shape
+    output_shape: Shape
+
+
+def convert_to_pair(value: Any) -> Pair:
+    """Return the height and width that an integer, or a sequence of one or two, stands for."""
+    values = value if isinstance(value, tuple | list) else [value]
+    return operator.index(values[0]), operator.index(values[-1])
 
 
 def describe_activation(layer: Layer) -> Activation | None:
@@ -55,9 +71,9 @@ def describe_normalization(layer: Layer) -> Normalization | None:
     if kind is nn.GroupNorm:
         group_size = channel_count // module.num_groups
         return Normalization(prefix, Statistics.SAMPLE, group_size, module.eps)
-    if kind is nn.LayerNorm and not is_image:
+    if kind is nn.LayerNorm and not is_image and len(module.normalized_shape) == 1:
         return Normalization(prefix, Statistics.SAMPLE, channel_count, module.eps)
-    if kind is nn.InstanceNorm2d and is_image and module.running_mean is None:
+    if kind is nn.InstanceNorm2d and is_image and not list(module.buffers()):
         return Normalization(prefix, Statistics.SAMPLE, 1, module.eps)
     if kind not in (nn.BatchNorm1d, nn.BatchNorm2d) or module.momentum is None:
         return None
@@ -68,21 +84,38 @@ def describe_normalization(layer: Layer) -> Normalization | None:
     return Normalization(prefix, statistics, 1, module.eps, module.momentum)
 
 
-def create_convolution(layer: Layer) -> ConvolutionStage | LargeConvolutionStage | None:
+def create_convolution(layer: Layer) -> ConvolutionStage | None:
     prefix, _, input_shape, output_shape = layer
     module: Any = layer.module
-    expected_type: Any = nn.Conv2d if len(layer.input_shape) == 3 else nn.Linear
-    if type(module) is not expected_type:
+    expected_type: Any = nn.Conv2d if len(input_shape) == 3 else nn.Linear
+    if type(module) is not expected_type or module.weight.numel() > MAX_WEIGHT_COUNT:
         return None
-    is_large = module.weight.numel() > MAX_WEIGHT_COUNT
     if expected_type is nn.Linear:
-        return None if is_large else ConvolutionStage(prefix, input_shape, output_shape)
+        return ConvolutionStage(prefix, input_shape, output_shape)
     if module.padding_mode != "zeros":
         return None
-    if is_large and not isinstance(module.padding, str):
-        return LargeConvolutionStage(layer)
-    left, _, top, _ = module._reversed_padding_repeated_twice
-    geometry = (module.kernel_size, module.stride, module.dilation, (top, left), module.groups)
+    geometry = (module.stride, module.padding, module.dilation, module.groups)
+    return create_convolution_stage(
+        prefix, input_shape, output_shape, module.weight.shape, *geometry
+    )
+
+
+def create_convolution_stage(
+    prefix: str,
+    input_shape: Shape,
+    output_shape: Shape,
+    weight_shape: Shape,
+    stride: Any,
+    padding: Any,
+    dilation: Any,
+    group_count: int,
+) -> ConvolutionStage:
+    """The last four arguments are those of `functional.conv2d`."""
+    kernel_size, dilation = convert_to_pair(weight_shape[2:]), convert_to_pair(dilation)
+    if padding == "same":
+        padding = [(size - 1) * step // 2 for size, step in zip(kernel_size, dilation, strict=True)]
+    padding = convert_to_pair(0 if padding == "valid" else padding)
+    geometry = (kernel_size, convert_to_pair(stride), dilation, padding, group_count)
     return ConvolutionStage(prefix, input_shape, output_shape, *geometry)
 
 
@@ -93,7 +126,7 @@ def create_pooling(layer: Layer) -> WindowStage | None:
         return None
     if kind in (nn.AdaptiveAvgPool2d, nn.AdaptiveMaxPool2d):
         windows = [_list_adaptive_windows(*pair) for pair in sizes]
-    elif (kind is nn.MaxPool2d and _pair(module.dilation) == (1, 1)) or (
+    elif (kind is nn.MaxPool2d and convert_to_pair(module.dilation) == (1, 1)) or (
         kind is nn.AvgPool2d and module.divisor_override is None
     ):
         windows = [_list_sliding_windows(module, axis, *pair) for axis, pair in enumerate(sizes)]
@@ -114,7 +147,7 @@ def _list_sliding_windows(
     module: Any, axis: int, input_size: int, output_size: int
 ) -> list[Window]:
     size, stride, padding = (
-        (2 * _pair(value))[axis]
+        convert_to_pair(value)[axis]
         for value in (module.kernel_size, module.stride or module.kernel_size, module.padding)
     )
     windows = []

@@ -2,14 +2,12 @@
 
 import itertools
 import math
-from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from torch import nn
 
 from orbitsplit.learning import kernels
-from orbitsplit.learning.models.graph_stage import GraphNode, GraphStage, JoinStage
 from orbitsplit.learning.models.layer_stages import (
     Activation,
     FlattenStage,
@@ -18,13 +16,14 @@ from orbitsplit.learning.models.layer_stages import (
 )
 from orbitsplit.learning.models.stages import ConvStage, LinearStage, PoolingStage, Stage
 from orbitsplit.learning.models.torch_layers import (
+    Layer,
+    convert_to_pair,
     create_convolution,
     create_pooling,
     describe_activation,
     describe_normalization,
 )
-from orbitsplit.learning.models.torch_stage import DropoutStage, Layer, TorchStage, is_customized
-from orbitsplit.learning.models.torch_tracing import Join, Sum, trace_module
+from orbitsplit.learning.models.torch_stage import DropoutStage, TorchStage, is_custom
 
 Match = tuple[Any, int]  # a kernel's stage, and the number of layers that it replaces
 
@@ -39,6 +38,7 @@ def build_stages(
 ) -> tuple[list[Stage], int | None]:
     """Return a kernel for each run of `layers` that has one, and PyTorch stages for the rest.
 
+    A user's own code may return any shape, type or layout, so the layers after it stay in its stage.
     Unless `needs_input_gradient`, also return how many of the first stages need no backward pass.
     """
     stages: list[Stage] = []
@@ -54,10 +54,10 @@ def build_stages(
             frozen_count = len(stages)
 
     start = index = 0
-    while uses_kernels and index < len(layers):
+    while uses_kernels and index < len(layers) and not has_custom_code(layers[index]):
         # On vectors, a kernel saves less than dividing a PyTorch stage costs.
         is_worthwhile = index == start or len(layers[index].input_shape) == 3
-        match = is_worthwhile and (_match_layers(layers[index:]) or _match_graph(layers[index]))
+        match = is_worthwhile and _match_layers(layers[index:])
         if not match:
             index += 1
             continue
@@ -67,7 +67,8 @@ def build_stages(
         start = index = index + match[1]
     if run := layers[start:]:
         append_stage(create_torch_stage(run), run)
-    for random_stage in list(_iterate_random_stages(stages))[1:]:
+    random_stages = [stage for stage in stages if isinstance(stage, TorchStage | DropoutStage)]
+    for random_stage in random_stages[1:]:
         random_stage.seeds_forward = False
     for torch_stage in [stage for stage in stages if isinstance(stage, TorchStage)][:-1]:
         torch_stage.seeds_backward = False
@@ -78,12 +79,8 @@ def has_trained_layer(layers: Sequence[Layer]) -> bool:
     return any(value.requires_grad for layer in layers for value in layer.module.parameters())
 
 
-def _iterate_random_stages(stages: Sequence[Stage]) -> Iterator[TorchStage | DropoutStage]:
-    for stage in stages:
-        if isinstance(stage, GraphStage):
-            yield from _iterate_random_stages([node.stage for node in stage.nodes])
-        elif isinstance(stage, TorchStage | DropoutStage):
-            yield stage
+def has_custom_code(layer: Layer) -> bool:
+    return any(map(is_custom, layer.module.modules()))
 
 
 def _match_layers(layers: Sequence[Layer]) -> Match | None:
@@ -95,8 +92,6 @@ def _match_layers(layers: Sequence[Layer]) -> Match | None:
     layer = layers[0]
     if stage := create_convolution(layer) or create_pooling(layer):
         return stage, 1
-    if isinstance(layer.module, Join):
-        return JoinStage(layer.module.shapes, layer.module.is_product), 1
     if _starts_with_flatten(layers):
         return FlattenStage(layer.input_shape), 1
     if type(layer.module) in (nn.Dropout, nn.Dropout2d) and layer.module.training:
@@ -107,7 +102,6 @@ def _match_layers(layers: Sequence[Layer]) -> Match | None:
 def _match_pointwise(layers: Sequence[Layer]) -> Match | None:
     normalization = describe_normalization(layers[0])
     count = int(normalization is not None)
-    count += _starts_with(layers[count:], Sum)
     activation = describe_activation(layers[count]) if count < len(layers) else None
     if activation and count and _starts_with_pooling(layers[count:]):
         activation = None  # The pooling kernel includes it.
@@ -120,45 +114,18 @@ def _match_pointwise(layers: Sequence[Layer]) -> Match | None:
     ), count
 
 
-def _match_graph(layer: Layer) -> Match | None:
-    """Match a module of the user's own if kernels compute all that it calls."""
-    traced = trace_module(layer) if _has_kernel_shapes(layer) else None
-    if not traced:
-        return None
-    use_counts = Counter(source for entry in traced for source in entry.sources)
-    nodes: list[GraphNode] = []
-    node_indices, start = {0: 0}, 0  # by the index of a traced value
-    while start < len(traced):
-        stop = start + 1  # One kernel may replace layers whose intermediate values have one use.
-        while stop < len(traced) and use_counts[stop] == 1 and stop in traced[stop].sources:
-            stop += 1
-        run = [entry.layer for entry in traced[start:stop]]
-        if not (match := _match_layers(run)):
-            return None
-        stage, count = match
-        sources = tuple(
-            node_indices[source]
-            for entry in traced[start : start + count]
-            for source in entry.sources
-            if source <= start
-        )
-        nodes.append(GraphNode(stage, sources, has_trained_layer(run[:count])))
-        start += count
-        node_indices[start] = len(nodes)
-    return GraphStage(nodes), 1
-
-
 def _has_kernel_shapes(layer: Layer) -> bool:
     return {len(layer.input_shape), len(layer.output_shape)} <= {1, 3}
 
 
 def _is_standard(layer: Layer) -> bool:
     """Return whether `layer` has no hooks, and only its class's tensors, all in the `state_dict`."""
-    module = layer.module
+    module, bias = layer.module, dict(layer.module.named_parameters()).get("bias")
     names = {name for name, _ in (*module.named_parameters(), *module.named_buffers())}
     return (
         _has_kernel_shapes(layer)
-        and not is_customized(module)
+        and not has_custom_code(layer)
+        and (bias is None or bias.shape == layer.output_shape[:1])
         and names <= _TENSOR_NAMES - module._non_persistent_buffers_set
         and not _TENSOR_NAMES & vars(module).keys()
     )
@@ -169,8 +136,9 @@ def _match_block(layers: Sequence[Layer]) -> Match | None:
         return None
     module: Any = layers[0].module
     if (
-        (module.kernel_size, module.stride, module.dilation) != ((3, 3), (1, 1), (1, 1))
-        or module.padding not in ("same", (1, 1))
+        module.weight.shape[2:] != (3, 3)
+        or {convert_to_pair(module.stride), convert_to_pair(module.dilation)} != {(1, 1)}
+        or module.padding not in ("same", 1, (1, 1))
         or (module.groups, module.padding_mode) != (1, "zeros")
         or module.bias is None
     ):

@@ -14,19 +14,24 @@ from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.architecture import Child, check_cut
 from orbitsplit.learning.models.stages import Chain, Division, SplitModel
-from orbitsplit.learning.models.torch_matching import build_stages, has_trained_layer
+from orbitsplit.learning.models.torch_layers import Layer
+from orbitsplit.learning.models.torch_matching import (
+    build_stages,
+    has_custom_code,
+    has_trained_layer,
+)
 from orbitsplit.learning.models.torch_reference import (
     OPTIMIZED_TOLERANCE,
     PLAIN_TOLERANCE,
     Reference,
 )
 from orbitsplit.learning.models.torch_stage import (
-    Layer,
     TorchStage,
     is_custom,
     is_customized,
     seed_generators,
 )
+from orbitsplit.learning.models.torch_state import can_reach
 from orbitsplit.scenario import load_factory
 from orbitsplit.scenario.sections.learning import Model
 
@@ -35,6 +40,7 @@ torch.set_num_threads(1)
 
 _PROBE_CLIP_COUNT = 2
 _CALL_METHODS = ("forward", "__call__", "__iter__")
+_BATCH_NORM_MODULES = (nn.BatchNorm1d, nn.BatchNorm2d, nn.BatchNorm3d, nn.SyncBatchNorm)
 _MATRIX_MODULES = (nn.Conv1d, nn.Conv2d, nn.Conv3d, nn.Linear)
 
 
@@ -59,10 +65,12 @@ def split_user_model(
     """Return the fastest division into stages that trains as the model does in PyTorch."""
     specification, cut, input_shape = str(settings.factory), settings.cut, images.shape[1:]
     traced = trace_user_model(settings, input_shape, class_count, seed)
-    plain_model = traced.split(Division(uses_kernels=False, is_channels_last=False))
+    plain_model = traced.split(Division(uses_kernels=False, uses_kernel_mode=False))
     module = create_user_module(specification, input_shape, class_count, seed)
     reference = Reference(module, cut, plain_model, images, class_count)
-    if difference := reference.find_difference(plain_model, False, PLAIN_TOLERANCE):
+    if traced.list_custom_layers():
+        reference.check_state(traced.module)
+    if difference := reference.find_difference(plain_model, PLAIN_TOLERANCE):
         raise InputError(
             f"model.factory = {specification!r} with model.cut = {cut} does not train as it does "
             f"in PyTorch when two sensors' steps are interleaved: {difference}. A layer may use "
@@ -71,14 +79,21 @@ def split_user_model(
         )
     candidates = traced.untrained_parameter_names if settings.omit_frozen_parameters else []
     frozen_names = tuple(filter(reference.is_constant, candidates))
-    for uses_kernels, is_channels_last in ((True, True), (True, False), (False, True)):
-        if (
-            uses_kernels <= traced.allows_kernels
-            and is_channels_last <= traced.allows_channels_last
-        ):
-            model = traced.split(Division(uses_kernels, is_channels_last, frozen_names))
-            if not reference.find_difference(model, is_channels_last, OPTIMIZED_TOLERANCE):
-                return model
+    for uses_kernels, uses_kernel_mode in ((True, True), (True, False), (False, True)):
+        if uses_kernels <= traced.allows_kernels:
+            division = Division(uses_kernels, uses_kernel_mode, frozen_names)
+            try:
+                model = traced.split(division)
+                if reference.find_difference(model, OPTIMIZED_TOLERANCE):
+                    continue
+            except Exception:  # The plain division has passed, so the fault is the faster one's.
+                continue
+            plain_prefixes = tuple(
+                stage.prefix
+                for stage in model.front.stages + model.back.stages
+                if isinstance(stage, TorchStage) and stage.abandoned_pass_count
+            )
+            return traced.split(division._replace(plain_prefixes=plain_prefixes))
     return traced.split(Division(False, False, frozen_names))
 
 
@@ -116,12 +131,30 @@ def create_user_module(
             f"model.factory = {specification!r}: the outer nn.Sequential has a hook or a replaced "
             "method, but no node runs the whole model; move it to a child"
         )
-    if nn.modules.module._has_any_global_hook():  # type: ignore[no-untyped-call]
+    if _has_global_hook():
         raise InputError(
             f"model.factory = {specification!r} registers a global module hook, but no node runs "
             "the whole model; register it on the children"
         )
     return model.float()
+
+
+def _has_global_hook() -> bool:
+    hooks = nn.modules.module
+    for register_hook in (
+        hooks.register_module_forward_pre_hook,
+        hooks.register_module_forward_hook,
+        hooks.register_module_full_backward_pre_hook,
+        hooks.register_module_full_backward_hook,
+    ):
+        try:
+            handle = register_hook(lambda *_: None)
+        except RuntimeError:  # The deprecated kind of backward hook is in use.
+            return True
+        handle.remove()
+        if handle.hooks_dict_ref():
+            return True
+    return False
 
 
 class TracedModel:
@@ -131,7 +164,7 @@ class TracedModel:
         self, model: nn.Sequential, cut: int, input_shape: tuple[int, ...], class_count: int
     ) -> None:
         check_cut(cut, len(model))
-        self._model = model.eval()
+        self.module = model.eval()
         children = [(name, child) for name, child in model._modules.items() if child is not None]
         # A layer may update its tensors even in evaluation mode, but version 0 has seen no clip.
         initial_values = {
@@ -147,7 +180,6 @@ class TracedModel:
                 f"model.factory: the output for one clip has shape {output_shape}, "
                 f"expected ({class_count},) for {class_count} classes"
             )
-        self.allows_channels_last = _accepts_channels_last(model, input_shape)
         state = _get_state(model.train())
         self._tensors: Tensors = {
             name: initial_values.get(name, value).detach().numpy().copy()
@@ -176,20 +208,33 @@ class TracedModel:
             raise InputError(f"model.cut = {cut} separates {tied_names} from tensors tied to them")
         _check_separate_memory(state)
         # Stages overwrite their gradients, so tied tensors must stay within one stage.
-        has_tied_tensors = len(set(map(id, state.values()))) < len(state)
-        self.allows_kernels = kernels.is_available() and not has_tied_tensors
+        names_by_identity = defaultdict(list)
+        for name, value in state.items():
+            names_by_identity[id(value)].append(name)
+        self._tied_names = [names for names in names_by_identity.values() if len(names) > 1]
+        self.allows_kernels = (
+            kernels.is_available()
+            and not self._tied_names
+            and not _exposes_standard_layer(self._front_layers + self._back_layers)
+        )
 
     def split(self, division: Division) -> SplitModel:
         """Return the halves. They share the modules with those of any other call."""
 
-        uses_kernels, is_channels_last, frozen_names = division
+        uses_kernels, uses_kernel_mode, frozen_names, plain_prefixes = division
         buffer_names = [name for name in self._buffer_names if name not in frozen_names]
-        self._model.train()
+        self.module.train()
 
         def build_chain(layers: list[Layer], names: list[str]) -> Chain:
             stages, frozen_count = build_stages(
                 layers,
-                lambda run: TorchStage(self._model, run, set(names), is_channels_last),
+                lambda run: TorchStage(
+                    self.module,
+                    run,
+                    set(names),
+                    frozen_names,
+                    uses_kernel_mode and run[0].prefix not in plain_prefixes,
+                ),
                 layers is self._back_layers and has_trained_layer(self._front_layers),
                 uses_kernels,
             )
@@ -206,15 +251,16 @@ class TracedModel:
             back_forward_flops=[count for count, _ in self._back_flops],
             skipped_flops=self._count_skipped_flops(),
             division=division,
-            child_count=len(self._model),
+            tied_names=self._tied_names,
+            child_count=len(self.module),
             has_channels_last_input=True,
             has_probability_output=isinstance(
                 self._back_layers[-1].module, nn.Softmax | nn.Sigmoid
             ),
             batch_norm_momenta={
                 name: module.momentum
-                for name, module in self._model.named_modules(remove_duplicate=False)
-                if isinstance(module, nn.modules.batchnorm._BatchNorm)
+                for name, module in self.module.named_modules(remove_duplicate=False)
+                if isinstance(module, _BATCH_NORM_MODULES)
             },
         )
 
@@ -235,9 +281,20 @@ class TracedModel:
         """Return the layers that run code from outside `torch.nn`."""
         return [
             f"layer {prefix} ({type(module).__name__})"
-            for prefix, module in self._model.named_modules()
+            for prefix, module in self.module.named_modules()
             if prefix and is_custom(module)
         ]
+
+
+def _exposes_standard_layer(layers: Sequence[Layer]) -> bool:
+    """Return whether a user's code can reach a standard layer, and so read or reconfigure it."""
+    targets = [
+        value
+        for layer in layers
+        if not has_custom_code(layer)
+        for value in (layer.module, *layer.module.parameters(), *layer.module.buffers())
+    ]
+    return any(can_reach(layer.module, targets) for layer in filter(has_custom_code, layers))
 
 
 def _get_state(model: nn.Module) -> dict[str, torch.Tensor]:
@@ -336,15 +393,3 @@ def _is_batch(values: object) -> bool:
         and values.shape[0] == _PROBE_CLIP_COUNT
         and values.numel() > 0
     )
-
-
-def _accepts_channels_last(model: nn.Sequential, input_shape: tuple[int, ...]) -> bool:
-    """Return False for a model that calls `view` on an image, for example."""
-    channel_count, height, width = input_shape
-    inputs = torch.zeros(_PROBE_CLIP_COUNT, height, width, channel_count).permute(0, 3, 1, 2)
-    try:
-        with torch.no_grad():
-            model(inputs)
-    except RuntimeError:
-        return False
-    return True

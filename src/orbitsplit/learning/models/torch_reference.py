@@ -5,8 +5,6 @@ opposite order and with different weights. So state that leaks between sensors o
 halves changes the result, whatever holds it.
 """
 
-import random
-from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,6 +15,7 @@ from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.stages import SplitModel
 from orbitsplit.learning.models.torch_stage import get_gradient, seed_generators
+from orbitsplit.learning.models.torch_state import State, describe_state
 
 SENSOR_COUNT = 2
 CLIPS_PER_SENSOR = 4
@@ -26,7 +25,7 @@ PLAIN_TOLERANCE = 1e-3
 OPTIMIZED_TOLERANCE = 3e-2
 # Of the whole gradient's norm. The gradient of a bias before BatchNorm is rounding noise alone.
 GRADIENT_TOLERANCE = 1e-5
-MAX_ATTRIBUTE_DEPTH = 4
+CONSECUTIVE_STEP_COUNT = 8  # of the search for state
 
 _Outputs = dict[str, Any]  # arrays, by the description that an error gives
 
@@ -42,7 +41,7 @@ class _Step(NamedTuple):
 
 
 class Reference:
-    """The results of plain autograd. Raises `InputError` if `module` fails or keeps state."""
+    """The results of plain autograd. Raises `InputError` if `module` fails."""
 
     def __init__(
         self,
@@ -55,40 +54,61 @@ class Reference:
         self._module, self._cut = module, cut
         self._buffer_names = model.buffer_names
         self._steps = _draw_steps(model, images, class_count)
-        self._expected: dict[bool, list[_Outputs]] = {}
+        self._initial_state = describe_state(module)
         try:
-            self._expected[False] = [self._train_module(step, False) for step in self._steps]
-            attributes = _describe_attributes(module)
-            self._train_module(self._steps[-1], False)
-            repeated_attributes = _describe_attributes(module)
-            self._logits = self._evaluate_module(self._steps[0])
+            self._expected = [self._train_module(module, step) for step in self._steps]
+            self._logits = self._evaluate_module(module, self._steps[0])
         except Exception as error:
-            raise InputError(
-                f"model.factory: the model cannot be trained in PyTorch: {format_user_error(error)}"
-            ) from error
-        for name, value in repeated_attributes.items():
-            if attributes.get(name) != value:
-                raise InputError(
-                    f"model.factory: {name} changes at every step but is not in the state_dict, "
-                    "so it cannot follow the model between nodes; keep it in a persistent buffer, "
-                    "and draw random numbers from the global generators"
-                )
-        if not any(_compute_gradient_norm(outputs) != 0 for outputs in self._expected[False]):
+            raise _describe_failure(error) from error
+        if not any(_compute_gradient_norm(outputs) != 0 for outputs in self._expected):
             raise InputError("model.factory: no parameter of the model receives a gradient")
 
-    def find_difference(
-        self, model: SplitModel, is_channels_last: bool, tolerance: float
-    ) -> str | None:
+    def check_state(self, other: nn.Sequential) -> None:
+        """Raise `InputError` if a pass leaves anything behind that depends on earlier passes.
+
+        `other` is an instance that has seen different clips and weights.
+        """
+        step = self._steps[-1]
+        for run_pass in (self._evaluate_module, self._train_module):
+            try:
+                states = []
+                for module in (self._module, other):
+                    run_pass(module, step)
+                    states.append(describe_state(module))
+                self._load_tensors(self._module, step, is_training=True)
+                for seed in range(CONSECUTIVE_STEP_COUNT):  # Buffers carry over, and may count.
+                    run_pass(self._module, step._replace(tensors={}, front_seed=seed))
+                run_pass(self._module, step)
+            except Exception as error:
+                raise _describe_failure(error) from error
+            if name := self._find_state(states[0], describe_state(self._module), states[1]):
+                raise InputError(
+                    f"model.factory: {name} depends on earlier steps or evaluations but is not in "
+                    "the state_dict, so it cannot follow the model between nodes; keep it in a "
+                    "persistent buffer, and draw random numbers from the global generators"
+                )
+
+    def _find_state(self, state: State, later_state: State, other_state: State) -> str | None:
+        for name, values in later_state.items():
+            if values != state.get(name):
+                return name
+            # Instances may differ from the start, and a cache may have an entry for each shape.
+            initial_values, other_values = (
+                self._initial_state.get(name, {}),
+                other_state.get(name, {}),
+            )
+            for path, value in values.items():
+                if value not in (initial_values.get(path), other_values.get(path, value)):
+                    return name
+        return None
+
+    def find_difference(self, model: SplitModel, tolerance: float) -> str | None:
         """Return the first result of `model` that differs from the reference's, if there is one."""
         try:
             results = _train_interleaved(model, self._steps)
         except JobError as error:
             return str(error)
-        # A random mask is drawn in memory order, so training is comparable only within one layout.
-        # Evaluation is compared with the default layout, which exposes a layer that reads strides.
-        if is_channels_last not in self._expected:
-            self._expected[True] = [self._train_module(step, True) for step in self._steps]
-        for outputs, expected in zip(results, self._expected[is_channels_last], strict=True):
+        for outputs, expected in zip(results, self._expected, strict=True):
             gradient_norm = _compute_gradient_norm(expected)
             for name, value in (expected | {"the output in evaluation mode": self._logits}).items():
                 noise = GRADIENT_TOLERANCE * gradient_norm if "gradient of" in name else 0
@@ -100,51 +120,58 @@ class Reference:
         """Return whether no step changed the tensor `name`."""
         return all(
             np.array_equal(outputs[f"the value of {name}"], step.tensors[name])
-            for step, outputs in zip(self._steps, self._expected[False], strict=True)
+            for step, outputs in zip(self._steps, self._expected, strict=True)
         )
 
-    def _load_tensors(self, step: _Step, is_training: bool) -> None:
-        self._module.load_state_dict(
-            {name: torch.from_numpy(value) for name, value in step.tensors.items()}
+    def _load_tensors(self, module: nn.Module, step: _Step, is_training: bool) -> None:
+        if step.tensors:
+            module.load_state_dict(
+                {name: torch.from_numpy(value) for name, value in step.tensors.items()}
+            )
+        module.train().train(is_training)
+        module.zero_grad()
+
+    def _train_module(self, module: nn.Sequential, step: _Step) -> _Outputs:
+        self._load_tensors(module, step, is_training=True)
+        activations = _run_half(
+            module, slice(self._cut), torch.tensor(step.images), step.front_seed
         )
-        self._module.train(is_training)
-        self._module.zero_grad()
-
-    def _run_half(self, indices: slice, values: torch.Tensor, seed: int) -> torch.Tensor:
-        seed_generators(seed)
-        for child in list(self._module)[indices]:
-            values = child(values)
-        return values
-
-    def _train_module(self, step: _Step, is_channels_last: bool) -> _Outputs:
-        def convert_layout(values: torch.Tensor) -> torch.Tensor:
-            if is_channels_last and values.ndim == 4:
-                return values.clone(memory_format=torch.channels_last)
-            return values.clone(memory_format=torch.contiguous_format)
-
-        self._load_tensors(step, is_training=True)
-        images = convert_layout(torch.tensor(step.images))
-        activations = convert_layout(self._run_half(slice(self._cut), images, step.front_seed))
         if activations.requires_grad:
             activations.register_hook(  # type: ignore[no-untyped-call]
                 lambda _: seed_generators(step.front_seed + 1)
             )
-        logits = self._run_half(slice(self._cut, None), activations, step.back_seed)
+        logits = _run_half(module, slice(self._cut, None), activations, step.back_seed)
         outputs = {"the output": logits.detach().numpy().copy()}
         seed_generators(step.back_seed + 1)
         if logits.requires_grad:
             torch.autograd.backward(logits, torch.tensor(step.logit_gradient))
-        for name, tensor in reversed(self._module.state_dict(keep_vars=True).items()):
+        for name, tensor in reversed(module.state_dict(keep_vars=True).items()):
             outputs[f"the value of {name}"] = tensor.detach().numpy().astype(np.float32)
             if name not in self._buffer_names:
                 outputs[f"the gradient of {name}"] = get_gradient(tensor).numpy().copy()
         return outputs
 
     @torch.no_grad()
-    def _evaluate_module(self, step: _Step) -> FloatArray:
-        self._load_tensors(step, is_training=False)
-        activations = self._run_half(slice(self._cut), torch.tensor(step.images), 0)
-        return self._run_half(slice(self._cut, None), activations, 0).numpy().copy()
+    def _evaluate_module(self, module: nn.Sequential, step: _Step) -> FloatArray:
+        self._load_tensors(module, step, is_training=False)
+        activations = _run_half(module, slice(self._cut), torch.tensor(step.images), 0)
+        return _run_half(module, slice(self._cut, None), activations, 0).numpy().copy()
+
+
+def _run_half(
+    model: nn.Sequential, indices: slice, values: torch.Tensor, seed: int
+) -> torch.Tensor:
+    seed_generators(seed)
+    values = values.clone(memory_format=torch.contiguous_format)
+    for child in list(model)[indices]:
+        values = child(values)
+    return values
+
+
+def _describe_failure(error: Exception) -> InputError:
+    return InputError(
+        f"model.factory: the model cannot be trained in PyTorch: {format_user_error(error)}"
+    )
 
 
 def _draw_steps(model: SplitModel, images: FloatArray, class_count: int) -> list[_Step]:
@@ -217,48 +244,3 @@ def _is_close(
     error = np.linalg.norm((actual - expected)[is_finite])
     tolerance = relative_tolerance * np.linalg.norm(expected[is_finite])
     return bool(error <= tolerance + np.nan_to_num(absolute_tolerance))
-
-
-def _describe_attributes(model: nn.Module) -> dict[str, Any]:
-    """Return a comparable value of each attribute that the `state_dict` does not hold."""
-    descriptions = {}
-    for prefix, module in model.named_modules():
-        transient = {name: module._buffers[name] for name in _list_transient_buffers(module)}
-        for name, value in (vars(module) | transient).items():
-            if name not in ("_parameters", "_buffers", "_modules"):
-                key = f"attribute {name!r} of layer {prefix} ({type(module).__name__})"
-                descriptions[key] = list(_iterate_values(value, MAX_ATTRIBUTE_DEPTH))
-    return descriptions
-
-
-def _list_transient_buffers(module: nn.Module) -> list[str]:
-    return [name for name in module._non_persistent_buffers_set if name in module._buffers]
-
-
-def _iterate_values(value: Any, depth: int) -> Iterator[object]:
-    """Yield the numbers and texts that `value` holds, down to `depth` containers or objects."""
-    if isinstance(value, torch.Tensor):
-        yield value.detach().to_dense().to(torch.complex64).numpy().tobytes()
-    elif isinstance(value, np.ndarray | np.generic):
-        yield value.tobytes()
-    elif isinstance(value, int | float | str):
-        yield repr(value)
-    elif isinstance(value, torch.Generator):
-        yield value.get_state().numpy().tobytes()
-    elif isinstance(value, np.random.Generator | np.random.RandomState | random.Random):
-        yield from _iterate_values(_get_state(value), MAX_ATTRIBUTE_DEPTH)
-    elif depth and not isinstance(value, nn.Module):
-        if isinstance(value, dict):
-            items = list(value.values())
-        elif isinstance(value, list | tuple):
-            items = list(value)
-        else:
-            items = list(getattr(value, "__dict__", {}).values())
-        for item in items:
-            yield from _iterate_values(item, depth - 1)
-
-
-def _get_state(generator: np.random.Generator | np.random.RandomState | random.Random) -> object:
-    if isinstance(generator, np.random.Generator):
-        return generator.bit_generator.state
-    return generator.getstate() if isinstance(generator, random.Random) else generator.get_state()

@@ -1,5 +1,6 @@
 """The stage that runs any PyTorch layers with autograd."""
 
+import contextlib
 import random
 from collections.abc import Collection, Sequence
 from typing import Any, NamedTuple
@@ -8,32 +9,22 @@ import numpy as np
 import torch
 from torch import nn
 from torch.autograd.graph import get_gradient_edge, saved_tensors_hooks
+from torch.jit import ScriptModule
 
 from orbitsplit.errors import JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.stages import Batch, concatenate_batch
-
-# Any other first layer may modify its input in place, which is not its stage's to modify.
-_OUT_OF_PLACE_MODULES = (
-    nn.Conv2d, nn.Linear, nn.BatchNorm2d, nn.GroupNorm, nn.LayerNorm, nn.GELU, nn.Tanh,
-)  # fmt: skip
-
-
-class Layer(NamedTuple):
-    """A module, its prefix in the `state_dict`, and the channels-first shapes of one clip."""
-
-    prefix: str
-    module: nn.Module
-    input_shape: tuple[int, ...]
-    output_shape: tuple[int, ...]
+from orbitsplit.learning.models.torch_layers import Layer
+from orbitsplit.learning.models.torch_operators import KernelMode, UnsupportedCall
 
 
 class _Binding(NamedTuple):
-    """One tensor of the `state_dict`. Tied weights have several names and slots."""
+    """One tensor of the `state_dict`. Tied weights have several names and locations."""
 
     tensor: torch.Tensor
     names: list[str]
-    slots: list[tuple[dict[str, Any], str]]
+    locations: list[tuple[dict[str, Any], str]]
+    requires_grad: bool
 
 
 class _Context(NamedTuple):
@@ -52,6 +43,9 @@ class TorchStage:
     All sessions share the modules. Each pass, forward or backward, first points the modules' own
     parameters and buffers at the session's memory. Their identity is kept, so hooks, aliases and
     recomputation see what they would see in a model of their own.
+
+    If `uses_kernel_mode`, each pass is first tried in a `KernelMode`. Whether that succeeds depends
+    on the pass alone, never on an earlier one.
     """
 
     is_backward_linear = False  # A hook or a custom function may clip the gradient.
@@ -61,38 +55,41 @@ class TorchStage:
         model: nn.Module,
         layers: Sequence[Layer],
         tensor_names: Collection[str],
-        is_channels_last: bool,
+        frozen_names: Collection[str],
+        uses_kernel_mode: bool,
     ) -> None:
         self.needs_input_gradient = True
         # Seeding at each pass makes dropout independent of how sessions interleave. A chain's
         # other stages continue the stream, so it is independent of the division into stages too.
         self.seeds_forward = self.seeds_backward = True
         self._model = model
-        self._modules = [layer.module for layer in layers]
-        self._inner_modules = [inner for module in self._modules for inner in module.modules()]
+        self.prefix, self._layers = layers[0].prefix, layers
+        modules = [inner for layer in layers for inner in layer.module.modules()]
+        self._inner_modules = modules
         self._input_shape, self._output_shape = layers[0].input_shape, layers[-1].output_shape
-        self._is_channels_last = is_channels_last
-        first = self._modules[0]
-        self._copies_input = type(first) not in _OUT_OF_PLACE_MODULES or is_customized(first)
+        self._uses_kernel_mode = uses_kernel_mode and not any(map(_has_opaque_code, modules))
+        self.abandoned_pass_count = 0
         self._bindings = _list_bindings(layers, tensor_names)
-        has_custom_code = any(
-            is_custom(inner) for module in self._modules for inner in module.modules()
-        )
+        has_custom_code = any(map(is_custom, modules))
         self.exposed_names = [binding.names[0] for binding in self._bindings if has_custom_code]
+        self._mutable_names = [
+            binding.names[0]
+            for binding in self._bindings
+            if binding.names[0] not in frozen_names
+            and (has_custom_code or not binding.requires_grad)
+        ]
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
         self._bind_tensors(tensors, is_training=True)
         if self.seeds_forward:
             seed_generators(seed)
         leaf = _convert_to_torch(inputs, self._input_shape)
-        # Saving aliases pins this session's memory, and exempts it from the version counters,
-        # which another session advances if a layer updates a tensor in place.
-        with saved_tensors_hooks(torch.Tensor.detach, torch.Tensor.detach):
-            output = self._call_modules(leaf.requires_grad_(self.needs_input_gradient))
+        with torch.enable_grad():
+            output = self._run_pass(leaf.requires_grad_(self.needs_input_gradient), tensors)
+            # In PyTorch 2.6, an edge does not own a Python function's node, but a view's node does.
+            edge = get_gradient_edge(output.view_as(output)) if output.requires_grad else None
         self._store_tensors(tensors)
         attributes = [dict(vars(module)) for module in self._inner_modules]
-        # In PyTorch 2.6, an edge does not own a Python function's node, but a view's node does.
-        edge = get_gradient_edge(output.view_as(output)) if output.requires_grad else None
         return _convert_to_numpy(output), _Context(tensors, attributes, seed, leaf, edge)
 
     def backward(
@@ -113,110 +110,94 @@ class TorchStage:
                     f"the model's backward pass failed: {format_user_error(error)}"
                 ) from error
         self._store_tensors(context.tensors)
-        for tensor, names, _ in self._bindings:
+        for tensor, names, *_ in self._bindings:
             if names[0] in gradients:
                 for name in names:
                     gradients[name][...] = get_gradient(tensor).numpy()
         return _convert_to_numpy(get_gradient(context.leaf)) if needs_input_gradient else None
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        self._model.train()  # As between a training loop's evaluations, a layer may clear a cache.
         self._bind_tensors(tensors, is_training=False)
         if self.seeds_forward:
             seed_generators(0)
         with torch.no_grad():
-            return _convert_to_numpy(
-                self._call_modules(_convert_to_torch(inputs, self._input_shape))
-            )
+            values = _convert_to_torch(inputs, self._input_shape)
+            return _convert_to_numpy(self._run_pass(values, tensors))
 
     def _bind_tensors(self, tensors: Tensors, is_training: bool) -> None:
         if self._model.training != is_training:
             self._model.train(is_training)
-        for tensor, names, slots in self._bindings:
+        for tensor, names, locations, _ in self._bindings:
             tensor.grad = None
             tensor.data = torch.from_numpy(tensors[names[0]]).to(tensor.dtype)
-            for table, key in slots:
+            for table, key in locations:
                 table[key] = tensor
 
     def _store_tensors(self, tensors: Tensors) -> None:
         """Copy back what a layer has replaced, or updated in a converted or tied tensor."""
-        for _, names, slots in self._bindings:
-            table, key = slots[0]
+        for tensor, names, locations, requires_grad in self._bindings:
+            if tensor.requires_grad != requires_grad and isinstance(tensor, nn.Parameter):
+                tensor.requires_grad = requires_grad
+                raise JobError(
+                    f"the model changed requires_grad of {names[0]}, which is not in the "
+                    "state_dict and cannot follow the model between nodes; use detach()"
+                )
+            table, key = locations[0]
             value = table[key].detach().numpy()
             for name in names:
                 tensors[name][...] = value  # NumPy skips an assignment of memory to itself.
 
-    def _call_modules(self, values: torch.Tensor) -> torch.Tensor:
-        if not self._is_channels_last:
-            # With one channel, `contiguous` would keep strides that select channels-last operators.
-            values = values.clone(memory_format=torch.contiguous_format)
-        elif self._copies_input:
-            values = values.clone()
-        try:
-            for module in self._modules:
-                if self._is_channels_last and _flattens_image(module, values):
-                    # Operators are several times slower on operands of different layouts.
-                    values.register_hook(_convert_to_channels_last)  # type: ignore[no-untyped-call]
-                values = module(values)
-        except Exception as error:
-            raise JobError(
-                f"the model's {type(module).__name__} layer failed: {format_user_error(error)}"
-            ) from error
+    def _run_pass(self, inputs: torch.Tensor, tensors: Tensors) -> torch.Tensor:
+        # Saving aliases pins this session's memory, and exempts it from the version counters,
+        # which another session advances if a layer updates a tensor in place. The input is cloned
+        # because a layer may modify it.
+        if self._uses_kernel_mode:
+            initial_values = {name: tensors[name].copy() for name in self._mutable_names}
+            generator_states = torch.get_rng_state(), np.random.get_state(), random.getstate()
+            mode, values = KernelMode(), inputs.clone()
+            with contextlib.suppress(JobError, UnsupportedCall):
+                with saved_tensors_hooks(mode.pack_tensor, torch.Tensor.detach), mode:
+                    output = self._call_layers(values)
+                output = self._check_output(output, len(inputs))
+                mode.check_pass(output)
+                return output
+            self.abandoned_pass_count += 1
+            for name, value in initial_values.items():
+                tensors[name][...] = value
+            self._bind_tensors(tensors, self._model.training)
+            torch.set_rng_state(generator_states[0])
+            np.random.set_state(generator_states[1])
+            random.setstate(generator_states[2])
+        # With one channel, `contiguous` would keep strides that select channels-last operators.
+        values = inputs.clone(memory_format=torch.contiguous_format)
+        with saved_tensors_hooks(torch.Tensor.detach, torch.Tensor.detach):
+            return self._check_output(self._call_layers(values), len(inputs))
+
+    def _call_layers(self, values: Any) -> Any:
+        for layer in self._layers:
+            try:
+                values = layer.module(values)
+            except Exception as error:
+                raise JobError(
+                    f"{_describe_layer(layer)} failed: {format_user_error(error)}"
+                ) from error
         return values
 
-
-class LargeConvolutionStage:
-    """A `Conv2d` on PyTorch's operators. Like a kernel's stage, it needs no module or autograd."""
-
-    def __init__(self, layer: Layer) -> None:
-        module: Any = layer.module
-        self._weight_name, self._bias_name = f"{layer.prefix}.weight", f"{layer.prefix}.bias"
-        self._input_shape, self._output_shape = layer.input_shape, layer.output_shape
-        # On the small images of deep layers, the outer taps meet only padding.
-        taps, paddings = [], []
-        for axis, size in enumerate(module.kernel_size):
-            padding, dilation = module.padding[axis], module.dilation[axis]
-            last_start = (layer.output_shape[1 + axis] - 1) * module.stride[axis] - padding
-            overhang = (size - 1) * dilation - padding - layer.input_shape[1 + axis] + 1
-            count = (
-                max(min(-last_start, overhang, padding, (size - 1) * dilation // 2), 0) // dilation
-            )
-            taps.append(slice(count, size - count))
-            paddings.append(padding - count * dilation)
-        self._taps: Any = (..., *taps)
-        self._geometry = (module.stride, paddings, module.dilation, False, (0, 0), module.groups)
-
-    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
-        values, bias = _convert_to_torch(inputs, self._input_shape), tensors.get(self._bias_name)
-        weight = torch.from_numpy(tensors[self._weight_name])[self._taps]
-        weight = weight.clone(memory_format=torch.channels_last)
-        output = torch.ops.aten.convolution(
-            values, weight, None if bias is None else torch.from_numpy(bias), *self._geometry
+    def _check_output(self, output: Any, clip_count: int) -> torch.Tensor:
+        shape = (clip_count, *self._output_shape)
+        if not isinstance(output, torch.Tensor):
+            actual = f"a {type(output).__name__}"
+        elif output.dtype == torch.float32 and output.shape == shape:
+            return output
+        elif output.dtype == torch.float32 and (1, *output.shape) == shape:  # after `squeeze()`
+            return output[None]
+        else:
+            actual = f"{output.dtype} of shape {tuple(output.shape)}"
+        raise JobError(
+            f"{_describe_layer(self._layers[-1])} returned {actual}, expected torch.float32 of "
+            f"shape {shape}: the shape at model.cut and of the output must be constant"
         )
-        return _convert_to_numpy(output), (values, weight)
-
-    def backward(
-        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
-    ) -> FloatArray | None:
-        values = _convert_to_torch(gradient, self._output_shape)
-        selection = [
-            needs_input_gradient,
-            self._weight_name in gradients,
-            self._bias_name in gradients,
-        ]
-        result, weight_gradient, bias_gradient = torch.ops.aten.convolution_backward(
-            values, *context, self._output_shape[:1], *self._geometry, selection
-        )
-        if self._weight_name in gradients:
-            target = torch.from_numpy(gradients[self._weight_name])
-            (target if target.shape == weight_gradient.shape else target.zero_())[self._taps] = (
-                weight_gradient
-            )
-        if self._bias_name in gradients:
-            gradients[self._bias_name][...] = bias_gradient.numpy()
-        return _convert_to_numpy(result) if needs_input_gradient else None
-
-    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
-        return self.forward(inputs, tensors, 0)[0]
 
 
 class DropoutStage:
@@ -231,7 +212,7 @@ class DropoutStage:
         if self.seeds_forward:
             seed_generators(seed)
         values = _convert_to_torch(inputs, self._shape)
-        mask = self._module(torch.ones_like(values))
+        mask = self._module(torch.ones(values.shape))
         return _convert_to_numpy(values * mask), mask
 
     def backward(
@@ -259,7 +240,16 @@ def get_gradient(tensor: torch.Tensor) -> torch.Tensor:
 
 def is_custom(module: nn.Module) -> bool:
     """Return whether `module` itself runs code from outside PyTorch."""
-    return is_customized(module) or not type(module).__module__.startswith("torch.")
+    return (
+        is_customized(module) or isinstance(module, ScriptModule) or _is_custom_class(type(module))
+    )
+
+
+def _is_custom_class(module_type: type[nn.Module]) -> bool:
+    """Return whether `module_type` is not in `torch.nn`, or its `forward` has been replaced."""
+    forward_globals = getattr(module_type.forward, "__globals__", {})
+    names = (module_type.__module__, forward_globals.get("__name__", ""))
+    return not all(name.startswith("torch.nn.modules.") for name in names)
 
 
 def is_customized(module: nn.Module) -> bool:
@@ -279,12 +269,13 @@ def is_customized(module: nn.Module) -> bool:
     )
 
 
-def _flattens_image(module: nn.Module, values: Any) -> bool:
-    return type(module) is nn.Flatten and values.ndim == 4 and values.requires_grad
+def _has_opaque_code(module: nn.Module) -> bool:
+    """Return whether `module` may call operators that a `KernelMode` does not intercept."""
+    return is_customized(module) or isinstance(module, ScriptModule)
 
 
-def _convert_to_channels_last(gradient: torch.Tensor) -> torch.Tensor:
-    return gradient.contiguous(memory_format=torch.channels_last)
+def _describe_layer(layer: Layer) -> str:
+    return f"the model's layer {layer.prefix} ({type(layer.module).__name__})"
 
 
 def _list_bindings(layers: Sequence[Layer], tensor_names: Collection[str]) -> list[_Binding]:
@@ -297,8 +288,10 @@ def _list_bindings(layers: Sequence[Layer], tensor_names: Collection[str]) -> li
             for table in tables:
                 for key, tensor in table.items():
                     if (name := f"{prefix}.{key}") in tensor_names:
-                        binding = bindings.setdefault(id(tensor), _Binding(tensor, [], []))
-                        binding.slots.append((table, key))
+                        binding = bindings.setdefault(
+                            id(tensor), _Binding(tensor, [], [], tensor.requires_grad)
+                        )
+                        binding.locations.append((table, key))
                         binding.names.append(name)
     return list(bindings.values())
 

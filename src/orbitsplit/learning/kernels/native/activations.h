@@ -31,8 +31,7 @@ INLINE Activated compute_activation(int activation, const float *constants, Vect
     const Vector one = broadcast(1);
     switch (activation) {
     case CLAMP:
-        return (Activated){clamp_lanes(x, constants[0], constants[1]),
-                           keep_inside(x, constants[0], constants[1], one)};
+        return (Activated){clamp_lanes(x, constants[0], constants[1]), one}; /* between the bounds */
     case LEAKY_RELU: {
         const Vector slope = blend(is_greater(x, ZERO), one, broadcast(constants[0]));
         return (Activated){x * slope, slope};
@@ -85,4 +84,13 @@ INLINE Activated compute_activation(int activation, const float *constants, Vect
     default:
         return (Activated){x, one};
     }
+}
+
+/* Where a function is constant, PyTorch selects 0 even if the output's gradient is not finite. */
+INLINE Vector compute_activation_gradient(int activation, const float *constants, Vector x, Vector gradient) {
+    const Vector product = compute_activation(activation, constants, x).slope * gradient;
+    return activation == CLAMP         ? keep_inside(x, constants[0], constants[1], product)
+           : activation == HARDSIGMOID ? keep_inside(x, -3, 3, product)
+           : activation == HARDSWISH   ? blend(is_at_most(x, broadcast(-3)), ZERO, product)
+                                       : product;
 }

@@ -21,14 +21,13 @@ typedef struct {
 enum { NO_STATISTICS, BATCH_STATISTICS, SAMPLE_STATISTICS, RUNNING_STATISTICS };
 enum { IDENTITY, CLAMP, LEAKY_RELU, SIGMOID, TANH, SILU, GELU, GELU_TANH, ELU, MISH, HARDSIGMOID, HARDSWISH };
 
-/* activation(normalization(input) * weight + bias + addend) */
+/* activation(normalization(input) * weight + bias) */
 typedef struct {
     LayerTensors tensors;
     Index pixel_count, channel_count, group_size;
     int normalization, activation;
     float epsilon, momentum, constants[2];
-    const Value *const *addends;
-    Value *addend_gradient, *running_mean, *running_variance;
+    Value *running_mean, *running_variance;
     Value *statistics; /* Each channel's mean, then its inverse deviation; or those of each sample. */
 } PointwiseCall;
 

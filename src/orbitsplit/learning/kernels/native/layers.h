@@ -80,11 +80,11 @@ static PyObject *run_convolution(PyObject *module, PyObject *arguments) {
 
 static PyObject *run_pointwise(PyObject *module, PyObject *arguments) {
     PointwiseCall call = {0};
-    PyObject *objects, *addend, *addend_gradient, *statistics, *mean, *variance;
-    if (!PyArg_ParseTuple(arguments, "(nnnffi(ff))iO!OOOOO", &call.pixel_count, &call.channel_count,
+    PyObject *objects, *statistics, *mean, *variance;
+    if (!PyArg_ParseTuple(arguments, "(nnnffi(ff))iO!OOO", &call.pixel_count, &call.channel_count,
                           &call.group_size, &call.epsilon, &call.momentum, &call.activation,
-                          PAIR(call.constants), &call.normalization, &PyTuple_Type, &objects, &addend,
-                          &addend_gradient, &statistics, &mean, &variance) ||
+                          PAIR(call.constants), &call.normalization, &PyTuple_Type, &objects,
+                          &statistics, &mean, &variance) ||
         !check_factors("input", call.pixel_count, call.channel_count, 1, 1))
         return NULL;
     if (call.group_size < 1 || call.channel_count % call.group_size)
@@ -94,9 +94,6 @@ static PyObject *run_pointwise(PyObject *module, PyObject *arguments) {
     const Index width = call.channel_count, length = call.pixel_count * width;
     acquire_layer_tensors(&list, objects, tensors, length, length, width, width);
     Index count = tensors->sample_count;
-    if (addend != Py_None)
-        call.addends = acquire_batch(&list, addend, "addend", 4 * length, &count);
-    call.addend_gradient = acquire_optional(&list, addend_gradient, "addend_gradient", count * length, PyBUF_WRITABLE);
     call.statistics = acquire_array(&list, statistics, "statistics",
                                     8 * width * (call.normalization == SAMPLE_STATISTICS ? count : 1), PyBUF_WRITABLE);
     call.running_mean = acquire_optional(&list, mean, "running_mean", width, PyBUF_WRITABLE);

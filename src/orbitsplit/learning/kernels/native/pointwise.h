@@ -1,4 +1,4 @@
-/* A normalization, a residual sum and an activation function, each optional, as one operation. The
+/* A normalization and an activation function, each optional, as one operation. The
  * backward pass recomputes the activation's argument, so no intermediate tensor is stored.
  *
  * A segment is the samples that share their statistics: one sample, or the whole batch. */
@@ -79,7 +79,6 @@ INLINE void activate_segment(const PointwiseCall *call, const Channels *channels
     const float constants[2] = {call->constants[0], call->constants[1]};
     FOR_EACH_BLOCK(call, first, first + count) {
         const Value *input = call->tensors.inputs[sample];
-        const Value *addend = call->addends ? call->addends[sample] : NULL;
         const Value *gradient = is_backward ? call->tensors.output_gradients[sample] : NULL;
         Value *result = results + sample * length;
         const Vector mean = LOAD_CHANNELS(channels->mean), scale = LOAD_CHANNELS(channels->scale);
@@ -87,13 +86,10 @@ INLINE void activate_segment(const PointwiseCall *call, const Channels *channels
         Vector sum = ZERO, product_sum = ZERO;
         for (Index index = start; index < stop; index += width) {
             const Vector centered = load_lanes(input + index, lane_count) - mean;
-            Vector x = multiply_add(centered, scale, shift);
-            if (addend)
-                x += load_lanes(addend + index, lane_count);
-            const Activated y = compute_activation(activation, constants, x);
-            Vector value = y.value;
-            if (is_backward)
-                value = y.slope * load_lanes(gradient + index, lane_count);
+            const Vector x = multiply_add(centered, scale, shift);
+            const Vector value = is_backward ? compute_activation_gradient(activation, constants, x,
+                                                                           load_lanes(gradient + index, lane_count))
+                                             : compute_activation(activation, constants, x).value;
             store_lanes(result + index, value, lane_count);
             sum += value;
             product_sum = multiply_add(value, centered, product_sum);
@@ -158,7 +154,7 @@ FUNCTION void propagate_normalization(const PointwiseCall *call, const Channels 
     }
 }
 
-/* A backward pass requires input_gradient. Without a normalization, that is the addend's too. */
+/* A backward pass requires input_gradient. */
 FUNCTION bool run_pointwise(const PointwiseCall *call) {
     const LayerTensors *tensors = &call->tensors;
     const Index width = call->channel_count, bytes = 4 * pad_to_vectors(width);
@@ -175,8 +171,7 @@ FUNCTION bool run_pointwise(const PointwiseCall *call) {
         memset(tensors->bias_gradient, 0, 4 * width);
     const bool is_backward = tensors->output_gradients, is_normalized = call->normalization != NO_STATISTICS;
     const Index count = call->normalization == SAMPLE_STATISTICS ? 1 : tensors->sample_count;
-    Value *results = !is_backward ? tensors->output
-                     : call->addend_gradient ? call->addend_gradient : tensors->input_gradient;
+    Value *results = is_backward ? tensors->input_gradient : tensors->output;
     for (Index first = 0; first < tensors->sample_count; first += count) {
         Value *statistics = call->statistics + 2 * first * width;
         memset(channels.first_sums, 0, 2 * bytes);

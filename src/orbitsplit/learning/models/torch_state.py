@@ -1,0 +1,116 @@
+"""Finds what a user's modules hold outside their `state_dict`, whatever its type."""
+
+import contextlib
+import gc
+import io
+import logging
+import sys
+import types
+import warnings
+from collections.abc import Collection, Iterator
+from typing import Any
+
+import numpy as np
+import torch
+from torch import nn
+
+# Of each attribute, by its description: the values that it holds, by their path from it.
+State = dict[str, dict[tuple[object, ...], object]]
+
+_SCALAR_TYPES = (int, float, complex, str, bytes, type(None))
+_OPAQUE_TYPES = (types.ModuleType, types.CodeType, logging.Logger, io.IOBase)
+_LIBRARY_NAMES = {"torch", "numpy", "orbitsplit", *sys.stdlib_module_names}
+
+
+def describe_state(model: nn.Module) -> State:
+    """Return comparable values of all that the modules and their code hold, except `state_dict`."""
+    tensors = model.state_dict(keep_vars=True)
+    boundary = {id(value) for value in (*model.modules(), *tensors.values())}
+    state: State = {
+        f"requires_grad of {name}": {(): tensor.requires_grad} for name, tensor in tensors.items()
+    }
+    for prefix, module in model.named_modules():
+        layer = f"layer {prefix} ({type(module).__name__})"
+        attributes = vars(module) | dict(module.named_buffers(recurse=False))
+        roots = {
+            f"attribute {name!r} of {layer}": value
+            for name, value in attributes.items()
+            if name not in ("_parameters", "_buffers", "_modules")
+        }
+        roots[f"a class attribute or global variable of {layer}"] = type(module)
+        for description, root in roots.items():
+            state[description] = {
+                path: content
+                for path, value in _iterate_objects(root, boundary)
+                if id(value) not in boundary and (content := _read_content(value)) is not None
+            }
+    return state
+
+
+def can_reach(module: nn.Module, targets: Collection[object]) -> bool:
+    """Return whether the attributes, hooks or code of `module` refer to one of `targets`."""
+    identities = set(map(id, targets))
+    return any(id(value) in identities for _, value in _iterate_objects(module, identities))
+
+
+def _iterate_objects(root: object, boundary: set[int]) -> Iterator[tuple[tuple[object, ...], Any]]:
+    """Yield each object that `root` refers to, and its path. Those of `boundary` are not entered."""
+    pending: list[tuple[tuple[object, ...], Any]] = [((), root)]
+    visited = {}  # It keeps temporary objects alive, so that no identity is reused.
+    while pending:
+        path, value = pending.pop()
+        yield path, value
+        if id(value) not in boundary and id(value) not in visited:
+            visited[id(value)] = value
+            pending += [((*path, key), item) for key, item in _list_references(value)]
+
+
+def _list_references(value: Any) -> list[tuple[object, Any]]:
+    if isinstance(value, _SCALAR_TYPES + _OPAQUE_TYPES):
+        return []
+    if isinstance(value, type):
+        classes = [base for base in value.__mro__ if not _is_library(base.__module__)]
+        return [(None, {name: item for base in classes[::-1] for name, item in vars(base).items()})]
+    if isinstance(value, types.FunctionType):
+        is_library = _is_library(value.__globals__.get("__name__", ""))
+        names = [] if is_library else _list_names(value.__code__)
+        variables = {name: value.__globals__[name] for name in names if name in value.__globals__}
+        parts = (value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value))
+        return list(enumerate([*parts, variables]))
+    if isinstance(value, dict):
+        return [
+            (key if isinstance(key, _SCALAR_TYPES) else repr(key), item)
+            for key, item in value.items()
+        ]
+    if isinstance(value, torch.Tensor):
+        return []
+    if isinstance(value, np.ndarray):
+        return list(enumerate(value.flat)) if value.dtype.hasobject else []
+    attributes = getattr(value, "__dict__", None)
+    if isinstance(value, list | tuple | types.CellType | types.MethodType | nn.Module):
+        return list(enumerate(gc.get_referents(value)))
+    # An extension type shows its numbers, such as a generator's position, only to `pickle`.
+    with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+        if not isinstance(reduced := value.__reduce_ex__(4), str):
+            contents = (*reduced[1:3], *(list(items or ()) for items in reduced[3:5]))
+            return list(enumerate([type(value), attributes, *contents]))
+    return list(enumerate(gc.get_referents(value)))
+
+
+def _read_content(value: Any) -> object:
+    if isinstance(value, torch.Tensor):
+        return value.detach().to_dense().to(torch.complex128).numpy().tobytes()
+    if isinstance(value, np.ndarray | np.generic):
+        return None if value.dtype.hasobject else value.tobytes()
+    if isinstance(value, _SCALAR_TYPES) or type(value).__name__ == "count":  # of itertools
+        return repr(value)
+    return None
+
+
+def _list_names(code: types.CodeType) -> list[str]:
+    inner_codes = [value for value in code.co_consts if isinstance(value, types.CodeType)]
+    return [*code.co_names, *(name for inner in inner_codes for name in _list_names(inner))]
+
+
+def _is_library(module_name: str) -> bool:
+    return module_name.partition(".")[0] in _LIBRARY_NAMES
