@@ -22,7 +22,7 @@ Three kernels cover the usual layers:
   argument, so only the input is stored.
 - **Pooling** over any windows, without stored indices.
 
-`torch.fx` turns a user's own module into a graph of them. The existing comparison with plain autograd remains the
+`torch.fx` turned a user's own module into a graph of them, until operator-substitution.md replaced it. The existing comparison with plain autograd remains the
 last check, and a model that fails it runs in PyTorch. The kernel for the first convolution became redundant.
 
 One process, rounds alternating with the pool's steps, pool's time over ours:

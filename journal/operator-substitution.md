@@ -1,0 +1,54 @@
+# Kernels inside a user's own module
+
+## Problem
+
+`torch.fx` recorded a module once, and a graph of kernels then ran in its place. The trace omitted `no_grad`, `autocast`
+and updates of weights, so such models trained wrongly by 1e-4 to 6e-3, which a one-step comparison at 3% accepted.
+Channels-last tensors were chosen from two sampled steps, so a `view` in a rare branch failed the job.
+The tracer is in commit cdc722c.
+
+## Options
+
+CPU time in us a clip of one relay's round (10 sensors, 4 steps, batch 8, cut 1), median of 9 rounds. The three designs
+ran at the same time, three times, on a heavily loaded machine. These are single rounds; no sweep was timed.
+
+| Design | `residual` | `inverted` | A ResNet of 122,000 parameters with GroupNorm |
+|---|---|---|---|
+| Tracing | 222, 183, 169 | 275, 266, 195 | 1138, 995, 1104 |
+| Kernels for exact leaf types of the outer `nn.Sequential` alone | 394, 458, 427 | 509, 490, 557 | 1354, 1866, 1526 |
+| Kernels for intercepted calls (chosen) | 387, 269, 239 | 441, 533, 320 | 1637, 1335, 1147 |
+
+Tracing gains more than 15% over exact leaf types, so kernels are worth having inside a user's module, but a trace cannot
+be made right. Interception recovers part of that gain. Its remaining costs were not profiled; it fuses no normalization
+with its activation, and calls an `autograd.Function` for each kernel.
+
+Not built:
+
+- Replacing each leaf's `forward`. The user's code between leaves must see PyTorch's layout, which takes four
+  transpositions a layer.
+- A `TorchDispatchMode`. It sees operators below autograd, so the backward pass would cross Python for each of them too.
+- Proving from the bytecode that a `forward` is a fixed graph. It would keep the tracer's speed, with a list of special cases.
+
+## Why the result equals PyTorch's
+
+A `TorchFunctionMode` sees each call with its real arguments. A call is a kernel, or is on a list of functions whose
+values do not depend on strides, or abandons the pass. An unknown function therefore costs speed, not correctness.
+An abandoned pass restores the tensors and the three global generators. Reseeding instead would bias a random branch
+that abandons. The decision is not remembered, because the result would then depend on which sessions share a process.
+
+- `view` runs as `reshape`. The two differ only if either tensor is modified afterwards, which abandons the pass.
+- Checkpointing repeats calls outside the mode, and a custom function's backward pass would see channels-last gradients.
+  Both abandon the pass.
+- A kernel reads in its backward pass only what PyTorch's operator saves, so ReLU, sigmoid and tanh stay in PyTorch.
+- A user's module may return another shape in training, so the layers after it stay in its stage.
+- If a user's code can reach a standard layer, that layer is called too, not replaced.
+
+Calls inside a TorchScript function or a C++ extension are not seen. An error there abandons the pass, but one that reads
+strides silently is caught only by the comparison at the start.
+
+## State outside the `state_dict`
+
+The search knew lists, tuples and dicts to a depth of 4, and missed a deque. It now follows the pickle protocol and the
+garbage collector's references, closures, class attributes and the globals that the user's functions name. Repeating a step
+finds state that keeps changing. State that is set once, such as a cache of weights, is found by comparing two instances
+after the same pass and different histories.
