@@ -307,6 +307,18 @@ def separates_quorum(run, isolated, time_s):
     return not quorum_sides or 2 * len(served) < len({relay for relay, _ in links})
 
 
+def count_losses(run, losses, time_s):
+    """Count, of `losses`, the crashes within 3W and the satellites that are silent at `time_s`."""
+    crash_count, silent_satellites = 0, set()
+    for row in run.fleet_events["fault_fired"]:
+        victims = {node for node in row["nodes"] if (row["time_s"], node) in losses}
+        if row["kind"] == "crash":
+            crash_count += len(victims) * (0 <= time_s - row["time_s"] < 3 * run.window_s)
+        elif row["time_s"] <= time_s < (row["end_s"] or math.inf):
+            silent_satellites |= victims
+    return crash_count + len(silent_satellites)
+
+
 def list_exemptions(run):
     """Return the periods of the faults beyond the promises, as sorted (start_s, end_s, 0)."""
     window_s, commit_times_s = run.window_s, run.get_commit_times()
@@ -322,11 +334,12 @@ def list_exemptions(run):
     periods = [
         (time_s, find_repair_s(time_s))
         for time_s, _ in losses
-        if sum(time_s - 3 * window_s < lost_s <= time_s for lost_s, _ in losses) >= 3
+        if count_losses(run, losses, time_s) >= 3
     ]
-    for row in run.fleet_events["cold_started"]:  # Every satellite has stopped.
-        starts_s = [link["start_s"] for link in run.links if link["start_s"] < row["time_s"]]
-        periods.append((max(starts_s, default=0), find_repair_s(row["time_s"])))
+    for row in run.fleet_events["cold_started"]:
+        if row["reason"] == "resume":  # Every satellite has stopped.
+            starts_s = [link["start_s"] for link in run.links if link["start_s"] < row["time_s"]]
+            periods.append((max(starts_s, default=0), find_repair_s(row["time_s"])))
     step_s = window_s / SAMPLES_PER_WINDOW
     for row in run.fleet_events["fault_fired"]:
         end_s = row["end_s"] or run.summary["simulated_time_s"]

@@ -118,6 +118,21 @@ def test_delivery_gets_half_a_window_once_for_an_involved_loss(
     assert (list(timeliness.check_delivery(run)) == []) == is_kept
 
 
+@pytest.mark.parametrize(("duration_s", "is_exempt"), [(10, False), (21, True)])
+def test_pause_counts_as_a_loss_only_while_it_lasts(timeliness, duration_s, is_exempt):
+    run = create_run([(0, END_S)])
+    for index, start_s in enumerate((100, 110, 120)):
+        add_fault(run, "pause", [SATELLITES[index]], start_s, start_s + duration_s)
+    assert bool(timeliness.list_exemptions(run)) == is_exempt
+
+
+@pytest.mark.parametrize(("reason", "is_exempt"), [("resume", True), ("quorum_lost", False)])
+def test_cold_start_without_a_loss_exempts_only_a_resume(timeliness, reason, is_exempt):
+    run = create_run([(0, END_S)])
+    run.fleet_events["cold_started"].append({"time_s": 100, "reason": reason})
+    assert bool(timeliness.list_exemptions(run)) == is_exempt
+
+
 @pytest.mark.parametrize(("third_victim", "expected"), [(4, [(100, 520, 0)]), (6, [])])
 def test_third_involved_loss_exempts_until_the_repair(timeliness, third_victim, expected):
     run = create_run([(0, END_S)])
