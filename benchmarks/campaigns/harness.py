@@ -263,7 +263,10 @@ class Campaign:
         outcome = "timeout" if exit_status is None else f"exit status {exit_status}"
         if not self.expect(exit_status == 0, f"{outcome}\n{job.read_log_tail()}", job):
             return False
-        findings = [text for check in job.read_checks() for text in check["unconfirmed"]]
+        checks = job.read_checks()
+        if any(check["promise"] == "P2" and check["omissions"] for check in checks):
+            self.expect_no_violation(job)  # The job's own verdict only estimates a large matrix.
+        findings = [text for check in checks for text in check["unconfirmed"]]
         return self.expect(not findings, f"rows are absent without a power loss: {findings}", job)
 
     def expect_uninterrupted_result(self, job: Job, settings: Sequence[str]) -> bool:
