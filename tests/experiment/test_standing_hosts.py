@@ -40,11 +40,13 @@ class JobRunner:
         assert [result.outcome for result in results] == ["completed"] * len(tasks), results
         return [Run(Path(task.directory)).summary for task in tasks]
 
-    def start_job(self, overrides, hosts_key="shared", hang_timeout_s=60):
+    def start_job(self, overrides, hosts_key="shared", hang_timeout_s=60, invalid_disk=None):
         self._job_count += 1
         directory = self._directory / str(self._job_count)
         directory.mkdir()
         initialize_run_directory(directory, load_scenario(overrides), {})
+        if invalid_disk:  # Its host cannot open that node's file.
+            (directory / "nodes" / invalid_disk / "node.store").mkdir(parents=True)
         task = Task(
             kind="job",
             directory=str(directory),
@@ -117,7 +119,17 @@ def test_hosts_keep_no_descriptor_of_an_earlier_job(runner):
     assert all(later <= earlier for earlier, later in zip(second, third, strict=True))
 
 
-def test_exception_in_one_job_does_not_disturb_another(runner, tmp_path):
+def test_exception_in_a_host_does_not_disturb_another_job(runner, tmp_path):
+    failing_task = runner.start_job([], invalid_disk="relay-0")
+    tasks = [failing_task, runner.start_job([])]
+    runner.wait_for_results(tasks)
+    failed, finished = (Run(Path(task.directory)).summary for task in tasks)
+    assert "node.store: Is a directory" in failed["reason"]
+    assert finished["unplanned_faults"] == []
+    assert finished["final_digest"] == run_separate_job([], tmp_path / "alone")
+
+
+def test_failure_of_one_job_does_not_disturb_another(runner, tmp_path):
     failed, finished = runner.run_jobs(["training.learning_rate=1e30"], [])
     assert "training diverged" in failed["reason"]
     assert finished["final_digest"] == run_separate_job([], tmp_path / "alone")
