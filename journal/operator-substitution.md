@@ -19,8 +19,8 @@ ran at the same time, three times, on a heavily loaded machine. These are single
 | Kernels for intercepted calls (chosen) | 387, 269, 239 | 441, 533, 320 | 1637, 1335, 1147 |
 
 Tracing gains more than 15% over exact leaf types, so kernels are worth having inside a user's module, but a trace cannot
-be made right. Interception recovers part of that gain. Its remaining costs were not profiled; it fuses no normalization
-with its activation, and calls an `autograd.Function` for each kernel.
+be made right. Interception recovers part of that gain. Under `cProfile`, the kernels took half of a round's time in `residual` and
+`inverted`. It fuses no normalization with its activation, so in `inverted` the pointwise kernel took longer than the convolutions.
 
 Not built:
 

@@ -453,6 +453,16 @@ def test_requires_grad_that_changes_at_a_later_step_ends_the_job(
         train_version(learner)
 
 
+def test_lazy_layers_and_meta_tensors_are_no_state(create_user_learner, train_version):
+    layer = (
+        "Custom(lambda self, x: self.body(x), body=LazyConv2d(2, 1),"
+        " templates=[torch.zeros(1, device='meta')])"
+    )
+    learner = create_user_learner(layer, 1)
+    initial, trained = map(parse_tensors, (learner.initial_version, train_version(learner)[0]))
+    assert (initial["1.0.body.weight"] != trained["1.0.body.weight"]).any()
+
+
 def test_tied_weights_load_from_a_file_of_save_model(create_user_learner, tmp_path):
     layers, path = SUPPORTED_LAYERS["tied"], tmp_path / "weights.safetensors"
     model = load_factory(create_user_learner(layers, 1).scenario.model.factory)((2, 12, 10), 5)

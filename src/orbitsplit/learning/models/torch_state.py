@@ -30,7 +30,8 @@ def describe_state(model: nn.Module) -> State:
         f"requires_grad of {name}": {(): tensor.requires_grad} for name, tensor in tensors.items()
     }
     for prefix, module in model.named_modules():
-        layer = f"layer {prefix} ({type(module).__name__})"
+        module_type = getattr(module, "cls_to_become", None) or type(module)  # of a lazy module
+        layer = f"layer {prefix} ({module_type.__name__})"
         attributes = vars(module) | dict(module.named_buffers(recurse=False))
         roots = {
             f"attribute {name!r} of {layer}": value
@@ -98,7 +99,7 @@ def _list_references(value: Any) -> list[tuple[object, Any]]:
 
 
 def _read_content(value: Any) -> object:
-    if isinstance(value, torch.Tensor):
+    if isinstance(value, torch.Tensor) and not (value.is_meta or nn.parameter.is_lazy(value)):
         return value.detach().to_dense().to(torch.complex128).numpy().tobytes()
     if isinstance(value, np.ndarray | np.generic):
         return None if value.dtype.hasobject else value.tobytes()
