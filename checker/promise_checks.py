@@ -95,6 +95,8 @@ def check_merge_arithmetic(run):
         for name, change in buffer_changes.items():
             expected[name] = compute_buffer(name, versions, entries, change, optimizer)
         versions[number] = load_file(run.directory / f"versions/{number:06d}.safetensors")
+        for name in sorted(expected.keys() - versions[number].keys()):
+            yield f"version {number}: {name} is missing"
         for name, actual in sorted(versions[number].items()):
             if not np.array_equal(expected[name], actual):
                 error = np.abs(np.subtract(expected[name], actual, dtype=np.float64)).max()

@@ -360,3 +360,6 @@ def test_large_statistics_from_stale_bases_are_recomputed(checker, repository_di
     tensors["2.running_mean"] = np.nextafter(tensors["2.running_mean"], np.float32(np.inf))
     safetensors.numpy.save_file(tensors, version_path)
     assert next(check_arithmetic(records)).startswith("version 8: 2.running_mean differs")
+    del tensors["2.running_mean"]
+    safetensors.numpy.save_file(tensors, version_path)
+    assert next(check_arithmetic(records)) == "version 8: 2.running_mean is missing"
