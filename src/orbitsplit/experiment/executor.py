@@ -24,12 +24,19 @@ class JobSize(msgspec.Struct, frozen=True):
     max_crosslink_kbit_s: float = 0.0
 
 
+class Inspection(msgspec.Struct, frozen=True):
+    """What only a process with the job's model can tell about a stored job."""
+
+    model_difference: str = ""  # from version 0, in a tensor's name, type or frozen values
+    has_saved_state: bool = True  # a checkpoint of this build, or disks for a cold start
+
+
 class Task(msgspec.Struct, frozen=True, kw_only=True):
     """Work for one disposable process. Inputs and outputs are files, so messages stay small.
 
     | Kind | Reads in `directory` | Output |
     |---|---|---|
-    | `check` | scenario.toml | `TaskResult.size` and `.disk_byte_count` |
+    | `check` | scenario.toml | `TaskResult.size`, `.disk_byte_count` and `.inspection` |
     | `plan` | scenario.toml | plan.json |
     | `job` | scenario.toml | the run directory, with a live status.json |
     | `verify` | a run | verdict.json |
@@ -42,6 +49,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     cache_directory: str
     hang_timeout_s: float
     resume: bool = False
+    stored_directory: str = ""  # For a check: the job that the scenario would continue.
     is_in_sweep: bool = False
     process_limit: int | None = None
     encoded_agents: bytes = b""  # The `AgentGroup` of a job that spans machines.
@@ -61,6 +69,7 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     reason: str = ""
     size: JobSize | None = None
     disk_byte_count: int = 0  # For a check: the least that the job's run directory will hold.
+    inspection: Inspection | None = None  # For a check with a `stored_directory`.
     report_path: str | None = None
     is_preempted: bool = False
     has_current_verdict: bool = False  # For a job: its saved verdict was just checked.

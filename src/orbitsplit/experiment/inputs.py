@@ -92,7 +92,7 @@ def read_revision(directory: Path) -> int:
 def migrate_inputs(recorded: Mapping[str, str], directory: Path) -> dict[str, str]:
     """Return the `recorded` inputs of the job in `directory`, as this release describes them."""
     with contextlib.suppress(InputError, SettingError):
-        scenario = convert_scenario(Run(directory).settings)
+        scenario = convert_scenario(_revert_edits(Run(directory).settings, recorded))
         if predates_move_limit(directory):
             scenario = remove_default_move_limit(scenario)
         if not is_format_1_run(directory):
@@ -178,6 +178,19 @@ def _remove_path(description: Mapping[str, str], key: str) -> str | None:
 
 def _describe_settings(scenario: Scenario) -> dict[str, str]:
     return dict(_flatten_table(tomllib.loads(format_scenario(scenario))))
+
+
+def _revert_edits(table: dict[str, Any], recorded: Mapping[str, str]) -> dict[str, Any]:
+    """Return the run's `scenario.toml` without the values that its user has changed or added."""
+    for name, section in table.items():
+        for key, value in list(section.items()) if isinstance(section, dict) else ():
+            inputs = dict(_flatten_table({key: value}, f"{name}."))
+            if (text := recorded.get(f"{name}.{key}")) is not None:
+                section[key] = value if inputs.get(f"{name}.{key}") == text else json.loads(text)
+            elif inputs and inputs.keys().isdisjoint(recorded):
+                del section[key]
+    table.get("strategy", {}).setdefault("revision", 1)  # Inputs without the key predate it.
+    return table
 
 
 def _flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:

@@ -1,5 +1,6 @@
 """Fits a job to this machine's processes, memory and disk, or refuses it before a node starts."""
 
+import contextlib
 from pathlib import Path
 
 from orbitsplit.errors import InputError
@@ -10,7 +11,7 @@ from orbitsplit.experiment.capacity import (
     fit_process_count,
     limit_process_count,
 )
-from orbitsplit.experiment.executor import Task
+from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.preview.costs import (
     count_certain_versions,
     estimate_disk_bytes,
@@ -60,6 +61,16 @@ def check_replica_set(world: World) -> None:
     )
 
 
+def check_job_disk(world: World, size: JobSize, directory: Path, is_resumed: bool) -> None:
+    version_count = count_certain_versions(world)
+    byte_count = estimate_disk_bytes(world, size, version_count)[1]
+    if is_resumed:
+        for path in directory.rglob("*"):
+            with contextlib.suppress(FileNotFoundError):  # a temporary file of the cache
+                byte_count -= path.stat().st_size
+    check_disk_space(directory, byte_count, f"the job's first {version_count:,} versions")
+
+
 def fit_job(world: World, task: Task, machine: Resources) -> int:
     """Return how many node processes the job may start. Raise InputError if it cannot fit."""
     check_training_duration(world)
@@ -76,15 +87,7 @@ def fit_job(world: World, task: Task, machine: Resources) -> int:
         return limit_process_count(task.process_limit)
     directory, size = Path(task.directory), measure_job_size(world)
     check_memory(size, machine)
-    version_count = count_certain_versions(world)
-    byte_count = estimate_disk_bytes(world, size, version_count)[1]
-    if task.resume:
-        byte_count -= sum(path.stat().st_size for path in directory.rglob("*"))
-    check_disk_space(
-        directory,
-        byte_count,
-        f"the job's first {version_count:,} versions",
-    )
+    check_job_disk(world, size, directory, task.resume)
     if task.hosts_key:
         return limit_process_count(task.process_limit)  # which is the number of standing hosts
     return fit_process_count(size, task.process_limit, machine)

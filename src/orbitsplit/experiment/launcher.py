@@ -9,14 +9,16 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.continuation.fork import (
+    create_fork_scenario,
+    inherit_forks,
+    initialize_fork,
+)
 from orbitsplit.experiment.executor import Executor, Task
-from orbitsplit.experiment.fork import create_fork_scenario, inherit_forks, initialize_fork
 from orbitsplit.experiment.inputs import (
     is_format_1_run,
     predates_move_limit,
-    read_recorded_inputs,
     read_revision,
-    require_same_inputs,
 )
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import (
@@ -32,7 +34,6 @@ from orbitsplit.experiment.scheduler import (
     run_tasks,
 )
 from orbitsplit.records.layout import (
-    CLUSTER_AGENTS_FILE,
     INPUTS_FILE,
     PLAN_FILE,
     RUN_FILE,
@@ -110,19 +111,8 @@ def run_job(
         open_output_directory(directory, marker_name, hint) as cache_directory,
     ):
         job = ScheduledJob(directory.name, scenario, directory)
-        if (directory / INPUTS_FILE).exists():
-            recorded_inputs, limit_key = read_recorded_inputs(directory), "stop.max_versions"
-            if scenario.stop.max_versions >= len(Run(directory).list_manifest_paths()):
-                recorded_inputs[limit_key] = job.inputs[
-                    limit_key
-                ]  # It may fall, until it is reached.
-            require_same_inputs(recorded_inputs, job.inputs, str(directory))
-        elif source:
+        if source and not (directory / INPUTS_FILE).exists():
             initialize_fork(directory, scenario, *source)
-        if cluster is None and (directory / CLUSTER_AGENTS_FILE).exists():
-            raise InputError(
-                f"the disks of {directory} are on a cluster's machines: give --cluster"
-            )
         scheduler = Scheduler(
             executor,
             [job],
@@ -132,7 +122,9 @@ def run_job(
             verify=verify,
             report=report,
             progress_callback=progress_callback,
+            has_cluster=cluster is not None,
         )
+        scheduler.inspect_jobs()
         scheduler.run_jobs()
         has_report = report and (directory / RUN_FILE).exists()
         report_path = scheduler.write_report(directory) if has_report else None

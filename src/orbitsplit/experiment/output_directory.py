@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import fnmatch
 import json
 import os
 import shutil
@@ -22,6 +23,7 @@ from orbitsplit.records.layout import (
     RUN_FILE,
     SCENARIO_FILE,
     SUMMARY_FILE,
+    SUPERSEDED_DIRECTORY,
 )
 from orbitsplit.scenario import Scenario, format_scenario
 from orbitsplit.scenario.files import is_utf8_text
@@ -29,7 +31,8 @@ from orbitsplit.scenario.files import is_utf8_text
 Content = TypeVar("Content")
 
 # The entries of a run directory that the launcher writes, and not the job.
-LAUNCHER_NAMES = (LOCK_FILE, CACHE_DIRECTORY, INPUTS_FILE, SCENARIO_FILE)
+LAUNCHER_NAMES = (LOCK_FILE, CACHE_DIRECTORY, INPUTS_FILE, SCENARIO_FILE, SUPERSEDED_DIRECTORY)
+_TEMPORARY_PATTERN = ".*.tmp"  # of `write_atomically`
 
 # `struct flock` for a write lock on the whole file. Open file description locks exclude other
 # threads too, end with their process, and can be queried without being acquired.
@@ -135,8 +138,20 @@ def initialize_run_directory(
 ) -> None:
     """Discard any earlier attempt, and write the files that a job starts from."""
     clear_run_directory(directory)
+    write_settings(directory, scenario, inputs)
+
+
+def write_settings(directory: Path, scenario: Scenario, inputs: Mapping[str, str]) -> None:
     write_json(directory / INPUTS_FILE, inputs)
     write_scenario(directory, scenario)
+
+
+def remove_temporary_files(directory: Path, *, is_recursive: bool = True) -> None:
+    """Delete the files that killed writers left. No writer is running."""
+    for parent, directory_names, file_names in os.walk(directory):
+        for name in fnmatch.filter(file_names, _TEMPORARY_PATTERN):
+            Path(parent, name).unlink()
+        directory_names[:] = set(directory_names) - set(LAUNCHER_NAMES) if is_recursive else []
 
 
 def write_scenario(directory: Path, scenario: Scenario) -> None:
@@ -161,5 +176,5 @@ def _list_entries(directory: Path) -> list[Path]:
     return [
         path
         for path in directory.iterdir()
-        if path.name not in (LOCK_FILE, CACHE_DIRECTORY) and not path.match(".*.tmp")
+        if path.name not in (LOCK_FILE, CACHE_DIRECTORY) and not path.match(_TEMPORARY_PATTERN)
     ]

@@ -18,6 +18,7 @@ from orbitsplit.records.layout import (
     MEASURES_FILE,
     REPORT_FILE,
     SCENARIO_FILE,
+    SUPERSEDED_DIRECTORY,
     VERDICT_FILE,
 )
 
@@ -29,6 +30,7 @@ _IGNORED_NAMES = frozenset(
     (
         FIGURE_DIRECTORY,
         CHECKPOINT_DIRECTORY,
+        SUPERSEDED_DIRECTORY,
         "inputs",
         MEASURES_FILE,
         REPORT_FILE,

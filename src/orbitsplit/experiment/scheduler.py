@@ -2,7 +2,6 @@
 
 import contextlib
 import hashlib
-import shutil
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -12,33 +11,36 @@ from typing import TYPE_CHECKING, Any, Literal
 import msgspec
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.experiment.continuation import (
-    can_continue_job,
-    find_last_checkpoint,
-    is_job_extended,
-    prepare_continuation,
-    update_settings,
+from orbitsplit.experiment.capacity import check_memory, measure_machine
+from orbitsplit.experiment.continuation.decision import (
+    Continuation,
+    Refusal,
+    Request,
+    decide_continuation,
+    is_rerun_required,
 )
-from orbitsplit.experiment.executor import Executor, JobSize, Task, TaskKind, TaskResult
+from orbitsplit.experiment.continuation.rewind import Rewind, create_undo_rewind, write_rewind
+from orbitsplit.experiment.continuation.stored_job import (
+    StoredJob,
+    find_last_checkpoint,
+    read_stored_job,
+)
+from orbitsplit.experiment.continuation.transaction import apply_continuation
+from orbitsplit.experiment.executor import Executor, Inspection, JobSize, Task, TaskKind, TaskResult
 from orbitsplit.experiment.inputs import (
     FileStamp,
     describe_inputs,
     format_differences,
-    list_raised_limits,
     read_input_stamps,
-    read_recorded_inputs,
 )
 from orbitsplit.experiment.output_directory import (
-    initialize_run_directory,
     lock_directory,
     read_json,
     write_json,
+    write_scenario,
 )
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records.layout import (
-    CHECKPOINT_COPY_DIRECTORY,
-    CHECKPOINT_DIRECTORY,
-    REWIND_FILE,
     RUN_FILE,
     SUMMARY_FILE,
     VERDICT_FILE,
@@ -53,7 +55,6 @@ POLL_INTERVAL_S = 0.1
 MAX_ATTEMPT_COUNT = 5
 MAX_SHARED_ATTEMPT_COUNT = 2
 MIN_STANDING_HOST_COUNT = 16
-COMPLETE_STATUSES = ("finished", "target_not_reached")
 
 
 @dataclass
@@ -68,6 +69,9 @@ class ScheduledJob:
     state: Literal["pending", "running", "verifying", "ended"] = "pending"
     summary: dict[str, Any] | None = None
     verdict: "Verdict | None" = None
+    stored: StoredJob = field(default_factory=StoredJob)  # Before the current attempt.
+    continuation: Continuation = field(default_factory=lambda: Continuation("start"))
+    undo_rewind: Rewind | None = None  # In a sweep: it discards the current attempt.
     restart_reasons: list[str] = field(default_factory=list)
     attempt_count: int = 0  # Since the last attempt that made progress.
     was_preempted: bool = False  # It then runs after the other jobs.
@@ -135,15 +139,35 @@ class Scheduler:
     verify: bool
     report: bool = False
     progress_callback: ProgressCallback | None = None
+    has_cluster: bool = False
     _active: dict[Task, ScheduledJob] = field(default_factory=dict)
     _locks: dict[str, contextlib.ExitStack] = field(default_factory=dict)
     _verification_counts: dict[str, int] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
+        """Raise InputError if a job cannot continue from its directory. It writes nothing."""
         for job in self.jobs:
-            summary = self._read_complete_summary(job)
-            if summary is not None:
-                self._accept_summary(job, summary)
+            job.stored = read_stored_job(job.directory)
+            self._decide_continuation(job)
+            if job.stored.summary and job.continuation.action in ("keep", "relabel"):
+                self._accept_summary(job, job.stored.summary)
+
+    def inspect_jobs(self) -> None:
+        """Raise InputError if a job that has versions cannot continue with its model, or here."""
+        jobs: dict[Task, ScheduledJob] = {}
+        for index, job in enumerate(self.jobs):
+            if job.continuation.is_replayed and job.stored.version_count:
+                directory = self.cache_directory / f"inspection-{index}"
+                directory.mkdir()
+                write_scenario(directory, job.scenario)
+                task = self.create_task("check", directory, job)
+                jobs[msgspec.structs.replace(task, stored_directory=str(job.directory))] = job
+        results = run_tasks(self.executor, jobs)
+        for task, job in jobs.items():
+            require_completion(results[task], f"job {job.name}: " if self.is_sweep else "")
+            if (size := results[task].size) and not self.has_cluster:
+                check_memory(size, measure_machine())
+            self._decide_continuation(job, results[task].inspection)
 
     def run_jobs(self) -> None:
         """Return when every job has ended. Jobs that are already complete are not run again."""
@@ -153,7 +177,7 @@ class Scheduler:
         ordered_jobs = [job for group in groups.values() for job in group]
         for job in self.jobs:
             if job.state != "pending":
-                self._record_raised_limits(job)
+                self._keep_job(job)
         try:
             while True:
                 self._start_tasks(sorted(ordered_jobs, key=lambda job: job.was_preempted))
@@ -187,7 +211,7 @@ class Scheduler:
             directory=str(directory),
             cache_directory=str(self.cache_directory),
             hang_timeout_s=job.scenario.runtime.hang_timeout_s,
-            resume=is_job and self._can_resume_job(job),
+            resume=is_job and job.continuation.is_replayed,
             is_in_sweep=self.is_sweep,
             process_limit=self.process_limit if is_job else None,
             pending_count=pending_count,
@@ -203,18 +227,18 @@ class Scheduler:
             and bool(list_factories(job.scenario)),
         )
 
-    def _can_resume_job(self, job: ScheduledJob) -> bool:
-        if not self.is_sweep:
-            names = (RUN_FILE, REWIND_FILE, CHECKPOINT_COPY_DIRECTORY)
-            return any((job.directory / name).exists() for name in names)
-        return bool(find_last_checkpoint(job.directory)) and can_continue_job(
-            job.directory, job.inputs
-        )
-
-    def _measure_progress(self, job: ScheduledJob) -> tuple[int, str]:
-        """Return what grows only if the next attempt would start or resume further on."""
-        version_count = 0 if self.is_sweep else len(Run(job.directory).list_manifest_paths())
-        return version_count, find_last_checkpoint(job.directory)
+    def _decide_continuation(self, job: ScheduledJob, inspection: Inspection | None = None) -> None:
+        request = Request(job.inputs, self.is_sweep, self.has_cluster)
+        decision = decide_continuation(job.stored, request, inspection)
+        if isinstance(decision, Refusal):
+            subject, remedy = str(job.directory), decision.remedy
+            if self.is_sweep:
+                subject = f"job {job.name} of {job.directory.parents[1]}"
+                remedy += f", delete jobs/{job.name} to run that job again"
+            raise InputError(
+                f"{subject} {decision.reason}. {remedy}, or choose another output directory."
+            )
+        job.continuation = decision
 
     def _get_hosts_key(self, job: ScheduledJob) -> str:
         """Return what the jobs on one set of standing hosts have in common, or nothing.
@@ -244,23 +268,11 @@ class Scheduler:
         )
         return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()
 
-    def _record_raised_limits(self, job: ScheduledJob) -> None:
-        """A complete job did not reach them, so only its settings change."""
-        if list_raised_limits(read_recorded_inputs(job.directory), job.inputs):
-            update_settings(job.directory, job.scenario, job.inputs)
+    def _keep_job(self, job: ScheduledJob) -> None:
+        apply_continuation(job.continuation, job.directory, job.scenario, job.inputs)
+        if job.continuation.action == "relabel":  # Its verdict covers the former settings.
             job.verdict = None
             self._accept_summary(job, job.summary or {})
-
-    def _read_complete_summary(self, job: ScheduledJob) -> dict[str, Any] | None:
-        try:
-            summary = Run(job.directory).summary
-        except InputError:  # Truncated by a power loss.
-            return None
-        if summary is None or summary.get("status") not in COMPLETE_STATUSES:
-            return None
-        if is_job_extended(job.directory, job.inputs, summary):
-            return None
-        return None if self.is_sweep and summary.get("unplanned_faults") else summary
 
     def _start_tasks(self, jobs: Sequence[ScheduledJob]) -> None:
         for kind, state in (("verify", "verifying"), ("job", "pending")):
@@ -272,14 +284,17 @@ class Scheduler:
                 if not self.executor.has_capacity(task):
                     break
                 if kind == "job":
-                    self._prepare_attempt(job, task)
-                    if reason := _check_inputs(job):
+                    reason = _check_inputs(job)
+                    if reason and job.stored.summary and job.continuation.action == "extend":
+                        raise InputError(f"{job.directory}: {reason}")  # It is still complete.
+                    self._prepare_attempt(job)
+                    if reason:
                         self._end_job(job, _create_failure_summary(reason))
                         continue
                 self._active[task] = job
                 self.executor.start_task(task)
 
-    def _prepare_attempt(self, job: ScheduledJob, task: Task) -> None:
+    def _prepare_attempt(self, job: ScheduledJob) -> None:
         if self.is_sweep and job.name not in self._locks:
             job.directory.mkdir(parents=True, exist_ok=True)
             self._locks[job.name] = contextlib.ExitStack()
@@ -287,13 +302,12 @@ class Scheduler:
                 self._locks[job.name].enter_context(lock_directory(job.directory))
             except InputError as error:
                 raise JobError(str(error)) from error
-        if task.resume:
-            prepare_continuation(job.directory, job.scenario, job.inputs)
-        else:
-            initialize_run_directory(job.directory, job.scenario, job.inputs)
+        apply_continuation(job.continuation, job.directory, job.scenario, job.inputs)
+        if self.is_sweep:
+            job.undo_rewind = create_undo_rewind(job.directory)
         job.state = "running"
         job.attempt_count += 1
-        job.start_progress = self._measure_progress(job)
+        job.start_progress = _measure_progress(job)
 
     def _end_attempt(self, job: ScheduledJob, result: TaskResult) -> None:
         run = Run(job.directory)
@@ -304,25 +318,28 @@ class Scheduler:
         if summary is None:
             restart_reason = result.reason if result.outcome == "lost" else None
             summary = _create_failure_summary(result.reason)
-        elif self.is_sweep and summary.get("unplanned_faults"):
+        elif self.is_sweep and is_rerun_required(summary):
             restart_reason = f"unplanned faults: {summary['unplanned_faults']}"
         else:
             restart_reason = None
-        if self.is_sweep:
+        has_progressed = _measure_progress(job) > job.start_progress
+        if job.undo_rewind:
             start_stamps = job.input_stamps
             if reason := _check_inputs(job):
                 summary, restart_reason = _create_failure_summary(reason), None
             elif any(job.input_stamps.get(name) != stamp for name, stamp in start_stamps.items()):
                 restart_reason = "an input file was rewritten while the job ran"
                 (job.directory / SUMMARY_FILE).unlink(missing_ok=True)
-            if job.input_stamps != start_stamps or reason:  # They may hold the other input.
-                shutil.rmtree(job.directory / CHECKPOINT_DIRECTORY, ignore_errors=True)
+            if job.input_stamps != start_stamps or reason:  # It may have read the other input.
+                write_rewind(job.directory, job.undo_rewind)
+                has_progressed = False
         if restart_reason is not None:
-            if self._measure_progress(job) > job.start_progress:
+            if has_progressed:
                 job.attempt_count = 0
             if job.attempt_count < MAX_ATTEMPT_COUNT:
                 job.restart_reasons.append(restart_reason)
-                job.state = "pending"
+                job.state, job.stored = "pending", read_stored_job(job.directory)
+                self._decide_continuation(job)
                 return
             reason = f"{MAX_ATTEMPT_COUNT} attempts were interrupted; the last: {restart_reason}"
             summary = _create_failure_summary(reason)
@@ -359,6 +376,11 @@ class Scheduler:
         else:
             job.verdict = _create_error_verdict(job.directory, result.reason)
         job.state = "ended"
+
+
+def _measure_progress(job: ScheduledJob) -> tuple[int, str]:
+    """Return what grows only if an attempt has added something that the next one keeps."""
+    return len(Run(job.directory).list_manifest_paths()), find_last_checkpoint(job.directory)
 
 
 def _check_inputs(job: ScheduledJob) -> str | None:

@@ -18,15 +18,12 @@ from orbitsplit.experiment.capacity import (
     measure_machine,
 )
 from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.experiment.inputs import (
-    predates_move_limit,
-    read_recorded_inputs,
-    require_same_inputs,
-)
+from orbitsplit.experiment.inputs import predates_move_limit
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
 from orbitsplit.experiment.output_directory import (
     open_output_directory,
     read_json,
+    remove_temporary_files,
     write_json,
     write_scenario,
 )
@@ -140,10 +137,13 @@ def run_sweep(
             verify=verify,
             report=report,
             progress_callback=table.update,
+            has_cluster=cluster is not None,
         )
         if (directory / SWEEP_FILE).exists():
-            _require_compatible_sweep(directory, record, jobs)
+            _require_recorded_jobs(directory, record)
         _check_jobs(scheduler, [job for job in jobs if job.state == "pending"], cluster is None)
+        scheduler.inspect_jobs()
+        remove_temporary_files(directory, is_recursive=False)
         write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
         scheduler.run_jobs()
         report_path = scheduler.write_report(directory) if report else None
@@ -238,28 +238,14 @@ def _combine_verdicts(directory: Path, jobs: Sequence[ScheduledJob]) -> "SweepVe
     )
 
 
-def _require_compatible_sweep(
-    directory: Path, current: SweepRecord, jobs: Sequence[ScheduledJob]
-) -> None:
-    """Raise InputError if results in `directory` would be orphaned or mixed with other inputs.
-
-    A pending job with other inputs starts from scratch.
-    """
+def _require_recorded_jobs(directory: Path, current: SweepRecord) -> None:
+    """Raise InputError if results in `directory` would be orphaned."""
     recorded = read_json(directory / SWEEP_FILE, SweepRecord)
     for name in recorded.jobs:
         if name not in current.jobs and (directory / JOB_DIRECTORY / name).exists():
             raise InputError(
                 f"{directory} holds job {name}, which the sweep no longer defines. "
                 f"Restore it, delete jobs/{name}, or choose another output directory."
-            )
-    for job in jobs:
-        if job.state != "pending":
-            require_same_inputs(
-                read_recorded_inputs(job.directory),
-                current.jobs[job.name].inputs,
-                f"job {job.name} of {directory}",
-                f"Restore them, delete jobs/{job.name} to run that job again, "
-                "or choose another output directory.",
             )
 
 

@@ -12,10 +12,11 @@ from orbitsplit.backends.standing_hosts import run_standing_hosts
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError, JobError, RestartError
 from orbitsplit.experiment.capacity import Resources
-from orbitsplit.experiment.checkpoint_copy import restore_checkpoint_copy
+from orbitsplit.experiment.continuation.checkpoint_copy import restore_checkpoint_copy
+from orbitsplit.experiment.continuation.inspection import inspect_job
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.job.coordinator import execute_job
-from orbitsplit.experiment.job_limits import check_training_duration, fit_job
+from orbitsplit.experiment.job_limits import check_job_disk, check_training_duration, fit_job
 from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.preview.costs import (
     count_certain_versions,
@@ -81,7 +82,7 @@ def create_failure(task: Task, reason: str, outcome: TaskOutcome = "failed") -> 
 
 def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None) -> TaskResult:
     directory = Path(task.directory)
-    size = report_path = None
+    size = report_path = inspection = None
     disk_byte_count = 0
     # Jobs do not need the checker or Matplotlib, so only their own tasks import them.
     match task.kind:
@@ -92,6 +93,9 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
                 measure_job_size(world), runs_user_code=runs_user_code(world)
             )
             disk_byte_count = estimate_disk_bytes(world, size, count_certain_versions(world))[0]
+            if task.stored_directory:
+                check_job_disk(world, size, Path(task.stored_directory), is_resumed=True)
+                inspection = inspect_job(world, Path(task.stored_directory))
         case "plan":
             from orbitsplit.experiment.preview.job import preview_scenario
 
@@ -114,6 +118,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         outcome="completed",
         size=size,
         disk_byte_count=disk_byte_count,
+        inspection=inspection,
         report_path=report_path,
         has_current_verdict=task.kind == "unpack" and load_saved_verdict(directory) is not None,
     )

@@ -43,6 +43,10 @@ REWIND_FILE = "rewind.json"
 # Until a replay has caught up, this holds the interrupted job's `REPLAYED_ENTRIES`.
 BACKUP_DIRECTORY = "before-replay"
 DIVERGENCE_FILE = f"{BACKUP_DIRECTORY}/divergence.txt"
+DRAIN_DIRECTORY = "drain"  # in the backup: the files of the versions that a rewind discards
+# The backup of a replay that discarded versions, until the job has replaced them all.
+REWOUND_DIRECTORY = "before-rewind"
+SUPERSEDED_DIRECTORY = "superseded"  # the records of attempts that the job could not continue
 REPLAYED_ENTRIES = (
     NODE_DIRECTORY,
     SNAPSHOT_DIRECTORY,

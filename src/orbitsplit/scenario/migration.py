@@ -20,6 +20,7 @@ _RESOLVED_KEYS = {
     "runtime": {"cell_lookahead", "shared_memory", "satellite_placement", "hang_timeout_s"},
     "energy": {"transmit_nj_per_bit", "receive_nj_per_bit", "compute_nj_per_flop", "battery_wh"},
 }
+_STEP_RATE_KEYS = ("sensor_mflop_s", "relay_mflop_s")  # The step times of format 1 exclude them.
 
 
 def remove_default_move_limit(scenario: Scenario) -> Scenario:
@@ -32,6 +33,10 @@ def remove_default_move_limit(scenario: Scenario) -> Scenario:
 
 def apply_format_1_defaults(scenario: Scenario) -> Scenario:
     """Return `scenario` with the defaults and the arithmetic of format 1. It is idempotent."""
+    return reset_ignored_keys(_replace_defaults(scenario))
+
+
+def _replace_defaults(scenario: Scenario) -> Scenario:
     training, strategy = scenario.training, scenario.strategy
     training = replace(
         training,
@@ -49,7 +54,7 @@ def apply_format_1_defaults(scenario: Scenario) -> Scenario:
         revision=1,
     )
     model = replace(scenario.model, omit_frozen_parameters=scenario.model.factory is None)
-    return reset_ignored_keys(replace(scenario, model=model, training=training, strategy=strategy))
+    return replace(scenario, model=model, training=training, strategy=strategy)
 
 
 def build_format_1_continuation(
@@ -85,7 +90,10 @@ def inherit_revision(scenario: Scenario, revision: int, assigned_keys: Collectio
 
 
 def migrate_resolved_table(table: dict[str, Any]) -> dict[str, Any]:
-    """Return an earlier release's `scenario.toml` with its former defaults; any other table as is."""
+    """Return an earlier release's `scenario.toml` with its former defaults; any other table as is.
+
+    A value that format 1 cannot have written is the user's, and stays.
+    """
     is_resolved = all(
         isinstance(table.get(name), dict) and keys <= table[name].keys()
         for name, keys in _RESOLVED_KEYS.items()
@@ -94,8 +102,22 @@ def migrate_resolved_table(table: dict[str, Any]) -> dict[str, Any]:
     lacks_move_limit = isinstance(mobility, dict) and "max_distance_km" not in mobility
     if is_resolved and "logit_smoothing" not in table["strategy"]:
         with contextlib.suppress(SettingError):  # The loader reports it, with the file's name.
-            table = convert_to_toml(apply_format_1_defaults(convert_scenario(table)))
+            scenario = convert_scenario(table)
+            edits = _list_edits(table, scenario)
+            table = convert_to_toml(apply_format_1_defaults(scenario))
+            for (name, key), value in edits.items():
+                table[name][key] = value
     if is_resolved and lacks_move_limit:
         with contextlib.suppress(SettingError):
             table = convert_to_toml(remove_default_move_limit(convert_scenario(table)))
     return table
+
+
+def _list_edits(table: dict[str, Any], scenario: Scenario) -> dict[tuple[str, str], Any]:
+    original, replaced = convert_to_toml(scenario), convert_to_toml(_replace_defaults(scenario))
+    return {
+        (name, key): value
+        for name in ("model", "training", "strategy")
+        for key, value in table.get(name, {}).items()
+        if original[name].get(key) != replaced[name].get(key) or key in _STEP_RATE_KEYS
+    }

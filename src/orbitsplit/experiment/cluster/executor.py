@@ -28,9 +28,10 @@ from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.calls import POLL_INTERVAL_S, WorkerCalls
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
 from orbitsplit.experiment.cluster.workers import WorkerTable
+from orbitsplit.experiment.continuation.stored_job import COMPLETE_STATUSES
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
-from orbitsplit.experiment.scheduler import COMPLETE_STATUSES, run_tasks
+from orbitsplit.experiment.scheduler import run_tasks
 from orbitsplit.records import layout
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.run import Run

@@ -16,7 +16,7 @@ from orbitsplit.experiment.cluster.calls import WorkerCalls
 from orbitsplit.experiment.executor import TaskOutcome, TaskResult
 from orbitsplit.experiment.output_directory import LAUNCHER_NAMES
 from orbitsplit.records.files import write_atomically
-from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY, NODE_DIRECTORY, REMOTE_RESULT_FILE
+from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY, REMOTE_RESULT_FILE
 
 
 @dataclass(eq=False)
@@ -39,7 +39,9 @@ class RemoteJob:
         self, request: tasks.JobRequest, calls: WorkerCalls, attempts: dict[str, Attempt]
     ) -> None:
         """`attempts` lists those of all jobs by id, while their threads run."""
-        from orbitsplit.experiment.checkpoint_copy import CheckpointCopy  # It imports NumPy.
+        from orbitsplit.experiment.continuation.checkpoint_copy import (
+            CheckpointCopy,  # It imports NumPy.
+        )
 
         self.task = request.task
         self.result: TaskResult | None = None
@@ -92,7 +94,7 @@ class RemoteJob:
             if attempt.is_ended or self.result:
                 raise OSError("the attempt was cancelled")
             resume = self.task.resume or (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()
-            names = set(os.listdir(self._directory)) - {*LAUNCHER_NAMES, NODE_DIRECTORY}
+            names = set(os.listdir(self._directory)) - set(LAUNCHER_NAMES)
             visible_names = [name for name in names if resume and not name.startswith(".")]
             archive = msgspec.msgpack.encode(pack_files(self._directory, visible_names))
         # Like a sweep's job, it returns to a checkpoint after an unplanned fault.
@@ -131,7 +133,7 @@ class RemoteJob:
         return True
 
     def _copy_checkpoint(self, attempt: Attempt) -> None:
-        from orbitsplit.experiment.checkpoint_copy import CheckpointUpdate
+        from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointUpdate
 
         attempt_id = attempt.progress.attempt_id
         byte_counts = self._checkpoint.get_byte_counts(attempt_id)

@@ -23,13 +23,19 @@ from orbitsplit.backends.cluster.tls import TlsSettings
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.experiment.capacity import measure_machine
 from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessions
-from orbitsplit.experiment.continuation import find_last_checkpoint
+from orbitsplit.experiment.continuation.stored_job import find_last_checkpoint
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
 from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.scheduler import POLL_INTERVAL_S
 from orbitsplit.records.files import write_atomically
-from orbitsplit.records.layout import METRICS_FILE, SCENARIO_FILE, STATUS_FILE, SUMMARY_FILE
+from orbitsplit.records.layout import (
+    DIVERGENCE_FILE,
+    METRICS_FILE,
+    SCENARIO_FILE,
+    STATUS_FILE,
+    SUMMARY_FILE,
+)
 from orbitsplit.records.run import Run
 
 SCRATCH_NAME = "orbitsplit"
@@ -124,6 +130,8 @@ def run_remote_job(
             _write_inputs(directory, scenario_text, inputs)
         unpack_files(directory, msgspec.msgpack.decode(start_archive, type=Archive))
         result = _run_task(session, task, partial(publish_progress, is_computed=False))
+        if result.outcome == "lost" and (directory / DIVERGENCE_FILE).exists():  # the cold start
+            result = _run_task(session, task, partial(publish_progress, is_computed=False))
         publish_progress(is_computed=True)
         if result.outcome == "completed" and request.lost_machine_count is not None:
             _summarize_machine(directory, request.lost_machine_count)
@@ -139,7 +147,7 @@ def run_remote_job(
 
 def read_checkpoint(session_id: str, attempt_id: str, encoded_byte_counts: bytes) -> bytes:
     """Return the running attempt's encoded `CheckpointUpdate`, or None."""
-    from orbitsplit.experiment.checkpoint_copy import pack_checkpoint
+    from orbitsplit.experiment.continuation.checkpoint_copy import pack_checkpoint
 
     directory = _wait_for_session(session_id).directory / attempt_id
     byte_counts = msgspec.msgpack.decode(encoded_byte_counts)

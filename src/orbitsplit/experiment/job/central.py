@@ -1,35 +1,55 @@
 """The baseline without a fleet: a version of central training for each round's time."""
 
-from collections.abc import Callable
-
+from orbitsplit.experiment.job.results import Results
 from orbitsplit.learning.training.central import iterate_central_versions
 from orbitsplit.protocol.consensus.record import VersionInfo, compute_digest, encode
 from orbitsplit.protocol.observations import VersionPublished
 from orbitsplit.protocol.stored import StoredVersion
-from orbitsplit.records.events import Row, TrainingStopped
+from orbitsplit.records.events import ColdStarted, Row, TrainingStopped
+from orbitsplit.simulation.main_loop import JobObserver
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, to_microseconds
 
 
 def train_centrally(
-    world: World,
-    publish_version: Callable[[VersionPublished], str | None],
-    record_event: Callable[[Row], None],
+    world: World, results: Results, observer: JobObserver, past_events: list[Row]
 ) -> int:
-    """Train until a stop rule holds, and return the simulated time at which it did."""
-    max_time_s = world.scenario.stop.max_time_s
+    """Train until a stop rule holds, and return the simulated time at which it did.
+
+    If `results` has versions, which a replay did not reproduce, it continues from the last one.
+    """
+    max_time_s, round_us = world.scenario.stop.max_time_s, world.timing.round_us
     max_time_us = to_microseconds(max_time_s) if max_time_s else NEVER_US
-    files = iterate_central_versions(world.learner, world.relays.count, world.scenario.seed)
-    manifest, file, parent_digest, number = encode([]), world.learner.initial_version, b"", 0
-    while True:
-        time_us = number * world.timing.round_us
+    is_stopped = any(isinstance(row, TrainingStopped) for row in past_events)
+    manifest = encode([])
+
+    def publish_file(file: bytes, time_us: int) -> str | None:
+        versions = results.versions
+        parent_digest = bytes.fromhex(versions[-1]["digest"]) if versions else b""
         info = VersionInfo(
-            number, compute_digest(file), parent_digest, compute_digest(manifest), time_us
+            len(versions), compute_digest(file), parent_digest, compute_digest(manifest), time_us
         )
-        reason = publish_version(
+        return observer.publish_version(
             VersionPublished(time_us, -1, StoredVersion(info, file, manifest), b"", b"")
         )
-        if reason or time_us + world.timing.round_us > max_time_us:
-            record_event(TrainingStopped(time_us + world.timing.slot_us, reason or "max_time"))
+
+    if results.versions:
+        number = len(results.versions) - 1
+        file, time_us = (
+            results.read_version(number),
+            to_microseconds(results.versions[-1]["time_s"]),
+        )
+        reason = results.find_stop_reason(number)
+        if is_stopped:
             return time_us
-        file, parent_digest, number = next(files), info.digest, number + 1
+        observer.record_event(ColdStarted(time_us, "resume"))
+    else:
+        number, file, time_us = 0, world.learner.initial_version, 0
+        reason = publish_file(file, time_us)
+    seed = world.scenario.seed + (number << 32)  # A cold start must not repeat the first batches.
+    files = iterate_central_versions(world.learner, world.relays.count, seed, file)
+    while not reason and time_us + round_us <= max_time_us:
+        time_us += round_us
+        reason = publish_file(next(files), time_us)
+    observer.record_event(TrainingStopped(time_us + world.timing.slot_us, reason or "max_time"))
+    return time_us

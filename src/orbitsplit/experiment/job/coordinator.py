@@ -22,11 +22,18 @@ from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.backends.spawner import ForkSpawner
 from orbitsplit.backends.standing_hosts import StandingSpawner
 from orbitsplit.errors import InputError, JobError, RestartError
+from orbitsplit.experiment.continuation.backup import release_rewound_records
+from orbitsplit.experiment.continuation.inspection import find_model_difference
+from orbitsplit.experiment.continuation.replay import (
+    ForkError,
+    StartPoint,
+    has_resumed_cold,
+    prepare_resume,
+)
 from orbitsplit.experiment.job.central import train_centrally
 from orbitsplit.experiment.job.checkpointer import Checkpointer
 from orbitsplit.experiment.job.checkpoints import CheckpointStore, format_checkpoint_name
 from orbitsplit.experiment.job.durability import LogSyncer
-from orbitsplit.experiment.job.replay import ForkError, StartPoint, prepare_resume
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.experiment.job.status import describe_status
 from orbitsplit.experiment.job.summary import (
@@ -87,6 +94,8 @@ def execute_job(
     if hosts_directory and runs_user_code(world):  # The sweep's check built another job's model.
         raise RestartError("its factories' code cannot run on hosts that other jobs share")
     process_limit = choose_process_limit(world)
+    if resume and (difference := find_model_difference(world, directory)):  # since the launch
+        raise InputError(f"the model has changed: {difference}")
     _create_directories(world, directory)
     # The disks that an earlier attempt left on the machines are collected first.
     cluster = ClusterSpawner(world, process_limit, directory, agents) if agents else None
@@ -147,7 +156,7 @@ class JobCoordinator:
         self._cluster = cluster
         try:
             if world.scenario.training.scheme == "central":
-                end_us = train_centrally(world, self.publish_version, self.record_event)
+                end_us = train_centrally(world, self._results, self, self._events)
             else:
                 self._run_simulation(process_limit, hosts_directory)
             self._finish_replay()
@@ -177,6 +186,7 @@ class JobCoordinator:
         shutil.rmtree(self._directory / SNAPSHOT_DIRECTORY, ignore_errors=True)
         if not failure:
             self._store.retain_checkpoints(self._store.list_extension_start())
+            release_rewound_records(self._directory, None)
         summary = summarize_job(world, self._results, self._events, failure, end_us) | {
             "wall_time_s": round(time.monotonic() - self._started_s, 3),
             "cpu_time_s": round(sum(os.times()[:4]) + self._hosts_cpu_s - self._started_cpu_s, 3),
@@ -200,7 +210,8 @@ class JobCoordinator:
             self._event_log.sync()
         if is_unplanned_fault(row):
             self._has_unplanned_faults = True
-            if self._is_in_sweep and isinstance(row, FaultFired):
+            is_undone = self._is_in_sweep and not has_resumed_cold(self._events)
+            if is_undone and isinstance(row, FaultFired):
                 raise RestartError(f"unplanned faults: {[describe_fault(self._world, row)]}")
 
     def save_payload(self, created: PayloadCreated) -> None:
@@ -213,7 +224,10 @@ class JobCoordinator:
                 self._finish_replay(self._simulation)
             elif self._results.has_conflicting_version(published.version):
                 replay.report_divergence(f"version {number}")
-        return self._results.publish_version(published)
+        stop_reason = self._results.publish_version(published)
+        if self._replay is None:
+            release_rewound_records(self._directory, len(self._results.versions))
+        return stop_reason
 
     def has_conflicting_version(self, version: StoredVersion) -> bool:
         return self._results.has_conflicting_version(version)

@@ -85,26 +85,36 @@ class Results:
     def publish_version(self, published: VersionPublished) -> str | None:
         """Save a committed version. Return the reason to stop training, if there is one."""
         info = published.version.info
-        if info.number < len(self.versions):
-            if self.has_conflicting_version(published.version):
-                raise JobError(f"version {info.number} was committed with two different manifests")
-        elif info.number > len(self.versions):
+        if self.has_conflicting_version(published.version):
+            raise JobError(f"version {info.number} was committed with two different manifests")
+        if info.number > len(self.versions):
             raise JobError(
                 f"version {info.number} was published before version {len(self.versions)}"
             )
-        else:
-            self._write_files(published)
+        if info.number == len(self.versions):
+            install_frozen_part(self._directory, self._frozen_part)
+            if not self._has_intact_files(published):
+                self._write_files(published)
+            digest = compute_digest(published.version.file)
+            self._reader_log.write([ReaderAdopted(published.time_us, info.number, digest)])
             self._add_version(info.number, to_seconds(published.time_us))
             self.evaluator.submit_version(info.number)
+        return self.find_stop_reason(info.number)
+
+    def find_stop_reason(self, number: int) -> str | None:
+        """Return the reason to stop training at the saved version `number`, if there is one."""
         stop = self._world.scenario.stop
-        if stop.target_macro_recall and info.number:
+        if stop.target_macro_recall and number:
             # The clock waits for a version that could meet the target, so no round is trained in vain.
-            self.evaluator.wait_for_version(info.number - 1, self._handle_idle)
-            if self.evaluations[info.number - 1].macro_recall >= stop.target_macro_recall:
-                self.evaluator.wait_for_version(info.number, self._handle_idle)
-            if self.target_version is not None and self.target_version <= info.number:
+            self.evaluator.wait_for_version(number - 1, self._handle_idle)
+            if self.evaluations[number - 1].macro_recall >= stop.target_macro_recall:
+                self.evaluator.wait_for_version(number, self._handle_idle)
+            if self.target_version is not None and self.target_version <= number:
                 return "target"
-        return "max_versions" if info.number >= stop.max_versions else None
+        return "max_versions" if number >= stop.max_versions else None
+
+    def read_version(self, number: int) -> bytes:
+        return self._get_path(VERSION_DIRECTORY, number).read_bytes()
 
     def has_conflicting_version(self, version: StoredVersion) -> bool:
         path = self._get_path(VERSION_DIRECTORY, version.info.number, ".json")
@@ -146,6 +156,23 @@ class Results:
             / f"{format_contribution_id(relay, base_version)}.safetensors"
         )
 
+    def _has_intact_files(self, published: VersionPublished) -> bool:
+        """Return whether an earlier attempt saved this version. Only damage is written over."""
+        info, has_payloads = published.version.info, self._world.scenario.record.payloads
+        paths = [self._get_path(VERSION_DIRECTORY, info.number, ".json")]
+        paths += [self._get_path(AUDIT_DIRECTORY, info.number)] if published.merged_sum else []
+        paths += [self._get_state_path(info.number)] if has_payloads else []  # A fork copies none.
+        path = self._get_path(VERSION_DIRECTORY, info.number)
+        return (
+            all(map(Path.exists, [*paths, path]))
+            and compute_digest(path.read_bytes()) == info.digest
+        )
+
+    def _get_state_path(self, number: int) -> Path:
+        return (
+            self._directory / PAYLOAD_DIRECTORY / f"state-{format_version_stem(number)}.safetensors"
+        )
+
     def _write_files(self, published: VersionPublished) -> None:
         version, number = published.version, published.version.info.number
         if published.merged_sum:
@@ -156,24 +183,14 @@ class Results:
                 sync=True,
             )
         if self._world.scenario.record.payloads:
-            write_atomically(
-                self._directory
-                / PAYLOAD_DIRECTORY
-                / f"state-{format_version_stem(number)}.safetensors",
-                published.state,
-                sync=True,
-            )
+            write_atomically(self._get_state_path(number), published.state, sync=True)
             for entry in decode_manifest(version.manifest):  # a restarted relay may have made two
                 content = self._get_payload_path(entry.payload_digest).read_bytes()
                 id_path = self._get_id_path(entry.relay, entry.base_version)
                 if not id_path.exists() or id_path.read_bytes() != content:
                     write_atomically(id_path, content, sync=True)
         # Last, because its manifest marks the version as saved.
-        install_frozen_part(self._directory, self._frozen_part)
         write_version(self._directory / VERSION_DIRECTORY, version, self._frozen_part)
-        self._reader_log.write(
-            [ReaderAdopted(published.time_us, number, compute_digest(version.file))]
-        )
 
     def _add_version(self, number: int, commit_time_s: float) -> None:
         manifest = json.loads(self._get_path(VERSION_DIRECTORY, number, ".json").read_bytes())

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from orbitsplit.errors import JobError
-from orbitsplit.learning.layout import Tensors, parse_tensors
+from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.learner import Learner
 from orbitsplit.learning.strategies import FedAvg, RoundSummary, build_strategy
 from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
@@ -13,8 +13,10 @@ from orbitsplit.learning.training.sessions import BatchSampler, ModelHalf
 from orbitsplit.scenario.sections.learning import Training
 
 
-def iterate_central_versions(learner: Learner, relay_count: int, seed: int) -> Iterator[bytes]:
-    """Yield the files of versions 1, 2, ... without end.
+def iterate_central_versions(
+    learner: Learner, relay_count: int, seed: int, start_file: bytes | None = None
+) -> Iterator[bytes]:
+    """Yield the files of the versions after `start_file`, or after version 0, without end.
 
     A version takes the steps of `relay_count` relays in sequence, each on a batch as large as a
     merged batch, so it uses as many clips as a round in which every relay contributes. The
@@ -34,7 +36,7 @@ def iterate_central_versions(learner: Learner, relay_count: int, seed: int) -> I
     offsets = compute_logit_offsets(
         setup.labels[clip_indices], setup.class_count, setup.logit_adjustment, setup.logit_smoothing
     )
-    tensors = parse_tensors(learner.initial_version)
+    tensors = learner.version_format.parse_version(start_file or learner.initial_version)
     front, back = (
         ModelHalf(chain, chain.layout.flatten_tensors(tensors), settings, half_seed)
         for chain, half_seed in zip(chains, (front_seed, back_seed), strict=True)

@@ -4,6 +4,7 @@ It is not a run, because it has no disks. The launcher stores its archives as th
 job that continues from it unpacks them. Logs and versions only grow, so each byte travels once.
 """
 
+import contextlib
 import os
 import shutil
 import uuid
@@ -16,8 +17,8 @@ import msgspec
 from orbitsplit.backends.cluster.archive import Archive, compress_content, unpack_files
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.continuation import find_last_checkpoint
-from orbitsplit.experiment.job.checkpoints import Checkpoint
+from orbitsplit.experiment.continuation.stored_job import find_last_checkpoint
+from orbitsplit.experiment.job.checkpoints import Checkpoint, CheckpointStore
 from orbitsplit.experiment.output_directory import clear_run_directory
 from orbitsplit.records import layout
 from orbitsplit.records.files import sync_directory, sync_tree, write_atomically
@@ -96,30 +97,40 @@ class CheckpointCopy:
         self.name, self._attempt_id = update.name, attempt_id
         self._byte_counts, self._increment_names = update.byte_counts, names
         for name in set(os.listdir(self._directory)) - {state_name, *names}:
-            (self._directory / name).unlink()
+            if (self._directory / name).is_file():
+                (self._directory / name).unlink()
 
 
 def restore_checkpoint_copy(run_directory: Path) -> None:
     """Replace the run's records by those of its checkpoint's copy, if it has one.
 
-    A damaged copy leaves no records, so that the job runs from the start.
+    A copy that is damaged or of another build is deleted, and the run's own records stay.
     """
     source = run_directory / layout.CHECKPOINT_COPY_DIRECTORY
     if not (state_paths := list(source.glob(f"*{layout.CHECKPOINT_COPY_SUFFIX}"))):
         return
-    clear_run_directory(run_directory, (layout.CHECKPOINT_DIRECTORY,))
-    for path in set(source.parent.iterdir()) - {source}:
-        shutil.rmtree(path)
-    try:
-        saved = msgspec.msgpack.decode(max(state_paths).read_bytes(), type=_SavedState)
-        for name in saved.increment_names:
-            _append_files(run_directory, (source / name).read_bytes())
-        _append_files(run_directory, saved.state)
-    except (msgspec.DecodeError, zlib.error, FileNotFoundError):
-        clear_run_directory(run_directory)
-        return
-    sync_tree(run_directory)
+    trial = CheckpointStore(source / "trial")
+    with contextlib.suppress(msgspec.DecodeError, zlib.error, FileNotFoundError):
+        shutil.rmtree(source / "trial", ignore_errors=True)
+        _unpack_copy(max(state_paths), source / "trial")
+        trial.load_checkpoints()
+    if trial.checkpoints:
+        clear_run_directory(run_directory, (layout.CHECKPOINT_DIRECTORY,))
+        for path in set(source.parent.iterdir()) - {source}:
+            shutil.rmtree(path)
+        _unpack_copy(max(state_paths), run_directory)
+        sync_tree(run_directory, [layout.CHECKPOINT_COPY_DIRECTORY])
+    for path in state_paths:  # First, so that a kill leaves no part of a copy that seems whole.
+        path.unlink()
     shutil.rmtree(source)
+
+
+def _unpack_copy(state_path: Path, directory: Path) -> None:
+    saved = msgspec.msgpack.decode(state_path.read_bytes(), type=_SavedState)
+    directory.mkdir(exist_ok=True)
+    for name in saved.increment_names:
+        _append_files(directory, state_path.with_name(name).read_bytes())
+    _append_files(directory, saved.state)
 
 
 def _list_immutable_files(directory: Path, version_count: int) -> list[Path]:

@@ -14,15 +14,16 @@ from typing import NoReturn
 import msgspec
 
 from orbitsplit.errors import InputError, JobError, RestartError
-from orbitsplit.experiment.job.backup import (
+from orbitsplit.experiment.continuation.backup import (
+    commit_backup,
     copy_log_prefixes,
     create_backup,
-    delete_backup,
     restore_backup,
 )
+from orbitsplit.experiment.continuation.rewind import Rewind, read_rewind
 from orbitsplit.experiment.job.checkpoints import Checkpoint, CheckpointStore
 from orbitsplit.experiment.job.durability import mark_logs_synced
-from orbitsplit.experiment.rewind import Rewind, read_rewind
+from orbitsplit.experiment.job.summary import is_unplanned_fault
 from orbitsplit.records import events, layout
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import format_version_stem, sync_directory, write_atomically
@@ -42,7 +43,12 @@ class Replay:
     """A job on its way back to the last thing that a client saw."""
 
     def __init__(
-        self, run_directory: Path, store: CheckpointStore, start_us: int, rewind: Rewind | None
+        self,
+        run_directory: Path,
+        store: CheckpointStore,
+        start_us: int,
+        rewind: Rewind | None,
+        compares_outcomes: bool,
     ) -> None:
         self._directory = run_directory
         self._store = store
@@ -53,16 +59,8 @@ class Replay:
         times_us = [time_us for time_us in times_us if time_us < end_us]
         times_us = times_us[: rewind.version_count if rewind else None]
         self.version_count = len(times_us)
-        is_fork = bool(rewind and rewind.fork_source)  # its source's clients are not its own
-        self._outcomes = (
-            []
-            if is_fork
-            else [
-                row
-                for row in _select_outcomes(run.read_relay_history())
-                if start_us < row.time_us < end_us
-            ]
-        )
+        outcomes = _select_outcomes(run.read_relay_history()) if compares_outcomes else []
+        self._outcomes = [row for row in outcomes if start_us < row.time_us < end_us]
         self._end_us = max([*times_us, *(row.time_us for row in self._outcomes)], default=0)
 
     def has_caught_up(self, now_us: int, version_count: int) -> bool:
@@ -85,16 +83,20 @@ class Replay:
                 f"--fork {self._rewind.fork_source}: {reason}. That run had an unplanned fault, or "
                 "another CPU type or release, or [stop] now ends the job before --at-version"
             )
+        if self._rewind and self._rewind.version_count is not None:
+            raise JobError(
+                f"{reason}, and the disks exclude a cold start, because an input file changed "
+                "while they were written"
+            )
         write_atomically(self._directory / layout.DIVERGENCE_FILE, reason.encode(), sync=True)
         raise RestartError(f"{reason}; the job continues with a cold start")
 
     def commit_replay(self) -> None:
         """Let the new disks and logs, which must be synced, replace the former ones."""
-        _delete_versions(self._directory, self.version_count)
         self._store.retain_checkpoints(
             [entry for entry in self._store.checkpoints if entry.time_us <= self._start_us]
         )
-        delete_backup(self._directory)
+        commit_backup(self._directory, _list_version_files(self._directory, self.version_count))
         _delete_rewind(self._directory)
 
 
@@ -111,7 +113,7 @@ class StartPoint:
 def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: bool) -> StartPoint:
     """Leave the logs as they were at the returned point. No process of the job is running.
 
-    A sweep's job must give its seed's own result, so it discards whatever follows that point.
+    A sweep's job must give its seed's own result, so it discards what follows an unplanned fault.
     """
     divergence = None
     with contextlib.suppress(FileNotFoundError):
@@ -126,22 +128,37 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
         if rewind:
             _cancel_stop(run_directory, store)
         return StartPoint(cold_start_us=reserved_us, divergence=divergence)
+    fault_us = _find_unplanned_fault_us(run_directory) if is_in_sweep else None
+    if fault_us is not None and (rewind is None or fault_us < rewind.time_us):
+        rewind = Rewind(fault_us)
     candidates = [
         entry
         for entry in store.checkpoints
         if not (rewind and entry.time_us >= rewind.time_us)
-        and not (is_in_sweep and entry.has_unplanned_faults)
+        and not (fault_us is not None and entry.has_unplanned_faults)
     ]
     checkpoint = candidates[-1] if candidates else None
     start_us = checkpoint.time_us if checkpoint else -1
-    if is_in_sweep:
-        rewind = Rewind(start_us + 1, checkpoint.version_count if checkpoint else 0)
-    replay = Replay(run_directory, store, start_us, rewind)
+    # A fork's source has other clients, and a fault can change an outcome before it is detected.
+    compares_outcomes = fault_us is None and not (rewind and rewind.fork_source)
+    replay = Replay(run_directory, store, start_us, rewind, compares_outcomes)
     create_backup(run_directory)
     if checkpoint:
         backup = run_directory / layout.BACKUP_DIRECTORY
         copy_log_prefixes(backup, run_directory, checkpoint.log_byte_counts)
     return StartPoint(checkpoint, replay)
+
+
+def has_resumed_cold(rows: Iterable[Row]) -> bool:
+    """Return whether the events hold a resume's cold start, so the result is not the seed's own."""
+    return any(isinstance(row, events.ColdStarted) and row.reason == "resume" for row in rows)
+
+
+def _find_unplanned_fault_us(run_directory: Path) -> int | None:
+    """Return the time of the first unplanned fault, if a replay can undo it."""
+    rows = list(Run(run_directory).read_events())
+    times_us = [row.time_us for row in rows if is_unplanned_fault(row)]
+    return times_us[0] if times_us and not has_resumed_cold(rows) else None
 
 
 def _select_outcomes(rows: Iterable[Row]) -> list[Outcome]:
@@ -170,14 +187,15 @@ def _delete_rewind(run_directory: Path) -> None:
     sync_directory(run_directory)
 
 
-def _delete_versions(run_directory: Path, first_number: int) -> None:
+def _list_version_files(run_directory: Path, first_number: int) -> list[str]:
+    """Return the files of the versions from `first_number` on: the last first, with its manifest."""
+    names = []
     for path in reversed(Run(run_directory).list_manifest_paths()[first_number:]):
         stem = format_version_stem(int(path.stem))
-        path.unlink()
-        for name in (
-            f"{layout.VERSION_DIRECTORY}/{stem}",
-            f"{layout.AUDIT_DIRECTORY}/{stem}",
-            f"{layout.PAYLOAD_DIRECTORY}/state-{stem}",
-        ):
-            (run_directory / f"{name}.safetensors").unlink(missing_ok=True)
-    sync_directory(run_directory / layout.VERSION_DIRECTORY)
+        names += [
+            f"{layout.VERSION_DIRECTORY}/{stem}.json",
+            f"{layout.VERSION_DIRECTORY}/{stem}.safetensors",
+            f"{layout.AUDIT_DIRECTORY}/{stem}.safetensors",
+            f"{layout.PAYLOAD_DIRECTORY}/state-{stem}.safetensors",
+        ]
+    return [name for name in names if (run_directory / name).exists()]

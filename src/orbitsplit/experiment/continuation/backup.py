@@ -1,0 +1,98 @@
+"""Keeps an interrupted job's disks and logs while a replay writes new ones.
+
+A reader takes each entry from the backup if it is there (`records.layout.find_record_root`), so it
+sees the interrupted job at every step, even if the process is killed between two of them.
+"""
+
+import os
+import shutil
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+from orbitsplit.records.files import sync_directory, sync_paths
+from orbitsplit.records.layout import (
+    BACKUP_DIRECTORY,
+    DRAIN_DIRECTORY,
+    REPLAYED_ENTRIES,
+    REWOUND_DIRECTORY,
+    TRASH_DIRECTORY,
+    VERSION_DIRECTORY,
+)
+
+
+def create_backup(run_directory: Path) -> None:
+    backup = run_directory / BACKUP_DIRECTORY
+    backup.mkdir()
+    for name in REPLAYED_ENTRIES:
+        if (run_directory / name).exists():
+            (run_directory / name).rename(backup / name)
+    for directory in (backup, run_directory):
+        sync_directory(directory)
+
+
+def restore_backup(run_directory: Path) -> None:
+    """Undo an unfinished replay, if there is one."""
+    backup = run_directory / BACKUP_DIRECTORY
+    if not backup.exists():
+        return
+    for name in REPLAYED_ENTRIES:
+        if (backup / name).is_dir():
+            shutil.rmtree(run_directory / name, ignore_errors=True)
+        if (backup / name).exists():
+            (backup / name).replace(run_directory / name)
+    drain = backup / DRAIN_DIRECTORY
+    # In this order, a version's files precede its manifest, and the manifests ascend.
+    paths = sorted(drain.glob("*/*"), key=lambda path: (path.suffix == ".json", path))
+    _move_files(drain, run_directory, (path.relative_to(drain) for path in paths))
+    _delete_directory(backup)
+
+
+def commit_backup(run_directory: Path, discarded_names: list[str]) -> None:
+    """End the replay with one rename, which also discards the files `discarded_names`.
+
+    If there are any, the backup stays until `release_rewound_records` deletes it.
+    """
+    backup, rewound = run_directory / BACKUP_DIRECTORY, run_directory / REWOUND_DIRECTORY
+    if not discarded_names:
+        _delete_directory(backup)
+        return
+    _move_files(run_directory, backup / DRAIN_DIRECTORY, map(Path, discarded_names))
+    if rewound.exists():
+        _delete_directory(rewound)
+    backup.rename(rewound)
+    sync_directory(run_directory)
+
+
+def release_rewound_records(run_directory: Path, version_count: int | None) -> None:
+    """Delete what a rewind discarded, if `version_count` versions replace it, or with None."""
+    rewound = run_directory / REWOUND_DIRECTORY
+    if not rewound.exists():
+        return
+    paths = rewound.glob(f"{DRAIN_DIRECTORY}/{VERSION_DIRECTORY}/*.json")
+    if version_count is None or all(int(path.stem) < version_count for path in paths):
+        _delete_directory(rewound)
+
+
+def copy_log_prefixes(source: Path, target: Path, byte_counts: Mapping[str, int]) -> None:
+    for name, byte_count in byte_counts.items():
+        (target / name).parent.mkdir(exist_ok=True)
+        shutil.copyfile(source / name, target / name)
+        os.truncate(target / name, byte_count)
+
+
+def _move_files(source: Path, target: Path, names: Iterable[Path]) -> None:
+    parents: set[Path] = set()
+    for name in names:
+        (target / name).parent.mkdir(parents=True, exist_ok=True)
+        (source / name).replace(target / name)
+        parents |= {target, (target / name).parent, (source / name).parent}
+    sync_paths(list(parents))
+
+
+def _delete_directory(directory: Path) -> None:
+    """Delete an entry of the run directory atomically."""
+    trash = directory.with_name(TRASH_DIRECTORY)
+    shutil.rmtree(trash, ignore_errors=True)
+    directory.rename(trash)
+    sync_directory(directory.parent)
+    shutil.rmtree(trash)

@@ -1,0 +1,116 @@
+"""Decides how a stored job continues under a request, or refuses. It performs no I/O."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, Literal
+
+from orbitsplit.experiment.continuation.stored_job import StoredJob
+from orbitsplit.experiment.executor import Inspection
+from orbitsplit.experiment.inputs import (
+    LIMIT_KEYS,
+    TARGET_KEYS,
+    format_conflicts,
+    list_raised_limits,
+)
+
+_VERSION_LIMIT_KEY = "stop.max_versions"
+_KEYS_BY_STOP_REASON = {"max_versions": _VERSION_LIMIT_KEY, "max_time": "stop.max_time_s"}
+
+
+@dataclass(frozen=True)
+class Request:
+    inputs: Mapping[str, str]  # from `describe_inputs`
+    is_in_sweep: bool = False
+    has_cluster: bool = False
+
+
+@dataclass(frozen=True)
+class Continuation:
+    """Where a job starts.
+
+    | Action | Meaning |
+    |---|---|
+    | `start` | It runs from time 0. Earlier versions, if any, move to `superseded/`. |
+    | `keep` | It is complete, and nothing runs. |
+    | `relabel` | As `keep`, with new limits, none of which it has reached. |
+    | `resume` | It replays up to its last record, and continues. |
+    | `extend` | It replays up to its stop, and continues in place of its drain. |
+    """
+
+    action: Literal["start", "keep", "relabel", "resume", "extend"]
+
+    @property
+    def is_replayed(self) -> bool:
+        return self.action in ("resume", "extend")
+
+
+@dataclass(frozen=True)
+class Refusal:
+    reason: str  # a sentence without its subject, which is the job
+    remedy: str = "Restore them"
+
+
+def decide_continuation(
+    stored: StoredJob, request: Request, inspection: Inspection | None = None
+) -> Continuation | Refusal:
+    """Return where the job starts, or why it cannot.
+
+    `inspection` needs the job's model, so it is made only for a job that is replayed without it.
+    It can turn that result into a refusal, and changes no other.
+    """
+    if stored.has_disks_on_cluster and not request.has_cluster:
+        return Refusal("has its disks on a cluster's machines", "Give --cluster")
+    is_complete = stored.summary is not None and not (
+        request.is_in_sweep and is_rerun_required(stored.summary)
+    )
+    # A sweep's job that has no result yet may be corrected.
+    is_replaceable = request.is_in_sweep and not is_complete
+    if stored.inputs is None:
+        if is_replaceable or not (is_complete or stored.has_begun):
+            return Continuation("start")
+        return Refusal(f"has no readable inputs: {stored.inputs_error}")
+    recorded = dict(stored.inputs)
+    if int(request.inputs[_VERSION_LIMIT_KEY]) >= stored.version_count:
+        recorded[_VERSION_LIMIT_KEY] = request.inputs[_VERSION_LIMIT_KEY]  # It may fall this far.
+    if conflicts := format_conflicts(recorded, request.inputs):
+        if is_replaceable:
+            return Continuation("start")
+        return Refusal(f"was started with other settings or input files: {conflicts}")
+    stop_keys = {_KEYS_BY_STOP_REASON.get(stored.stop_reason or ""), *TARGET_KEYS}
+    is_extended = stored.stop_reason is not None and not stop_keys.isdisjoint(
+        list_raised_limits(stored.inputs, request.inputs)
+    )
+    if is_complete and not is_extended:
+        has_same_limits = all(
+            stored.inputs.get(key) == request.inputs.get(key) for key in LIMIT_KEYS
+        )
+        return Continuation("keep" if has_same_limits else "relabel")
+    if not stored.has_begun or (stored.rewind and stored.rewind.version_count == 0):
+        return Continuation("start")
+    if inspection and (refusal := _check_inspection(stored, inspection)):
+        return refusal
+    return Continuation("extend" if is_extended else "resume")
+
+
+def is_rerun_required(summary: Mapping[str, Any]) -> bool:
+    """Return whether a sweep's job must return to the time before its first unplanned fault.
+
+    After a cold start on a resume, no replay leads back to the seed's own result.
+    """
+    kinds = [fault.get("kind") for fault in summary.get("unplanned_faults") or ()]
+    return bool(kinds) and "resume" not in kinds
+
+
+def _check_inspection(stored: StoredJob, inspection: Inspection) -> Refusal | None:
+    if inspection.model_difference:
+        return Refusal(
+            f"was started with another model: {inspection.model_difference}",
+            "Restore the code and the files that the model is built from",
+        )
+    is_fork = stored.rewind is not None and stored.rewind.fork_source is not None
+    if not (inspection.has_saved_state or stored.has_disks_on_cluster or is_fork):
+        return Refusal(
+            "has no checkpoint of this build, and no satellite's disk in nodes/ holds a record",
+            "Restore nodes/",
+        )
+    return None

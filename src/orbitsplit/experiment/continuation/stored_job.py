@@ -1,0 +1,72 @@
+"""Reads what the decision to continue a job depends on. It writes nothing."""
+
+import contextlib
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.continuation.rewind import Rewind, find_stop, read_rewind
+from orbitsplit.experiment.inputs import read_recorded_inputs
+from orbitsplit.records import layout
+from orbitsplit.records.run import Run
+
+COMPLETE_STATUSES = ("finished", "target_not_reached")
+_START_NAMES = (layout.RUN_FILE, layout.REWIND_FILE, layout.CHECKPOINT_COPY_DIRECTORY)
+
+
+@dataclass(frozen=True)
+class StoredJob:
+    """A job's directory. The defaults describe one that is absent or empty."""
+
+    inputs: Mapping[str, str] | None = None
+    inputs_error: str = ""  # why inputs.json is unreadable
+    has_begun: bool = False  # it has records from which a replay can start
+    version_count: int = 0  # with version 0 and the drain
+    summary: dict[str, Any] | None = None  # only that of a complete job
+    stop_reason: str | None = None
+    rewind: Rewind | None = None
+    has_disks_on_cluster: bool = False
+
+
+def read_stored_job(directory: Path) -> StoredJob:
+    if not directory.is_dir():
+        return StoredJob()
+    run, inputs, inputs_error = Run(directory), None, ""
+    try:
+        inputs = read_recorded_inputs(directory)
+    except InputError as error:
+        inputs_error = str(error)
+    if summary := _read_complete_summary(run):
+        stop_reason = summary.get("reason")
+    else:
+        stop_reason = stop.reason if (stop := find_stop(run)) else None
+    return StoredJob(
+        inputs=inputs,
+        inputs_error=inputs_error,
+        has_begun=any((directory / name).exists() for name in _START_NAMES),
+        version_count=len(run.list_manifest_paths()),
+        summary=summary,
+        stop_reason=stop_reason,
+        rewind=read_rewind(directory),
+        has_disks_on_cluster=(directory / layout.CLUSTER_AGENTS_FILE).exists(),
+    )
+
+
+def find_last_checkpoint(directory: Path) -> str:
+    """Return the name of the latest complete checkpoint, which may be damaged, or no text."""
+    paths = directory.glob(f"{layout.CHECKPOINT_DIRECTORY}/*/{layout.CHECKPOINT_MANIFEST_FILE}")
+    copies = directory.glob(f"{layout.CHECKPOINT_COPY_DIRECTORY}/*{layout.CHECKPOINT_COPY_SUFFIX}")
+    try:
+        names = [*(path.parent.name for path in paths), *(path.stem for path in copies)]
+    except FileNotFoundError:  # A running job has just deleted the directory.
+        return ""
+    return max(names, default="")
+
+
+def _read_complete_summary(run: Run) -> dict[str, Any] | None:
+    with contextlib.suppress(InputError):  # Truncated by a power loss.
+        if (summary := run.summary) and summary.get("status") in COMPLETE_STATUSES:
+            return summary
+    return None

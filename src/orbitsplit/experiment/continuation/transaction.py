@@ -1,0 +1,63 @@
+"""Applies a `Continuation` to a job's directory. After a kill at any step, it can be decided again."""
+
+import itertools
+import shutil
+from collections.abc import Mapping
+from pathlib import Path
+
+from orbitsplit.experiment.continuation.decision import Continuation
+from orbitsplit.experiment.continuation.rewind import request_extension
+from orbitsplit.experiment.output_directory import (
+    LAUNCHER_NAMES,
+    initialize_run_directory,
+    remove_temporary_files,
+    write_settings,
+)
+from orbitsplit.records import layout
+from orbitsplit.records.files import sync_directory
+from orbitsplit.records.run import Run
+from orbitsplit.scenario import Scenario
+
+# The summary is first, because it marks the job as complete.
+_END_FILES = (layout.SUMMARY_FILE, layout.VERDICT_FILE, layout.MEASURES_FILE, layout.REPORT_FILE)
+
+
+def apply_continuation(
+    continuation: Continuation, directory: Path, scenario: Scenario, inputs: Mapping[str, str]
+) -> None:
+    """No process of the job is running, and every check of the request has passed."""
+    remove_temporary_files(directory)
+    if continuation.action == "start":
+        _supersede_records(directory)
+        initialize_run_directory(directory, scenario, inputs)
+        return
+    if continuation.is_replayed:
+        for name in _END_FILES:
+            (directory / name).unlink(missing_ok=True)
+        sync_directory(directory)
+    if continuation.action == "extend":
+        request_extension(directory)
+    if continuation.action != "keep":  # Last, so that no summary stands beside a limit it lacks.
+        write_settings(directory, scenario, inputs)
+
+
+def _supersede_records(directory: Path) -> None:
+    """Move an earlier attempt to `superseded/N`, if it has a trained version or may hold one."""
+    has_trained_version = len(Run(directory).list_manifest_paths()) > 1
+    if not (has_trained_version or (directory / layout.STAGING_DIRECTORY).exists()):
+        return
+    parent = directory / layout.SUPERSEDED_DIRECTORY
+    target = next(
+        path for index in itertools.count(1) if not (path := parent / str(index)).exists()
+    )
+    target.mkdir(parents=True)
+    for name in (layout.INPUTS_FILE, layout.SCENARIO_FILE):
+        if (directory / name).exists():
+            shutil.copyfile(directory / name, target / name)
+    # Without the first two, no remainder is valid. The rewind must outlast the records it rejects.
+    ranks = {layout.SUMMARY_FILE: -2, layout.RUN_FILE: -1, layout.REWIND_FILE: 1}
+    for path in sorted(directory.iterdir(), key=lambda path: ranks.get(path.name, 0)):
+        if path.name not in LAUNCHER_NAMES:
+            path.rename(target / path.name)
+    for path in (target, parent, directory):
+        sync_directory(path)
