@@ -47,7 +47,7 @@ def test_the_outcome_of_a_replaced_base_follows_from_the_manifests(
     first = create_first_write(world)
     state = first.record.round
     state = replace(state, versions=(replace(state.versions[0], number=10),))
-    ledger = Ledger(state, first.blobs, world.learner.merger, max_staleness=4)
+    ledger = Ledger(state, first.blobs, world.learner.merger, max_staleness=4, relays=world.relays)
     header = replace(create_header(0, b"payload", base_version), defect=defect)
     merged = merged_payload and Outcome(
         0, 0, create_header(0, merged_payload).payload_digest, 7, None

@@ -22,7 +22,9 @@ def aggregator(tmp_path):
         create_context(world, 0),
         RecordingNetwork(),
     )
-    ledger = Ledger(first.record.round, first.blobs, world.learner.merger, max_staleness=4)
+    ledger = Ledger(
+        first.record.round, first.blobs, world.learner.merger, max_staleness=4, relays=world.relays
+    )
     responder = Responder(context, network, ledger, RoundSchedule(world), None)
     responder.confirmed, responder.confirmed_blobs = first.record, first.blobs
     return context, network, ledger, responder

@@ -29,6 +29,8 @@ PROFILE_CYCLE = [
     )
 ]
 KILL_PROFILES = ("within_budget", "disks_survive", "disks_lost")
+# From this seed on, a trial has the commit rule `buffer` or `all` instead of the timer.
+FIRST_COMMIT_RULE_SEED = 1_000_000_000
 FAULT_WINDOW_COUNT = 12  # faults begin within this many pass windows
 RECOVERY_WINDOW_COUNT = 80  # the contact plan continues for this many more
 # model.conv_channels, and the approximate bytes of a version. A record holds four times as many.
@@ -189,6 +191,12 @@ def draw_faults(generator, profile, window_s, end_s, satellite_count, killable_r
     return faults
 
 
+def draw_commit_rule(generator, relay_count):
+    if generator.random() < 0.4:
+        return {"round.commit_rule": "all"}
+    return {"round.commit_rule": "buffer", "round.buffer_size": generator.randint(1, relay_count)}
+
+
 def draw_specification(generator, seed, directory):
     """Draw the trial of `seed`. Its contact plan, if it has a file, is written to `directory`."""
     profile = get_profile(seed)
@@ -236,6 +244,8 @@ def draw_specification(generator, seed, directory):
             generator, profile, window_s, fault_end_s, satellite_count, killable_relay_count
         ),
     }
+    if seed >= FIRST_COMMIT_RULE_SEED:
+        settings |= draw_commit_rule(generator, sum(relay_counts))
     return TrialSpecification(
         profile=profile,
         scenario=load_scenario(None, COMMON_SETTINGS | settings),

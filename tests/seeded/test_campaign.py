@@ -4,7 +4,7 @@ from collections import Counter
 import pytest
 from tests.seeded.__main__ import REQUIRED_BRANCHES, run_seed
 from tests.seeded.mutations import MUTATIONS, REPOSITORY
-from tests.seeded.scenarios import get_profile
+from tests.seeded.scenarios import FIRST_COMMIT_RULE_SEED, get_profile
 from tests.seeded.trial import Trial
 
 # Profile: the number of tests, and the seeds of each.
@@ -21,8 +21,8 @@ BATCH_SIZES = {
 MAX_SEARCH_SEED_COUNT = 200
 
 
-def list_seeds(profile, start, stop):
-    seeds = (seed for seed in itertools.count() if get_profile(seed) == profile)
+def list_seeds(profile, start, stop, first_seed=0):
+    seeds = (seed for seed in itertools.count(first_seed) if get_profile(seed) == profile)
     return list(itertools.islice(seeds, start, stop))
 
 
@@ -35,6 +35,14 @@ def test_seeds_keep_the_promises(profile, batch_index):
     for seed in list_seeds(profile, batch_index * size, (batch_index + 1) * size):
         _, violations, _, _ = run_seed(seed)
         assert violations == {}, f"seed {seed}"
+
+
+@pytest.mark.parametrize(
+    "profile", ["within_budget", "disks_survive", "disks_lost", "scheduled", "fault_free"]
+)
+def test_seeds_keep_the_promises_under_buffer_and_all(profile):
+    for seed in list_seeds(profile, 0, 6, FIRST_COMMIT_RULE_SEED):
+        assert run_seed(seed)[1] == {}, f"seed {seed}"
 
 
 @pytest.mark.parametrize("profile", REQUIRED_BRANCHES)

@@ -121,13 +121,17 @@ def test_any_order_and_any_number_of_handoffs_give_the_same_bytes(world):
     versions = set()
     for order in itertools.permutations(submissions):
         for handoffs in itertools.product([False, True], repeat=len(order)):
-            ledger = Ledger(first.record.round, first.blobs, merger, 4)
+            ledger = Ledger(first.record.round, first.blobs, merger, 4, world.relays)
             for submission, is_handed_off in zip(order, handoffs, strict=True):
                 assert ledger.apply_submission(submission)
                 if is_handed_off:
                     record = replace(first.record, round=ledger.export_state())
                     ledger = Ledger(
-                        record.round, ledger.retain_blobs(record.list_blob_digests()), merger, 4
+                        record.round,
+                        ledger.retain_blobs(record.list_blob_digests()),
+                        merger,
+                        4,
+                        world.relays,
                     )
                 assert not ledger.apply_submission(submission)
             ledger.close_round(0)
@@ -137,7 +141,7 @@ def test_any_order_and_any_number_of_handoffs_give_the_same_bytes(world):
 
 def test_one_digest_of_an_id_is_merged_and_a_lower_base_keeps_its_outcome(world):
     first = create_first_write(world)
-    ledger = Ledger(first.record.round, first.blobs, world.learner.merger, 4)
+    ledger = Ledger(first.record.round, first.blobs, world.learner.merger, 4, world.relays)
     merged, duplicate = (create_submission(world, 0, 0, value) for value in (1, 2))
     assert ledger.apply_submission(merged)
     assert not ledger.apply_submission(duplicate)
@@ -362,7 +366,7 @@ def test_two_invitations_in_one_slot_give_two_attachments(world):
 
 def test_second_payload_of_a_stale_id_keeps_its_reason_after_a_later_base(world):
     first = create_first_write(world)
-    ledger = Ledger(first.record.round, first.blobs, world.learner.merger, 0)
+    ledger = Ledger(first.record.round, first.blobs, world.learner.merger, 0, world.relays)
     ledger.apply_submission(create_submission(world, 1, 0, 1))
     ledger.close_round(0)
     stale, second = (create_submission(world, 0, 0, value) for value in (1, 2))
@@ -382,7 +386,7 @@ def test_every_satellite_is_asked_before_a_manifest_counts_as_lost(world, has_co
     state = replace(state, versions=(replace(state.versions[0], number=2),))
     context = create_context(world, MemoryFiles(None), 0, 0)
     archive = Archive(32, 1, (Shard((Holder(1, 0, 0),), ()),))
-    ledger = Ledger(state, first.blobs, world.learner.merger, 0)
+    ledger = Ledger(state, first.blobs, world.learner.merger, 0, world.relays)
     lookup = OutcomeLookup(context, network, ledger, SimpleNamespace(archive=archive))
     header = create_submission(world, 0, 0, 1).header
     assert lookup.find_outcome(6, header) is None

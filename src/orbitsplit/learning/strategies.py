@@ -48,8 +48,8 @@ class MergeStrategy(Protocol):
     """The interface of the object that `strategy.factory` returns.
 
     An optional method `get_weight(clip_count, staleness) -> float` replaces `strategy.weighting`
-    and `strategy.staleness_exponent`. Each call goes to a new instance, on any satellite: whatever
-    must persist belongs in `state`.
+    and `strategy.staleness_exponent`. It may also have the parameters `relay`, `region` and
+    `region_name`. Each call goes to a new instance, on any satellite: whatever must persist belongs in `state`.
     """
 
     def create_state(self, parameters: Tensors) -> Tensors:

@@ -49,6 +49,11 @@ class Environment:
         """Return the settings, learner and durations of the training on `base_version`."""
         return self.phases[self.scenario.find_phase_index(base_version)] if self.phases else self
 
+    def is_close_scheduled(self, version: int) -> bool:
+        """Return whether the round after `version` never closes before the time that it announces."""
+        settings = self.get_phase(version).scenario.round
+        return settings.handoff and settings.commit_rule == "timer"
+
 
 class Device(Protocol):
     """A node's read access to its own hardware."""

@@ -20,6 +20,7 @@ from orbitsplit.protocol.access.direct_upload import DirectUpload
 from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.access.gateway_selection import GatewaySelector
 from orbitsplit.protocol.aggregation.ledger import SUPERSEDED, UNKNOWN
+from orbitsplit.protocol.aggregation.long_rounds import PENDING
 from orbitsplit.protocol.context import NodeContext, TrainingJob
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
@@ -219,13 +220,13 @@ class Relay:
             return m.Submission(header, None)
         max_staleness = self._context.environment.scenario.round.max_staleness_versions
         fresh_until_us = self._estimate_close_us(
-            self.contribution.base_closed_us, max_staleness + 1
+            header.base_version, self.contribution.base_closed_us, max_staleness + 1
         )
         return m.UploadRequest(self._last_served_us, header, self._offset, fresh_until_us)
 
-    def _estimate_close_us(self, closed_us: int, round_count: int) -> int:
+    def _estimate_close_us(self, version: int, closed_us: int, round_count: int) -> int:
         """Return the close of the round that is `round_count` full rounds after `closed_us`."""
-        if not self._context.environment.scenario.round.handoff:
+        if not self._context.environment.is_close_scheduled(version):
             return closed_us
         return closed_us + round_count * self._context.timing.round_us
 
@@ -367,6 +368,12 @@ class Relay:
         key = (context.now_us, self._relay, header.base_version, header.payload_digest)
         if (outcome.base_version, outcome.payload_digest) != key[2:]:
             return
+        if outcome.reason == PENDING:
+            is_scheduled = context.environment.is_close_scheduled(reply.minimum_version)
+            retry_us = context.now_us + context.timing.tick_us
+            self._offset = header.byte_count
+            self._schedule_request(max(retry_us, reply.next_version_us if is_scheduled else 0))
+            return
         if outcome.reason == UNKNOWN:
             if self._gateway is None or self._offset < header.byte_count:
                 return
@@ -380,7 +387,7 @@ class Relay:
         if outcome.version is not None:
             context.append_history(events.ContributionAcknowledged(*key, outcome.version))
             self._last_served_us = context.now_us
-            if context.environment.scenario.round.handoff:
+            if context.environment.is_close_scheduled(header.base_version):
                 next_request_us = reply.next_version_us
         elif outcome.reason == SUPERSEDED:
             context.count_branch("contribution_superseded")

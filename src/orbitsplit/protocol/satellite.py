@@ -131,7 +131,7 @@ class Satellite:
                 self._follow_term(replica.handle_resignation(message))
             case m.Prepare():
                 vote = replica.handle_prepare(message, self._aggregator is not None)
-                mechanism = get_mechanism(self._context.environment)
+                mechanism = get_mechanism(self._context.environment, replica.record)
                 network.send(source, vote, mechanism if message.is_handoff else "control")
                 self._follow_term(vote.is_granted and not message.is_pre_vote)
             case m.Vote():
@@ -143,7 +143,7 @@ class Satellite:
                 for part in split_blobs(blobs, timing.part_byte_count, message.missing):
                     network.send(source, part, "record")
             case m.Handoff() if self._election.can_accept_handoff(message):
-                mechanism = get_mechanism(self._context.environment)
+                mechanism = get_mechanism(self._context.environment, replica.record)
                 self._context.emit_observation(
                     HandoffArrived(self._context.now_us, self._context.node, source, mechanism)
                 )

@@ -25,7 +25,8 @@ MIN_PART_BYTE_COUNT = 4096
 class Timing:
     slot_us: int
     pass_window_us: int
-    round_us: int  # from one round's close to the next, where coverage allows
+    # From one round's close to the next, where coverage allows. A commit rule may close it earlier.
+    round_us: int
     max_round_us: int  # leaves the time for two takeovers and the commit within three windows
     tick_us: int  # between an aggregator's writes or heartbeats
     # Gateways collect finished uploads, and relays release the clock, at the multiples of this
@@ -57,6 +58,10 @@ class Timing:
     training_us: int  # a relay's round with median sensors and no loss
     expected_training_us: int  # with the slowest sensor of a typical selection
     max_training_us: int  # with the slowest sensors, when every step times out
+
+    def has_long_rounds(self) -> bool:
+        """See `aggregation/long_rounds.py`."""
+        return self.round_us > self.max_round_us
 
 
 @dataclass(frozen=True)
@@ -133,6 +138,7 @@ def derive_timing(
     slot_us = scenario.links.slot_ms * 1000
     window_us = plan.pass_window_us
     duration_us = to_microseconds(scenario.round.duration_s)
+    has_timer = scenario.round.commit_rule == "timer"
     scale_us = max(min(window_us, duration_us), 24 * slot_us)
     tick_us = round_up(scale_us // 12, slot_us)
 
@@ -176,7 +182,7 @@ def derive_timing(
     return Timing(
         slot_us=slot_us,
         pass_window_us=window_us,
-        round_us=min(duration_us, max_round_us),
+        round_us=min(duration_us, max_round_us) if has_timer else max_round_us,
         max_round_us=max_round_us,
         tick_us=tick_us,
         poll_us=round_up(tick_us // POLLS_PER_TICK, slot_us),

@@ -263,6 +263,8 @@ def _list_link_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
 
 
 def _list_control_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    if scenario.round.commit_rule != "buffer":
+        yield Exclusion("round", "buffer_size", "commit_rule", True)
     if scenario.admission.factory is not None:
         yield Exclusion("admission", "policy", "factory")
     if not scenario.stop.target_macro_recall:
@@ -280,7 +282,7 @@ def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         "training": "proximal_coefficient activation_bits update_bits fixed_point_bits "
         "selector_factory",
         "strategy": "weighting staleness_exponent staleness_scales_step factory",
-        "round": "step_timeout_s handoff successor_factory",
+        "round": "commit_rule buffer_size step_timeout_s handoff successor_factory",
         "admission": _list_names(scenario.admission),
         "record": "payloads",
     }

@@ -12,6 +12,8 @@ from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.learner import Learner, build_learner
+from orbitsplit.protocol.aggregation.commit_rules import check_buffer_size
+from orbitsplit.protocol.aggregation.long_rounds import lengthen_rounds
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.policies import load_policies
 from orbitsplit.protocol.timing import derive_timing
@@ -61,6 +63,8 @@ def build_world(
         names=NodeNames(plan.satellite_count, relays.count, sensors.count),
     )
     check_fault_targets(world, world.names)
+    check_buffer_size(world)
+    world = replace(world, timing=lengthen_rounds(world))
     return _add_phases(world) if scenario.before_fork else world
 
 
@@ -71,7 +75,9 @@ def _add_phases(world: World) -> World:
         learner = build_learner(scenario, world.dataset, world.partition)
         sensors = build_sensors(scenario, world.relays, learner.sensor_step_s)
         timing = derive_timing(scenario, world.plan, sensors, world.relays.count, learner)
-        if phases:
+        if not phases:
+            timing = lengthen_rounds(replace(world, learner=learner, timing=timing))
+        else:
             timing = replace(
                 phases[-1].timing,
                 training_us=timing.training_us,

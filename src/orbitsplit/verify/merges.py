@@ -12,7 +12,7 @@ from threadpoolctl import threadpool_limits
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.merge.checksums import CHECKSUM_COUNT, combine_checksums, compute_checksums
-from orbitsplit.learning.merge.merger import Merger
+from orbitsplit.learning.merge.merger import Merger, Origin
 from orbitsplit.learning.strategies import MergeStrategy
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records import events
@@ -92,7 +92,7 @@ def _audit_versions(
         if merger is None:
             continue
         phase = merger.get_phase(manifest.version - 1)
-        _check_weights(check, phase, manifest)
+        _check_weights(records, check, phase, manifest)
         if state is None or merged_sum is None or manifest.version != expected_version:
             state = None
             continue
@@ -139,6 +139,17 @@ def _check_entries(
     version, max_staleness = manifest.version, records.scenario.round.max_staleness_versions
     if not manifest.contributions:
         check.add_violation(f"version {version} holds no contribution")
+    settings, count = records.scenario.round, len(manifest.contributions)
+    if settings.commit_rule == "buffer" and count > settings.buffer_size:
+        check.add_violation(
+            f"version {version} holds {count} contributions, "
+            f"but round.buffer_size = {settings.buffer_size}"
+        )
+    relays = {entry.parse_relay() for entry in manifest.contributions}
+    if settings.commit_rule == "all" and len(relays) < count:
+        check.add_violation(
+            f'version {version} holds two contributions of one relay, but round.commit_rule = "all"'
+        )
     for entry in manifest.contributions:
         subject = f"{entry.id} in version {version}"
         if entry.id in versions_by_id:
@@ -259,13 +270,18 @@ def _check_checksums(
     return True
 
 
-def _check_weights(check: Check, merger: Merger, manifest: Manifest) -> None:
+def _check_weights(records: RunRecords, check: Check, merger: Merger, manifest: Manifest) -> None:
+    facts = records.facts
     for entry in manifest.contributions:
         staleness = manifest.version - 1 - entry.base_version
         if staleness < 0:
             continue
+        relay, origin = entry.parse_relay(), None
+        if relay is not None and relay < len(facts.relay_regions) and facts.region_names:
+            region = facts.relay_regions[relay]
+            origin = Origin(relay, region, facts.region_names[region])
         try:
-            expected_weight = merger.get_weight(entry.clip_count, staleness)
+            expected_weight = merger.get_weight(entry.clip_count, staleness, origin)
         except JobError as error:
             check.add_violation(f"the weight of {entry.id} cannot be recomputed: {error}")
             continue

@@ -135,6 +135,11 @@ def summarize_job(
         ),
         "round_duration_s": to_seconds(world.timing.round_us),
         "round_duration_note": describe_round_limit(world.scenario, world.timing),
+        **(
+            {"short_version_count": sum(row["contribution_count"] < count for row in trained[1:])}
+            if (count := world.scenario.round.get_contribution_count(world.relays.count))
+            else {}
+        ),
         "handoff_count": causes.count("handoff"),
         "rotation_count": causes.count("rotation"),
         "takeover_count": causes.count("takeover"),

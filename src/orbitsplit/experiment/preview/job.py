@@ -100,6 +100,7 @@ def _assess_promise(
     timing = world.timing
     window_s, shortest_s = to_seconds(timing.pass_window_us), cycles.shortest_cycle_s.min()
     takeover_us = timing.takeover_us + timing.write_us
+    round_us = min(timing.round_us, timing.max_round_us)  # a long round closes early if it must
     reasons = []
     if reason := _explain_crosslinks(world, crosslinks) or explain_insufficient_rate(
         world.scenario,
@@ -108,9 +109,9 @@ def _assess_promise(
         timing.max_crosslink_kbit_s,
     ):
         reasons.append(reason)
-    elif timing.round_us + 2 * takeover_us > 3 * timing.pass_window_us:
+    elif round_us + 2 * takeover_us > 3 * timing.pass_window_us:
         reasons.append(
-            f"a round of {to_seconds(timing.round_us):,.0f} s and two takeovers of "
+            f"a round of {to_seconds(round_us):,.0f} s and two takeovers of "
             f"{to_seconds(takeover_us):,.0f} s exceed 3W = {3 * window_s:,.0f} s; raise "
             "links.crosslink_kbit_s, lower links.slot_ms or use a smaller model"
         )

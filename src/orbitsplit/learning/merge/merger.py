@@ -7,11 +7,12 @@ docs/learning.md specifies the arithmetic.
 
 import copy
 import functools
+import inspect
 import math
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -56,6 +57,14 @@ class MergedEntry(Protocol):
 
     @property
     def weight(self) -> int: ...
+
+
+class Origin(NamedTuple):
+    """A contribution's relay. A strategy's `get_weight` gets each field that it has a parameter for."""
+
+    relay: int
+    region: int
+    region_name: str
 
 
 @dataclass(frozen=True)
@@ -147,14 +156,14 @@ class Merger:
         payload = self._codec.encode_values(words)
         return Update(payload, defect, compute_checksums(self._codec.decode_values(payload)))
 
-    def get_weight(self, clip_count: int, staleness: int) -> int:
+    def get_weight(self, clip_count: int, staleness: int, origin: Origin | None = None) -> int:
         """Return a weight in [1, max_weight], or 0 for a contribution without clips."""
         if clip_count <= 0:
             return 0
         is_proportional = self._has_custom_weights or self._settings.weighting == "clips"
         exponent = self._settings.staleness_exponent
         if self._has_custom_weights:
-            relative_weight = self._get_custom_weight(clip_count, staleness)
+            relative_weight = self._get_custom_weight(clip_count, staleness, origin)
         else:
             relative_weight = (clip_count if is_proportional else 1) * (1 + staleness) ** -exponent
         unit = min(
@@ -313,11 +322,15 @@ class Merger:
                 )
         return converted
 
-    def _get_custom_weight(self, clip_count: int, staleness: int) -> float:
+    def _get_custom_weight(self, clip_count: int, staleness: int, origin: Origin | None) -> float:
         call = f"{self._describe_strategy()}: get_weight({clip_count}, {staleness})"
+        fields = origin._asdict() if origin else {}
+        call += f" for relay-{origin.relay}" if origin else ""
         try:
             strategy: Any = self._create_strategy()
-            weight = float(strategy.get_weight(clip_count, staleness))
+            names = list(inspect.signature(strategy.get_weight).parameters)[2:]
+            keywords = {name: fields[name] for name in names if name in fields}
+            weight = float(strategy.get_weight(clip_count, staleness, **keywords))
         except Exception as error:
             raise JobError(f"{call} failed: {format_user_error(error)}") from error
         if not math.isfinite(weight):

@@ -144,7 +144,7 @@ class Gateway:
     def restart_version_query(self) -> None:
         """Ask a new aggregator again, because it has not inherited this gateway's query."""
         self._next_query_us, self._is_query_unanswered = 0, False
-        if not self._environment.scenario.round.handoff:  # no close is scheduled
+        if not self._environment.is_close_scheduled(self._latest_version):
             self._current_until_us = 0
         if self._downlink.waiting or self._uplink.waiting or self._prefetches:
             self._context.set_timer(self._serve_relays, self._context.now_us)
@@ -383,7 +383,9 @@ class Gateway:
         sent_offset = end_offset + len(tail)
         if sent_offset == len(file):
             self._delivered_version = max(self._delivered_version, number)
-        is_scheduled = number == self._latest_version and self._environment.scenario.round.handoff
+        is_scheduled = number == self._latest_version and self._environment.is_close_scheduled(
+            number
+        )
         next_version_us = self._current_until_us if is_scheduled else 0
         part = m.VersionPart(info, len(file), offset, file[offset:end_offset], next_version_us)
         header_count = m.measure_message(replace(part, data=b""))

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from orbitsplit.protocol.aggregation.closing import RoundSchedule
+from orbitsplit.protocol.aggregation.commit_rules import CommitRule
 from orbitsplit.protocol.aggregation.ledger import Ledger
 from orbitsplit.protocol.aggregation.responder import Responder
 from orbitsplit.protocol.archive.index import ArchiveIndex
@@ -60,7 +61,9 @@ class Aggregator:
             campaign.blobs,
             environment.learner.merger,
             environment.scenario.round.max_staleness_versions,
+            environment.relays,
         )
+        self._commit_rule = CommitRule(environment, self._ledger)
         self._replicator = Replicator(context, network, self._monitor, adopted)
         if resignation:
             self._monitor.suspect_slow(resignation.term.satellite)
@@ -96,16 +99,22 @@ class Aggregator:
             self._context.count_branch("deposed_aggregator_sees_later_base")
             self._step_down()
             return
+        if self._commit_rule.defer_submission(gateway, submission):
+            self._context.count_branch("submission_deferred")
+            return
+        was_empty = not self._ledger.manifest
+        self._apply_submission(gateway, submission)
+        if (was_empty and self._is_dirty) or self._commit_rule.is_round_complete():
+            self._advance_round()
+        if not self._is_dirty and not self._is_writing:
+            self.responder.reply_immediately()
+
+    def _apply_submission(self, gateway: int, submission: Submission) -> None:
         was_empty = not self._ledger.manifest
         self._is_dirty |= self._ledger.apply_submission(submission)
         self.responder.add_request(gateway, submission.header)
         if was_empty and self._ledger.manifest:
             self._schedule.record_first_merge(self._ledger.get_latest(), self._context.now_us)
-            self._advance_round()
-        elif was_empty and self._is_dirty:
-            self._advance_round()
-        if not self._is_dirty and not self._is_writing:
-            self.responder.reply_immediately()
 
     def handle_boot_query(self, gateway: int, query: BootQuery) -> None:
         # Only a write that begins now proves that this aggregator's latest version is the latest.
@@ -205,6 +214,10 @@ class Aggregator:
             self._offer_handoff()
             return
         ledger = self._ledger
+        # A rotation carries no open round, so it leaves the queue to the successor.
+        if self._has_handoff() or context.now_us < succession.get_handoff_us():
+            while queued := self._commit_rule.pop_submission():
+                self._apply_submission(*queued)
         if context.now_us >= self._get_close_us():
             self._schedule.extend_round(
                 ledger.get_latest(),
@@ -213,9 +226,7 @@ class Aggregator:
                 ledger.count_training_relays(),
             )
         if context.now_us >= self._get_close_us():
-            context.emit_observation(CommitStarted(context.now_us, context.node))
-            self._ledger.close_round(context.now_us)
-            self._write_changes(record.members)
+            self._commit_round()
             return
         members = propose_members(context.node, successor, record.members, self._monitor)
         if members is not None and members != record.members:
@@ -230,23 +241,40 @@ class Aggregator:
             if self._replicator.is_stored_by(successor):
                 self._offer_handoff()
                 return
+        # Rounds can be complete without pause, so a change of replicas or aggregator goes first.
+        is_complete = self._commit_rule.is_round_complete() and not succession.has_flushed
+        if is_complete and context.now_us >= self._next_write_us:
+            self._commit_round()
+            return
         if self._is_dirty and not ledger.manifest and not succession.has_flushed:
             # The round waits for a contribution, and a relay cannot train before its reply.
             self._write_changes(record.members)
             return
         context.set_timer(self._advance_round, self._get_close_us())
+        if is_complete:
+            context.advance_timer(self._advance_round, self._next_write_us)
         if handoff_us > context.now_us:
             context.advance_timer(self._advance_round, handoff_us)
         if members is None:  # repeat the probe
             probe_us = context.now_us + context.timing.control_round_trip_us
             context.advance_timer(self._advance_round, probe_us)
 
+    def _commit_round(self) -> None:
+        context = self._context
+        context.emit_observation(CommitStarted(context.now_us, context.node))
+        self._ledger.close_round(context.now_us)
+        self._write_changes(self._replicator.record.members)
+
+    def _has_handoff(self) -> bool:
+        phase = self._context.environment.get_phase(self._ledger.get_latest().number)
+        return phase.scenario.round.handoff
+
     def _get_close_us(self) -> int:
         if not self._ledger.manifest:
             return NEVER_US
         context, parent = self._context, self._ledger.get_latest()
         close_us = self._schedule.get_close_us(parent)
-        if not context.environment.scenario.round.handoff and not self._succession.has_flushed:
+        if not self._has_handoff() and not self._succession.has_flushed:
             handoff_us = self._succession.get_handoff_us()
             if handoff_us < close_us:
                 return self._schedule.get_forced_close_us(parent, context.now_us, handoff_us)
@@ -258,7 +286,7 @@ class Aggregator:
         successor = succession.successor
         if successor is None:
             return
-        mechanism = get_mechanism(context.environment)
+        mechanism = get_mechanism(context.environment, self._replicator.record)
         if not succession.is_offered():
             count = len(self._ledger.manifest)
             context.emit_observation(

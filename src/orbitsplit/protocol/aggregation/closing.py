@@ -21,6 +21,7 @@ from orbitsplit.contacts.capacity import GroundLinks
 from orbitsplit.contacts.rows import Rows, select_rows
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.protocol.access.budget import has_lossy_links
+from orbitsplit.protocol.aggregation.long_rounds import compute_deadline_us
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.timing import RATE_MARGIN
@@ -116,6 +117,11 @@ def schedule_close(environment: Environment, closed_us: int) -> int:
     """Return the earliest close of the round that opened at `closed_us`."""
     timing = environment.timing
     close_us = closed_us + timing.round_us
+    if timing.has_long_rounds():
+        deadline_us = compute_deadline_us(environment, closed_us)
+        start_us = deadline_us - 3 * timing.pass_window_us
+        forecast = _forecast_closes(environment, start_us, deadline_us)
+        return choose_close(environment, forecast, start_us, close_us, deadline_us)
     end_us = close_us + timing.round_us + timing.expected_training_us
     if environment.plan.is_coverage_continuous(closed_us, end_us):
         return close_us

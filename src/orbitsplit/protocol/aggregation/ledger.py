@@ -7,7 +7,8 @@ outcome of a lower base follows from the manifests (`archive/outcome_lookup.py`)
 
 import numpy as np
 
-from orbitsplit.learning.merge.merger import Merger
+from orbitsplit.fleet.relays import Relays
+from orbitsplit.learning.merge.merger import Merger, Origin
 from orbitsplit.protocol.consensus.record import (
     ManifestEntry,
     Outcome,
@@ -38,9 +39,15 @@ def create_first_round(version_file: bytes, state: bytes) -> tuple[RoundState, d
 
 class Ledger:
     def __init__(
-        self, state: RoundState, blobs: dict[bytes, bytes], merger: Merger, max_staleness: int
+        self,
+        state: RoundState,
+        blobs: dict[bytes, bytes],
+        merger: Merger,
+        max_staleness: int,
+        relays: Relays,
     ) -> None:
         self._merger = merger
+        self._relays = relays
         self._max_staleness = max_staleness
         self._blobs = dict(blobs)
         self.versions = list(state.versions)
@@ -81,7 +88,9 @@ class Ledger:
         if reason is None:
             if payload is None or compute_digest(payload) != header.payload_digest:
                 return False
-            weight = self._merger.get_phase(latest).get_weight(header.clip_count, staleness)
+            region = int(self._relays.region_index[header.relay])
+            origin = Origin(header.relay, region, self._relays.region_names[region])
+            weight = self._merger.get_phase(latest).get_weight(header.clip_count, staleness, origin)
             reason = "zero_weight" if weight <= 0 else self._merger.check_payload(payload)
             if reason is None:
                 self._merger.add_payload(self._sum, payload, weight)

@@ -5,8 +5,11 @@ served from the confirmed record only. So a deposed aggregator can say nothing t
 contradicts.
 """
 
+from msgspec.structs import replace
+
 from orbitsplit.protocol.aggregation.closing import RoundSchedule
 from orbitsplit.protocol.aggregation.ledger import Ledger
+from orbitsplit.protocol.aggregation.long_rounds import PENDING
 from orbitsplit.protocol.archive.index import ArchiveIndex
 from orbitsplit.protocol.archive.outcome_lookup import OutcomeLookup
 from orbitsplit.protocol.consensus.record import Record, VersionInfo
@@ -105,7 +108,9 @@ class Responder:
         context = self._context
         current_until_us = context.now_us + context.timing.round_trip_us + context.timing.tick_us
         close_us = self._schedule.get_earliest_close_us(info)
-        is_scheduled = context.environment.scenario.round.handoff and context.now_us < close_us
+        is_scheduled = (
+            context.environment.is_close_scheduled(info.number) and context.now_us < close_us
+        )
         is_closed = self._ledger.get_latest() != info
         if is_scheduled:
             current_until_us = close_us
@@ -148,7 +153,13 @@ class Responder:
         next_version_us = self._schedule.get_earliest_close_us(latest) if is_current else 0
         minimum_version = latest.number
         is_in_open_round = outcome.version == latest.number + 1
-        if is_in_open_round and self._schedule.is_close_imminent(latest, self._context.now_us):
+        if is_in_open_round and self._context.timing.has_long_rounds():
+            outcome = replace(outcome, version=None, reason=PENDING)
+            return OutcomeReply(outcome, minimum_version, self._schedule.get_close_us(latest))
+        if is_in_open_round and (
+            self._context.environment.scenario.round.commit_rule == "all"
+            or self._schedule.is_close_imminent(latest, self._context.now_us)
+        ):
             minimum_version += 1  # a relay that trains cannot receive the version that is due
         return OutcomeReply(outcome, minimum_version, next_version_us)
 

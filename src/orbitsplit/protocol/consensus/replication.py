@@ -207,7 +207,7 @@ class Replicator:
     def _get_bulk_kind(self, satellites: list[int]) -> TrafficKind:
         """Blobs that only the successor lacks are the cost of the change of aggregator."""
         if satellites == [self.successor]:
-            return STATE_KINDS[get_mechanism(self._context.environment)]
+            return STATE_KINDS[get_mechanism(self._context.environment, self.record)]
         return "record"
 
     def _send_heartbeat(self, members: Collection[Member]) -> None:

@@ -2,7 +2,7 @@
 
 from orbitsplit.contacts.plan import RegionPass
 from orbitsplit.protocol.consensus.peers import PeerMonitor
-from orbitsplit.protocol.consensus.record import get_domain
+from orbitsplit.protocol.consensus.record import Record, get_domain
 from orbitsplit.protocol.context import Environment, NodeContext
 from orbitsplit.protocol.messages import Handoff, Mechanism
 from orbitsplit.protocol.observations import SuccessorChosen
@@ -13,8 +13,10 @@ NO_REGION = -1
 SUCCESSOR_SEARCH_US = 4 * 3600 * SECOND_US  # within the blocks that a contact plan retains
 
 
-def get_mechanism(environment: Environment) -> Mechanism:
-    return "handoff" if environment.scenario.round.handoff else "rotation"
+def get_mechanism(environment: Environment, record: Record | None) -> Mechanism:
+    """Return how the open round of `record` changes aggregator. A fork can change it."""
+    phase = environment.get_phase(record.round.versions[-1].number if record else 0)
+    return "handoff" if phase.scenario.round.handoff else "rotation"
 
 
 CONNECTIVITY_SAMPLE_COUNT = 4  # within the duration of a handoff

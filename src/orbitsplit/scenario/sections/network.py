@@ -111,11 +111,20 @@ class Links(Section):
 class Round(Section):
     """When a round commits, and who aggregates it."""
 
+    commit_rule: Annotated[
+        Literal["timer", "buffer", "all"],
+        Meta(
+            description="A version holds what arrives in `duration_s` (`timer`), exactly `buffer_size` contributions (`buffer`), or one from every relay (`all`). The last two commit with fewer when the three-window promise needs it. See [commit rules](learning.md#commit-rules)."
+        ),
+    ] = "timer"
+    buffer_size: Annotated[
+        int, Meta(ge=1, description="Contributions in a version, with `buffer`.")
+    ] = 10
     duration_s: Annotated[
         float,
         Meta(
             gt=0,
-            description="A round that holds a contribution closes after this time, or earlier if the three-window promise needs it. If training takes longer than this and most relays are about to finish, it waits for them. `plan` and `run` report a shortened duration, and summary.json has it as `round_duration_s`.",
+            description="With `timer`, a round that holds a contribution closes after this time, or earlier if the three-window promise needs it ([long rounds](learning.md#long-rounds)). If training takes longer than this and most relays are about to finish, it waits for them. `plan` and `run` report a shortened duration, and summary.json has it as `round_duration_s`. With every rule, the aggregator's tick is at most a twelfth of it.",
         ),
     ] = 480.0
     max_staleness_versions: Annotated[
@@ -136,6 +145,10 @@ class Round(Section):
     successor_factory: Annotated[
         str | None, Meta(description="Returns the user's successor policy.")
     ] = None
+
+    def get_contribution_count(self, relay_count: int) -> int | None:
+        """Return the number of contributions that closes a round, or None with `timer`."""
+        return {"buffer": self.buffer_size, "all": relay_count}.get(self.commit_rule)
 
 
 class Admission(Section):
