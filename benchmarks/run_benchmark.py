@@ -10,6 +10,7 @@ programs. `busy_share` omits the last 3 s, in which the last jobs end and the re
 import argparse
 import contextlib
 import csv
+import itertools
 import os
 import statistics
 import subprocess
@@ -27,6 +28,14 @@ CPU_INTERVAL_S = 0.25
 TAIL_S = 3.0
 VIOLATION_STATUS = 1
 TARGET_MISSED_STATUS = 3
+TIMELINE_PATTERNS = (
+    "sweep.json",
+    "jobs/*/scenario.toml",  # the job is started
+    "jobs/*/run.json",  # its world is built
+    "jobs/*/summary.json",
+    "jobs/*/verdict.json",
+    "report.html",
+)
 CPU_STATES = {
     "user": ("user", "nice"),
     "kernel": ("system", "irq", "softirq"),
@@ -60,6 +69,15 @@ class Usage:
         first, last = self.cpu_times_s[0], self.cpu_times_s[end_index]
         return {state: last[state] - first[state] for state in CPU_STATES}
 
+    def list_busy_percentages(self) -> list[int]:
+        """Return the share of user and kernel time between each two samples."""
+        percentages = []
+        for earlier, later in itertools.pairwise(self.cpu_times_s):
+            times_s = {state: later[state] - earlier[state] for state in CPU_STATES}
+            busy_s = times_s["user"] + times_s["kernel"]
+            percentages.append(round(100 * busy_s / (sum(times_s.values()) or 1)))
+        return percentages
+
     def compute_busy_share(self) -> float:
         """Return the share of user and kernel time before the last TAIL_S; NaN in a shorter run."""
         end_index = sum(time_s <= self.times_s[-1] - TAIL_S for time_s in self.times_s[1:])
@@ -90,11 +108,20 @@ def measure_command(command: list[str], log_path: Path, samples_pss: bool) -> tu
     return process.returncode, usage
 
 
+def print_timeline(usage: Usage, output_directory: Path, start_time_s: float) -> None:
+    """Print when each stage wrote its files, in seconds since the Unix time `start_time_s`."""
+    for pattern in TIMELINE_PATTERNS:
+        times_s = sorted(path.stat().st_mtime for path in output_directory.glob(pattern))
+        print(f"{pattern}:", *(f"{time_s - start_time_s:.1f}" for time_s in times_s))
+    print(f"busy percentage every {CPU_INTERVAL_S} s:", *usage.list_busy_percentages())
+
+
 def run_sweep(arguments: argparse.Namespace, options: list[str]) -> dict[str, float]:
     """Return the figures of one sweep with the command-line `options`."""
     with tempfile.TemporaryDirectory(dir=arguments.work_directory) as directory:
         output, log_path = Path(directory, "sweep"), Path(directory, "log")
         command = [sys.executable, "-m", "orbitsplit", "sweep", str(arguments.sweep), *options]
+        start_time_s = time.time()
         status, usage = measure_command([*command, f"--output={output}"], log_path, arguments.pss)
         rows = []
         if status in (0, VIOLATION_STATUS, TARGET_MISSED_STATUS):
@@ -102,6 +129,8 @@ def run_sweep(arguments: argparse.Namespace, options: list[str]) -> dict[str, fl
                 rows = list(csv.DictReader(stream))
         if not rows or not all(row.get("verified") for row in rows):
             sys.exit(f"{log_path.read_text()[-1500:]}\na job has no verdict; exit status {status}")
+        if arguments.timeline:
+            print_timeline(usage, output, start_time_s)
         disk_bytes = sum(path.stat().st_size for path in output.rglob("*") if path.is_file())
     wall_s = usage.times_s[-1] - usage.times_s[0]
     clip_count = sum(int(row["trained_clip_count"]) for row in rows)
@@ -147,6 +176,7 @@ def main() -> None:
     parser.add_argument(
         "--pss", action="store_true", help=f"sample memory every {PSS_INTERVAL_S} s"
     )
+    parser.add_argument("--timeline", action="store_true", help="print stages and busy cores")
     parser.add_argument("--work-directory", type=Path, help="default: the temporary directory")
     arguments = parser.parse_args()
     options = [f"--set={setting}" for setting in arguments.settings]
