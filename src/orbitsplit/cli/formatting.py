@@ -66,6 +66,10 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
         outcome += f"; final macro recall {recall:.3f}"
     if (recall := summary.get("final_min_class_recall")) is not None:
         outcome += f", worst species {recall:.3f}"
+    if (precision := summary.get("final_macro_average_precision")) is not None:
+        outcome += f", macro average precision {precision:.3f}"
+    if (recall := summary.get("final_validation_macro_recall")) is not None:
+        outcome += f", validation macro recall {recall:.3f}"
     if summary.get("digests_may_differ"):
         outcome += (
             "; the machines' CPUs or builds are mixed, so digests may differ from one machine's"

@@ -1,10 +1,12 @@
 """The shape of imported clips. This module imports no NumPy, so that `--help` can show the defaults."""
 
 from dataclasses import dataclass
+from typing import Literal
 
 from orbitsplit.errors import InputError
 
 DEFAULT_TEST_FRACTION = 0.2
+DEFAULT_VALIDATION_FRACTION = 0.1
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -29,3 +31,12 @@ class ClipSettings:
         ):
             if not low <= getattr(self, key) <= high:
                 raise InputError(f"{key} = {getattr(self, key)} must be between {low} and {high}")
+
+
+@dataclass(frozen=True)
+class ClipOrigin:
+    """How `import-audio` made a data set's clips. The `.npz` file and the run store it as JSON."""
+
+    settings: ClipSettings
+    no_call_class: str | None = None
+    format_version: Literal[1] = 1

@@ -2,14 +2,17 @@
 
 import zipfile
 import zlib
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitsplit.data.clip_settings import ClipOrigin
 from orbitsplit.data.synthetic import generate_calls
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import Scenario
@@ -21,9 +24,15 @@ MAX_ARCHIVE_BYTE_COUNT = 32 * 2**30
 MAX_DEVIATION_RATIO = 3.0
 MAX_MEAN_SHIFT = 1.5
 
+ORIGIN_ARRAY = "spectrogram_settings"
+
 _REQUIRED_ARRAYS = ("train_images", "train_labels", "test_images", "test_labels")
+_VALIDATION_ARRAYS = ("validation_images", "validation_labels")
+_DESCRIPTIVE_ARRAYS = ("class_names", ORIGIN_ARRAY)
 _SYNONYMS = {
-    "class_names": "^(class(es)?|species|categories|(label|species|target|category)?names|labels)$"
+    "class_names": "^(class(es)?|species|categories|(label|species|target|category)?names|labels)$",
+    "validation_images": "^(val|valid|dev)images$|^x(val|valid|validation)$",
+    "validation_labels": "^(val|valid|dev)labels$|^y(val|valid|validation)$",
 }
 _CHUNK_VALUE_COUNT = 2**18
 _READ_ERRORS = (
@@ -37,6 +46,12 @@ _READ_ERRORS = (
 )
 
 Arrays = dict[str, NDArray[Any]]
+Labels = NDArray[Any]  # N int64 class indices, or N x classes Boolean flags
+
+
+class Split(NamedTuple):
+    images: NDArray[np.float32]
+    labels: Labels
 
 
 @dataclass(frozen=True, eq=False)
@@ -44,10 +59,22 @@ class Dataset:
     """N x C x H x W images, as the model gets them. The arrays are shared between jobs: do not modify them."""
 
     train_images: NDArray[np.float32]
-    train_labels: NDArray[np.int64]
+    train_labels: Labels
     test_images: NDArray[np.float32]
-    test_labels: NDArray[np.int64]
+    test_labels: Labels
     class_names: tuple[str, ...]
+    validation: Split | None = None
+    mean: float = 0.0  # with which the images were standardised
+    standard_deviation: float = 1.0
+    origin: ClipOrigin | None = None
+
+    @property
+    def is_multilabel(self) -> bool:
+        return self.train_labels.ndim == 2
+
+    @property
+    def evaluated_clip_count(self) -> int:
+        return len(self.test_labels) + (len(self.validation.labels) if self.validation else 0)
 
     @property
     def class_count(self) -> int:
@@ -78,6 +105,28 @@ def load_dataset(scenario: Scenario) -> Dataset:
     )
 
 
+def read_split(path: Path, name: str) -> tuple[Split, tuple[str, ...] | None, ClipOrigin | None]:
+    """Return one split as it is stored, and the file's class names and origin if it has them."""
+    try:
+        arrays = _read_arrays(path, (f"{name}_images", f"{name}_labels"), _DESCRIPTIVE_ARRAYS)
+        split = _convert_split(arrays, name)
+        names = _get_class_names(arrays, [split.labels]) if "class_names" in arrays else None
+        return split, names, _parse_origin(arrays)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def standardize_images(images: NDArray[np.float32], mean: float, deviation: float) -> None:
+    """Standardise `images` in place."""
+    with np.errstate(over="ignore", invalid="ignore", divide="ignore"):
+        images -= np.float32(mean)
+        images /= np.float32(deviation)
+
+
+def count_class_clips(labels: Labels, class_count: int) -> NDArray[np.int64]:
+    return np.bincount(labels if labels.ndim == 1 else labels.nonzero()[1], minlength=class_count)
+
+
 @lru_cache(maxsize=2)
 def _load_synthetic(settings: SyntheticCalls, standardize: bool) -> Dataset:
     return _build_dataset(generate_calls(settings), standardize)
@@ -87,22 +136,25 @@ def _load_synthetic(settings: SyntheticCalls, standardize: bool) -> Dataset:
 def _load_archive(path: Path, file_identity: tuple[int, ...], standardize: bool) -> Dataset:
     """`file_identity` is part of the cache key only."""
     try:
-        return _build_dataset(_read_arrays(path), standardize)
+        arrays = _read_arrays(path, _REQUIRED_ARRAYS, (*_VALIDATION_ARRAYS, *_DESCRIPTIVE_ARRAYS))
+        return _build_dataset(arrays, standardize)
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
 
 
-def _read_arrays(path: Path) -> Arrays:
+def _read_arrays(path: Path, required: Sequence[str], optional: Sequence[str]) -> Arrays:
     try:
         archive = zipfile.ZipFile(path)
     except _READ_ERRORS as error:
         raise InputError(f"not a complete .npz archive as numpy.savez writes ({error})") from error
     with archive:
         members = _find_members(archive)
-        missing_names = [name for name in _REQUIRED_ARRAYS if name not in members]
+        if any(name in members and name in optional for name in _VALIDATION_ARRAYS):
+            required = (*required, *_VALIDATION_ARRAYS)
+        missing_names = [name for name in required if name not in members]
         if missing_names:
             raise InputError(f"missing arrays {missing_names}; the file has {list(members)[:20]}")
-        names = [name for name in (*_REQUIRED_ARRAYS, "class_names") if name in members]
+        names = [name for name in dict.fromkeys([*required, *optional]) if name in members]
         byte_count = sum(members[name].file_size for name in names)
         if byte_count > MAX_ARCHIVE_BYTE_COUNT:
             raise InputError(f"{byte_count} bytes exceed the limit of {MAX_ARCHIVE_BYTE_COUNT}")
@@ -111,16 +163,22 @@ def _read_arrays(path: Path) -> Arrays:
 
 def _find_members(archive: zipfile.ZipFile) -> dict[str, zipfile.ZipInfo]:
     """Return the arrays by name. The known names match whatever their case or spacing."""
-    known_names = {normalize_column(name): name for name in (*_REQUIRED_ARRAYS, "class_names")}
+    known_names = {
+        normalize_column(name): name
+        for name in (*_REQUIRED_ARRAYS, *_VALIDATION_ARRAYS, *_DESCRIPTIVE_ARRAYS)
+    }
     members: dict[str, zipfile.ZipInfo] = {}
     for member in archive.infolist():
         name = member.filename.removesuffix(".npy")
         name = known_names.get(normalize_column(name), name)
         if members.setdefault(name, member) is not member:
             raise InputError(f"{members[name].filename} and {member.filename} both name {name}")
-    for name in () if "class_names" in members else members:
-        if find_intended_column(name, ["class_names"], _SYNONYMS):
-            raise InputError(f"unknown array {name!r}; did you mean class_names?")
+    absent_names = [name for name in _SYNONYMS if name not in members]
+    for name in members:
+        if name not in known_names.values() and (
+            intended := find_intended_column(name, absent_names, _SYNONYMS)
+        ):
+            raise InputError(f"unknown array {name!r}; did you mean {intended}?")
     return members
 
 
@@ -138,37 +196,55 @@ def _read_array(archive: zipfile.ZipFile, member: zipfile.ZipInfo, name: str) ->
 
 
 def _build_dataset(arrays: Arrays, standardize: bool) -> Dataset:
-    train_images, test_images = (_convert_images(arrays, split) for split in ("train", "test"))
-    if train_images.shape[1:] != test_images.shape[1:]:
-        raise InputError(
-            f"train_images has shape {arrays['train_images'].shape} and test_images "
-            f"{arrays['test_images'].shape}; their clips must have the same shape"
-        )
-    train_labels, test_labels = (_convert_labels(arrays, split) for split in ("train", "test"))
-    class_names = _get_class_names(arrays, int(max(train_labels.max(), test_labels.max())))
-    untested = np.flatnonzero(np.bincount(test_labels, minlength=len(class_names)) == 0)
+    names = [name for name in ("train", "validation", "test") if f"{name}_images" in arrays]
+    splits = {name: _convert_split(arrays, name) for name in names}
+    train, test = splits["train"], splits["test"]
+    for name, split in splits.items():
+        for field, values, train_values in zip(Split._fields, split, train, strict=True):
+            if values.shape[1:] != train_values.shape[1:]:
+                raise InputError(
+                    f"train_{field} has shape {arrays[f'train_{field}'].shape} and {name}_{field} "
+                    f"{arrays[f'{name}_{field}'].shape}; their clips must have the same shape"
+                )
+    class_names = _get_class_names(arrays, [split.labels for split in splits.values()])
+    if len(class_names) < 2:
+        raise InputError("every label is 0; at least 2 classes are required")
+    untested = np.flatnonzero(count_class_clips(test.labels, len(class_names)) == 0)
     if untested.size:
         raise InputError(
             f"test_labels has no clip of class {untested[0]} ({class_names[untested[0]]!r}; "
             f"{untested.size} of {len(class_names)} classes have none), so macro recall is "
             "undefined; labels must count from 0 without gaps"
         )
-    mean, deviation = _compute_moments(train_images)
+    mean, deviation = _compute_moments(train.images)
     if deviation == 0:
         raise InputError(f"every value of train_images is {mean:g}; nothing can be learned")
-    _check_test_scale(test_images, mean, deviation)
+    for name in names[1:]:
+        check_scale(name, splits[name].images, mean, deviation)
     if not standardize:
         mean, deviation = 0.0, 1.0
-    for name, images in (("train_images", train_images), ("test_images", test_images)):
-        with np.errstate(over="ignore", invalid="ignore", divide="ignore"):
-            images -= np.float32(mean)
-            images /= np.float32(deviation)
-        if not np.isfinite(images).all():
+    for name, split in splits.items():
+        standardize_images(split.images, mean, deviation)
+        if not np.isfinite(split.images).all():
             raise InputError(
-                f"{name} overflows float32 when standardised by mean {mean:g} and standard "
+                f"{name}_images overflows float32 when standardised by mean {mean:g} and standard "
                 f"deviation {deviation:g}"
             )
-    return Dataset(train_images, train_labels, test_images, test_labels, class_names)
+    validation = splits.get("validation")
+    return Dataset(*train, *test, class_names, validation, mean, deviation, _parse_origin(arrays))
+
+
+def _convert_split(arrays: Arrays, name: str) -> Split:
+    return Split(_convert_images(arrays, name), _convert_labels(arrays, name))
+
+
+def _parse_origin(arrays: Arrays) -> ClipOrigin | None:
+    if ORIGIN_ARRAY not in arrays:
+        return None
+    try:
+        return msgspec.json.decode(str(arrays[ORIGIN_ARRAY]), type=ClipOrigin)
+    except msgspec.DecodeError as error:
+        raise InputError(f"{ORIGIN_ARRAY} is not as import-audio writes it: {error}") from error
 
 
 def _convert_images(arrays: Arrays, split: str) -> NDArray[np.float32]:
@@ -200,32 +276,34 @@ def _is_channels_last(first: int, second: int, last: int) -> bool:
     return first > 4 and (last <= 4 or 3 * last <= min(first, second))
 
 
-def _check_test_scale(test_images: NDArray[np.float32], mean: float, deviation: float) -> None:
-    """Refuse test values on another scale than the training values' `mean` and `deviation`."""
-    test_mean, test_deviation = _compute_moments(test_images)
+def check_scale(split: str, images: NDArray[np.float32], mean: float, deviation: float) -> None:
+    """Refuse `images` on another scale than the training values' `mean` and `deviation`."""
+    test_mean, test_deviation = _compute_moments(images)
     if (
         max(deviation, test_deviation) > MAX_DEVIATION_RATIO * min(deviation, test_deviation)
         or abs(test_mean - mean) > MAX_MEAN_SHIFT * deviation
     ):
         raise InputError(
             f"train_images has mean {mean:.4g} and standard deviation {deviation:.4g}, but "
-            f"test_images has {test_mean:.4g} and {test_deviation:.4g}; save both on the same "
+            f"{split}_images has {test_mean:.4g} and {test_deviation:.4g}; save both on the same "
             "scale, such as 0-255 or 0-1"
         )
 
 
-def _convert_labels(arrays: Arrays, split: str) -> NDArray[np.int64]:
+def _convert_labels(arrays: Arrays, split: str) -> Labels:
     name = f"{split}_labels"
     array, clip_count = arrays[name], len(arrays[f"{split}_images"])
-    if array.shape not in ((clip_count,), (clip_count, 1)):
+    if array.ndim not in (1, 2) or len(array) != clip_count or array.size == 0:
         raise InputError(
             f"{name} has shape {array.shape}; expected ({clip_count},), one class index for each "
-            f"clip of {split}_images"
+            f"clip of {split}_images, or ({clip_count}, classes) of 0 and 1"
         )
     if array.dtype.kind not in "buif":
         raise InputError(
             f"{name} has dtype {array.dtype}; expected class indices, with names in class_names"
         )
+    if array.size > clip_count:
+        return _convert_flags(array, name)
     values = array.reshape(-1).astype(np.float64)
     is_valid = (values >= 0) & (values < MAX_CLASS_COUNT) & (values == np.floor(values))
     if not is_valid.all():
@@ -237,11 +315,28 @@ def _convert_labels(arrays: Arrays, split: str) -> NDArray[np.int64]:
     return values.astype(np.int64)
 
 
-def _get_class_names(arrays: Arrays, max_label: int) -> tuple[str, ...]:
-    array = arrays.get("class_names")
+def _convert_flags(array: NDArray[Any], name: str) -> Labels:
+    if array.shape[1] > MAX_CLASS_COUNT:
+        raise InputError(f"{name} has {array.shape[1]} classes; the limit is {MAX_CLASS_COUNT}")
+    flags = np.ascontiguousarray(array == 1)
+    if not (is_valid := flags | (array == 0)).all():
+        row, column = np.unravel_index(is_valid.argmin(), array.shape)
+        raise InputError(f"{name}[{row}, {column}] = {array[row, column]} must be 0 or 1")
+    if not flags.any():
+        raise InputError(f"every value of {name} is 0")
+    return flags
+
+
+def _get_class_names(arrays: Arrays, split_labels: Sequence[Labels]) -> tuple[str, ...]:
+    array, is_multilabel = arrays.get("class_names"), split_labels[0].ndim == 2
+    max_label = max(
+        labels.shape[1] - 1 if is_multilabel else int(labels.max()) for labels in split_labels
+    )
     if array is None:
         names = tuple(f"class {label}" for label in range(max_label + 1))
-    elif array.ndim != 1 or len(array) <= max_label:
+    elif (
+        array.ndim != 1 or len(array) <= max_label or (is_multilabel and len(array) > max_label + 1)
+    ):
         raise InputError(
             f"class_names has shape {array.shape}, but the labels reach {max_label}; expected one "
             "name for each label, counted from 0"
@@ -258,8 +353,6 @@ def _get_class_names(arrays: Arrays, max_label: int) -> tuple[str, ...]:
                 f"class_names[{label}] = {name!r} repeats class_names[{first_label}]; expected "
                 "one name for each class, not for each clip"
             )
-    if len(names) < 2:
-        raise InputError("every label is 0; at least 2 classes are required")
     return names
 
 

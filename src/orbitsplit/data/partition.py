@@ -47,7 +47,8 @@ def build_partition(
     if is_disjoint:
         _check_total_count(settings, clip_counts, len(dataset.train_labels))
     shares = draw_shares(generator, scenario, dataset, relays, sensors)
-    pool_sizes = np.bincount(shares.clip_pools, minlength=len(shares.pool_names))
+    pool_count = len(shares.pool_names)
+    pool_sizes = np.bincount(shares.clip_pools, minlength=pool_count)[:pool_count]
     if settings.clips_per_sensor == "all":
         counts = _divide_pools(generator, shares, pool_sizes)
     elif settings.partition == "species":

@@ -1,7 +1,7 @@
 """The skew of a generated partition: the weight with which each sensor draws from each pool.
 
 A pool is a set of interchangeable training clips: one class, or under `iid` all classes that the
-same relays may hold.
+same relays may hold. A clip with several labels is in the pool of one of them.
 """
 
 from dataclasses import dataclass
@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitsplit.data.datasets import Dataset
+from orbitsplit.data.datasets import Dataset, count_class_clips
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
@@ -50,10 +50,14 @@ def draw_shares(
 ) -> Shares:
     """Apply `data.partition`, `data.zipf_exponent` and the regions' `exclusive_species`."""
     settings = scenario.data
-    class_sizes = np.bincount(dataset.train_labels, minlength=dataset.class_count)
     class_weights = np.arange(1.0, dataset.class_count + 1) ** -settings.zipf_exponent
-    clip_pools = dataset.train_labels
     names = [f"class {label} ({name!r})" for label, name in enumerate(dataset.class_names)]
+    clip_pools = dataset.train_labels
+    if dataset.is_multilabel:
+        label_counts = count_class_clips(dataset.train_labels, dataset.class_count)
+        is_allowed, _ = _find_region_classes(scenario, relays, label_counts)
+        clip_pools = _choose_clip_classes(dataset.train_labels, label_counts, is_allowed)
+    class_sizes = count_class_clips(clip_pools, dataset.class_count)[: dataset.class_count]
     is_allowed, is_exclusive = _find_region_classes(scenario, relays, class_sizes)
     sensor_regions = relays.region_index[sensors.home_relay]
     if settings.partition == "species":
@@ -74,7 +78,7 @@ def draw_shares(
         pool_weights = class_weights * class_sizes.astype(np.float64)
         if settings.zipf_exponent == 0:
             is_allowed, class_pools = np.unique(is_allowed, axis=1, return_inverse=True)
-            clip_pools = class_pools[clip_pools]
+            clip_pools = np.append(class_pools, is_allowed.shape[1])[clip_pools]
             pool_weights = np.bincount(class_pools, class_sizes).astype(np.float64)
             names = [
                 f"classes {np.flatnonzero(class_pools == pool).tolist()}"
@@ -84,6 +88,23 @@ def draw_shares(
         weights = (is_allowed * pool_weights)[sensor_regions]
     pools = np.broadcast_to(np.arange(weights.shape[1]), weights.shape)
     return Shares(pools, weights, clip_pools, names)
+
+
+def _choose_clip_classes(flags: Flags, label_counts: Integers, is_allowed: Flags) -> Integers:
+    """Return the class by which each clip is partitioned: its most exclusive, then its rarest.
+
+    Clips without a label are dealt to the classes in turn. A clip whose class would take another
+    of its labels out of that label's regions gets the class count: a pool that no sensor holds.
+    """
+    order = np.lexsort((label_counts, is_allowed.sum(axis=0)))
+    classes: Integers = order[flags[:, order].argmax(axis=1)]
+    has_label = flags.any(axis=1)
+    classes[~has_label] = np.resize(np.unique(classes[has_label]), np.count_nonzero(~has_label))
+    clips, labels = flags.nonzero()
+    for region_is_allowed in np.unique(is_allowed, axis=0):
+        is_held = np.append(region_is_allowed, False)[classes[clips]]
+        classes[clips[is_held & ~region_is_allowed[labels]]] = len(label_counts)
+    return classes
 
 
 def _check_matrix_size(node_count: int, tier: str, class_count: int) -> None:

@@ -18,12 +18,17 @@ def summarize_skew(
 
     `sensor_distance` and `relay_distance` are the clip-weighted mean total variation distance
     between a node's class distribution and the fleet's: 0 without skew, near 1 for one class each.
+    A clip counts once for each of its labels.
     """
     class_count = dataset.class_count
+    clip_sensors = np.repeat(np.arange(sensors.count), partition.clip_counts)
     labels = dataset.train_labels[partition.clip_indices]
+    if dataset.is_multilabel:
+        held_clips, labels = labels.nonzero()
+        clip_sensors = clip_sensors[held_clips]
     class_totals = np.bincount(labels, minlength=class_count)
     summary: dict[str, Any] = {
-        "held_clip_count": len(labels),
+        "held_clip_count": len(partition.clip_indices),
         "distinct_clip_count": int(np.count_nonzero(np.bincount(partition.clip_indices))),
         "train_clip_count": len(dataset.train_labels),
         "empty_sensor_count": int(np.count_nonzero(partition.clip_counts == 0)),
@@ -35,7 +40,7 @@ def summarize_skew(
         ("sensor", sensors.count, np.arange(sensors.count)),
         ("relay", relays.count, sensors.home_relay),
     ):
-        clip_nodes = np.repeat(sensor_nodes, partition.clip_counts)
+        clip_nodes = sensor_nodes[clip_sensors]
         keys, counts = np.unique(clip_nodes * class_count + labels, return_counts=True)
         nodes, classes = np.divmod(keys, class_count)
         expected = np.bincount(nodes, counts)[nodes] * class_totals[classes] / len(labels)

@@ -26,7 +26,7 @@ from orbitsplit.scenario.keys import SettingError
 from orbitsplit.scenario.migration import apply_format_1_defaults, remove_default_move_limit
 
 MAX_LISTED_DIFFERENCE_COUNT = 5
-TARGET_KEYS = ("stop.target_macro_recall", "stop.min_class_recall")
+TARGET_KEYS = ("stop.target_macro_recall", "stop.target_value", "stop.min_class_recall")
 LIMIT_KEYS = ("stop.max_versions", "stop.max_time_s", "stop.max_commit_gap_s", *TARGET_KEYS)
 
 
@@ -136,7 +136,7 @@ def format_conflicts(recorded: Mapping[str, str], current: Mapping[str, str]) ->
     """Like `format_differences`, without those with which a job can continue."""
     ignored_keys = set(list_raised_limits(recorded, current))
     if not _has_target(current):
-        ignored_keys.add("stop.class_recall_versions")
+        ignored_keys |= {"stop.class_recall_versions", "stop.exempt_classes"}
     recorded, current = (
         {
             key: value
@@ -166,7 +166,10 @@ def require_same_inputs(
 
 
 def _has_target(description: Mapping[str, str]) -> bool:
-    return float(description.get("stop.target_macro_recall", 0)) > 0
+    return (
+        float(description.get("stop.target_value", description.get("stop.target_macro_recall", 0)))
+        > 0
+    )
 
 
 def _remove_path(description: Mapping[str, str], key: str) -> str | None:

@@ -42,7 +42,7 @@ class MetricWriter:
         event = self._event_type(wall_time=time.time(), step=row["version"])
         for column, value in row.items():
             if column != "version" and isinstance(value, int | float):
-                tag = column.replace("recall_", "recall/") if column[-1].isdigit() else column
+                tag = "/".join(column.rsplit("_", 1)) if column[-1].isdigit() else column
                 event.summary.value.add(tag=tag, simple_value=value)
         self._records.write(event.SerializeToString())
 

@@ -15,14 +15,15 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
 from orbitsplit.learning.codecs import Float32ActivationCodec, Uint8ActivationCodec
-from orbitsplit.learning.layout import Array, Buffer, FloatArray, parse_tensors
+from orbitsplit.learning.layout import Array, Buffer, FloatArray, Tensors, parse_tensors
 from orbitsplit.learning.merge.merger import Merger, Update, build_merger
+from orbitsplit.learning.metrics import Evaluation, compute_evaluation
 from orbitsplit.learning.models.building import build_split_model, rebuild_builtin_model
 from orbitsplit.learning.models.portability import pickle_model
 from orbitsplit.learning.models.stages import SplitModel
 from orbitsplit.learning.step_times import compute_step_times
 from orbitsplit.learning.training.fused import fuse_chain, plan_back
-from orbitsplit.learning.training.losses import Evaluation, compute_evaluation
+from orbitsplit.learning.training.losses import encode_labels
 from orbitsplit.learning.training.sessions import BackSession, FrontSession, TrainingSetup
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.scenario import Scenario
@@ -129,7 +130,7 @@ class Learner:
         dataset, is_channels_last = self.dataset, self._has_channels_last_input
         return (
             dataset.channels_last_train_images if is_channels_last else dataset.train_images,
-            dataset.train_labels.astype(np.min_scalar_type(dataset.class_count)),
+            encode_labels(dataset.train_labels, dataset.class_count),
         )
 
     @functools.cached_property
@@ -196,18 +197,25 @@ class Learner:
 
     @np.errstate(all="ignore")
     def evaluate(self, version_file: Buffer) -> Evaluation:
-        """Return the metrics of a version on the whole test set."""
-        front, back, images = self._model.front, self._model.back, self.dataset.test_images
+        """Return the metrics of a version on the whole test set, and on any validation set."""
+        dataset = self.dataset
         tensors = {
             name: value.astype(np.float32) for name, value in parse_tensors(version_file).items()
         }
-        logits = []
+        evaluation = self._evaluate_split(tensors, dataset.test_images, dataset.test_labels)
+        validation = (
+            self._evaluate_split(tensors, *dataset.validation) if dataset.validation else None
+        )
+        return dataclasses.replace(evaluation, validation=validation)
+
+    def _evaluate_split(self, tensors: Tensors, images: FloatArray, labels: Array) -> Evaluation:
+        front, back, logits = self._model.front, self._model.back, []
         # A last clip joins the previous batch: `squeeze()` and batch statistics fail on one clip.
         starts = range(EVALUATION_BATCH_SIZE, len(images) - 1, EVALUATION_BATCH_SIZE)
         for batch in np.split(images, starts):
             inputs = self._order_images(batch)
             logits.append(back.evaluate(front.evaluate(inputs, tensors), tensors))
-        return compute_evaluation(np.concatenate(logits), self.dataset.test_labels)
+        return compute_evaluation(np.concatenate(logits), labels, self.dataset.is_multilabel)
 
     def check_training(self) -> bytes:
         """Take one step, so that forked processes share what it initialises lazily.

@@ -267,12 +267,15 @@ def _list_control_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion("round", "buffer_size", "commit_rule", True)
     if scenario.admission.factory is not None:
         yield Exclusion("admission", "policy", "factory")
-    if not scenario.stop.target_macro_recall:
-        yield Exclusion("stop", "min_class_recall", "target_macro_recall")
-    if not scenario.stop.min_class_recall:
-        yield Exclusion(
-            "stop", "class_recall_versions", "min_class_recall target_macro_recall", True
-        )
+    stop = scenario.stop
+    target_key = "target_value" if stop.target_metric else "target_macro_recall"
+    if stop.target_metric:
+        yield Exclusion("stop", "target_macro_recall", "target_metric")
+    if not stop.has_target():
+        yield Exclusion("stop", "min_class_recall", target_key)
+    if not stop.min_class_recall:
+        names = "class_recall_versions exempt_classes"
+        yield Exclusion("stop", names, f"min_class_recall {target_key}", True)
 
 
 def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:

@@ -8,6 +8,7 @@ from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.contacts.routing import Router
 from orbitsplit.data.datasets import Dataset, load_dataset
 from orbitsplit.data.partition import Partition, build_partition
+from orbitsplit.data.targets import check_target
 from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
@@ -43,6 +44,7 @@ def build_world(
     sensors = build_sensors(scenario, relays)
     plan = build_contact_plan(scenario, relays, cache_directory)
     dataset = load_dataset(scenario)
+    check_target(scenario.stop, dataset)
     partition = build_partition(scenario, dataset, relays, sensors)
     learner = create_learner(scenario, dataset, partition)
     if scenario.training.sensor_step_s is None:

@@ -14,7 +14,7 @@ import msgspec
 from orbitsplit.backends.build_identity import BUILD_DIGEST
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.errors import JobError
-from orbitsplit.learning.training.losses import Evaluation
+from orbitsplit.learning.metrics import Evaluation
 from orbitsplit.records.files import sync_paths
 from orbitsplit.records.layout import (
     CHECKPOINT_BLOB_DIRECTORY,

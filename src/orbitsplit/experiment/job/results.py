@@ -11,8 +11,10 @@ import numpy as np
 import safetensors.numpy
 
 from orbitsplit.backends.recovery import format_manifest, install_frozen_part, write_version
+from orbitsplit.data.targets import find_exempt_labels
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.job.evaluator import Evaluator
+from orbitsplit.experiment.job.stop_rule import StopRule
 from orbitsplit.experiment.measures import count_uploaded_bytes
 from orbitsplit.experiment.tensorboard import open_metric_writer
 from orbitsplit.learning.learner import Evaluation
@@ -33,25 +35,8 @@ from orbitsplit.records.layout import (
 from orbitsplit.records.log import LogWriter
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.run import Run, is_drain_version
-from orbitsplit.scenario.sections.control import Stop
 from orbitsplit.simulation.world import World
 from orbitsplit.units import to_seconds
-
-
-def find_target_version(stop: Stop, evaluations: list[Evaluation], last_version: int) -> int | None:
-    """Return the first version up to `last_version` that meets the target, as did the one before."""
-    if not stop.target_macro_recall:
-        return None
-    for version in range(2, min(last_version + 1, len(evaluations))):
-        if (
-            min(entry.macro_recall for entry in evaluations[version - 1 : version + 1])
-            < stop.target_macro_recall
-        ):
-            continue
-        recent = evaluations[max(version + 1 - stop.class_recall_versions, 0) : version + 1]
-        if np.nanmin(np.mean([entry.recalls for entry in recent], axis=0)) >= stop.min_class_recall:
-            return version
-    return None
 
 
 class Results:
@@ -69,6 +54,10 @@ class Results:
         # The results describe `final_version`. Later versions commit only to drain the fleet.
         self.final_version: int | None = None
         self.target_version: int | None = None
+        # A run that began before the validation split was read continues on the test split.
+        uses_validation = Run(run_directory).info.get("stop_split") == "validation"
+        stop = world.scenario.stop
+        self._stop_rule = StopRule(stop, find_exempt_labels(stop, world.dataset), uses_validation)
         self.evaluator = Evaluator(world, run_directory / VERSION_DIRECTORY, self._write_metrics)
         (run_directory / METRICS_FILE).write_bytes(b"")
 
@@ -104,10 +93,10 @@ class Results:
     def find_stop_reason(self, number: int) -> str | None:
         """Return the reason to stop training at the saved version `number`, if there is one."""
         stop = self._world.scenario.stop
-        if stop.target_macro_recall and number:
+        if stop.has_target() and number:
             # The clock waits for a version that could meet the target, so no round is trained in vain.
             self.evaluator.wait_for_version(number - 1, self._handle_idle)
-            if self.evaluations[number - 1].macro_recall >= stop.target_macro_recall:
+            if self._stop_rule.has_target_value(self.evaluations[number - 1]):
                 self.evaluator.wait_for_version(number, self._handle_idle)
             if self.target_version is not None and self.target_version <= number:
                 return "target"
@@ -217,13 +206,8 @@ class Results:
         is_drain = is_drain_version(row, msgspec.structs.asdict(stop), self.target_version)
         if not is_drain:
             self.final_version = number
-            self.target_version = find_target_version(stop, self.evaluations, number)
-        row |= {
-            "loss": evaluation.loss,
-            "accuracy": evaluation.accuracy,
-            "macro_recall": evaluation.macro_recall,
-        }
-        row |= {f"recall_{label}": recall for label, recall in enumerate(evaluation.recalls)}
+            self.target_version = number if self._stop_rule.is_met(self.evaluations) else None
+        row |= evaluation.get_columns()
         row["is_drain"] = int(is_drain)
         if (scenario := self._world.scenario).before_fork:
             phase = scenario.list_phases()[scenario.find_phase_index(number - 1)]

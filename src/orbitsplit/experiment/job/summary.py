@@ -7,11 +7,13 @@ import itertools
 import platform
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from orbitsplit.backends.build_identity import BUILD_DIGEST
 from orbitsplit.backends.descriptions import format_ranges
 from orbitsplit.backends.processes import read_cpu_name
+from orbitsplit.data.preprocessing import describe_preprocessing
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.records import events
@@ -24,6 +26,7 @@ from orbitsplit.simulation.control import pack_nodes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 
+SUMMARIZED_METRICS = ("accuracy", "macro_recall", "macro_average_precision", "macro_auroc")
 RECORDED_PACKAGES = ("orbitsplit", "torch", "numpy", "sgp4", "msgspec", "safetensors")
 
 
@@ -58,6 +61,8 @@ def describe_run(world: World) -> dict[str, Any]:
         "relay_longitudes_deg": relays.longitude_deg.tolist(),
         "max_move_distance_km": world.scenario.mobility.max_distance_km,
         "class_names": list(world.dataset.class_names),
+        "preprocessing": msgspec.to_builtins(describe_preprocessing(world.dataset)),
+        "stop_split": "validation" if world.dataset.validation else "test",
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "round_duration_s": to_seconds(world.timing.round_us),
         "buffer_names": list(learner.buffer_names),
@@ -97,7 +102,8 @@ def summarize_job(
     final_version = results.final_version
     trained = [] if final_version is None else versions[: final_version + 1]
     evaluation = None if final_version is None else results.evaluations[final_version]
-    is_finished = target_version is not None or not stop.target_macro_recall
+    columns = evaluation.get_columns() if evaluation else {}
+    is_finished = target_version is not None or not stop.has_target()
     # The first gap begins with the job, and the last one ends with it.
     times_us = [0, *(to_microseconds(version["time_s"]) for version in versions), end_us]
     causes = [row.cause for row in rows if isinstance(row, events.TermStarted)]
@@ -121,8 +127,12 @@ def summarize_job(
         "final_digest": trained[-1]["digest"] if trained else None,
         "final_time_s": trained[-1]["time_s"] if trained else None,
         "final_clip_count": sum(version["clip_count"] for version in trained),
-        "final_accuracy": evaluation.accuracy if evaluation else None,
-        "final_macro_recall": evaluation.macro_recall if evaluation else None,
+        **{f"final_{name}": columns.get(name) for name in SUMMARIZED_METRICS},
+        **{
+            f"final_validation_{name}": columns.get(f"validation_{name}")
+            for name in SUMMARIZED_METRICS
+            if world.dataset.validation
+        },
         "final_min_class_recall": float(np.nanmin(evaluation.recalls)) if evaluation else None,
         "stop_time_s": to_seconds(min(stopped.time_us, end_us)) if stopped else None,
         "simulated_time_s": to_seconds(end_us),

@@ -95,9 +95,7 @@ def count_versions(world: World) -> int:
 def count_certain_versions(world: World) -> int:
     """Return the versions that a job commits even if it reaches its target at once."""
     return (
-        min(count_versions(world), 2)
-        if world.scenario.stop.target_macro_recall
-        else count_versions(world)
+        min(count_versions(world), 2) if world.scenario.stop.has_target() else count_versions(world)
     )
 
 
@@ -159,7 +157,7 @@ def _estimate_version_cpu_s(world: World, size: JobSize) -> tuple[float, float]:
     clip_s = _measure_clip_cpu_s(world) if size.uses_pytorch else clip_flops / NATIVE_FLOPS_PER_S
     contribution_s = CONTRIBUTION_CPU_S + size.version_byte_count * CONTRIBUTION_CPU_S_PER_BYTE
     return (
-        (clip_count + len(world.dataset.test_labels) / 3) * clip_s,
+        (clip_count + world.dataset.evaluated_clip_count / 3) * clip_s,
         step_count * STEP_CPU_S
         + size.relay_count * contribution_s
         + size.satellite_count * SATELLITE_CPU_S,

@@ -27,7 +27,7 @@ from orbitsplit.experiment.report.timeline_entries import list_timeline_entries
 from orbitsplit.experiment.report.verdicts import Verdict, build_job_verdict_table, format_verdict
 from orbitsplit.experiment.report.world_map import plot_map
 from orbitsplit.records.layout import MEASURES_FILE, SCENARIO_FILE
-from orbitsplit.records.run import Run
+from orbitsplit.records.run import Run, get_recall_target
 from orbitsplit.scenario.keys import format_value
 from orbitsplit.scenario.sections.learning import Strategy
 
@@ -129,7 +129,7 @@ def _build_fork_table(forks: list[dict[str, Any]]) -> Table:
 
 
 def _plot_charts(run: Run, metrics: list[dict[str, Any]], measures: dict[str, Any]) -> list[Chart]:
-    target, region_names = run.settings["stop"]["target_macro_recall"], run.info["region_names"]
+    target, region_names = get_recall_target(run.settings["stop"]), run.info["region_names"]
     charts = []
     if metrics:
         charts.append(

@@ -21,6 +21,7 @@ from orbitsplit.experiment.report.charts import (
     get_color,
     shorten_label,
 )
+from orbitsplit.records.run import get_recall_target
 
 MAX_LABELED_SPECIES_COUNT = 60
 
@@ -66,7 +67,7 @@ def plot_recall_by_time(
         size = 3 if len(rows) <= 100 else 0
         (line,) = axes.plot(times, values, markersize=size, clip_on=False, **style)
         entries.append((line, label))
-    if target := stop["target_macro_recall"]:
+    if target := get_recall_target(stop):
         entries.append(draw_target(axes, target))
     if target and (floor := stop["min_class_recall"]):
         line = axes.axhline(floor, color=RED, linewidth=0.8, linestyle=":", zorder=1)

@@ -14,7 +14,7 @@ from orbitsplit.experiment.measures import count_uploaded_bytes
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.states import COMPLETE_STATES, read_state
 from orbitsplit.records.layout import JOB_DIRECTORY, RUN_FILE, SWEEP_FILE
-from orbitsplit.records.run import Run
+from orbitsplit.records.run import Run, get_recall_target
 from orbitsplit.scenario import SEED_KEYS
 from orbitsplit.scenario.keys import format_value
 
@@ -136,5 +136,5 @@ def _load_job(name: str, directory: Path, settings: dict[str, Any]) -> JobResult
         reason,
         summary,
         metrics,
-        target=run.settings["stop"]["target_macro_recall"],
+        target=get_recall_target(run.settings["stop"]),
     )

@@ -22,7 +22,7 @@ from orbitsplit.learning.layout import (
 from orbitsplit.learning.merge.checksums import generate_coefficients
 from orbitsplit.learning.merge.merger import Merger, Update
 from orbitsplit.learning.models.stages import Chain, ConvStage, LinearStage, SplitModel
-from orbitsplit.learning.training.losses import ABSENT_CLASS_COUNT
+from orbitsplit.learning.training.losses import ABSENT_CLASS_COUNT, is_multilabel
 from orbitsplit.learning.training.optimizers import is_plain_sgd
 from orbitsplit.scenario.sections.learning import Training
 
@@ -48,8 +48,12 @@ def fuse_chain(chain: Chain, settings: Training) -> FusedChain | None:
     return tuple(layers), chain.layout.value_count, settings.learning_rate
 
 
-def describe_loss(labels: Array, batch_size: int, adjustment: float, smoothing: float) -> FusedLoss:
-    """Return the native description of the loss of losses.py, for labels of the type of `labels`."""
+def describe_loss(
+    labels: Array, batch_size: int, adjustment: float, smoothing: float
+) -> FusedLoss | None:
+    """Return the native description of the loss for `labels`, or None if it has no native form."""
+    if is_multilabel(labels):
+        return None
     return labels.itemsize, batch_size, adjustment, smoothing, ABSENT_CLASS_COUNT
 
 
@@ -75,7 +79,7 @@ class FusedFronts:
         batch_size: int,
         header_byte_count: int,
     ) -> None:
-        data = view_bytes(images), view_bytes(labels), len(labels), labels.itemsize
+        data = view_bytes(images), view_bytes(labels.view("u1")), len(labels), labels.itemsize
         self._settings = (chain, *data, batch_size, header_byte_count)
 
     def start_fronts(self, starts: list[tuple[Array, int, memoryview]]) -> list[Any]:
@@ -110,7 +114,11 @@ class BackPlan:
 
 
 def plan_back(
-    model: SplitModel, settings: Training, loss: FusedLoss, merger: Merger, version_file: bytes
+    model: SplitModel,
+    settings: Training,
+    loss: FusedLoss | None,
+    merger: Merger,
+    version_file: bytes,
 ) -> BackPlan | None:
     """Return None unless the scheme is `merged`, and links and tensors are float32 parameters."""
     chain = fuse_chain(model.back, settings)
@@ -118,7 +126,7 @@ def plan_back(
     entries = json.loads(header[8:])
     is_float32 = all(entry.get("dtype") == "F32" for entry in entries.values())  # and not partial
     has_float32_links = settings.activation_bits == settings.update_bits == 32
-    if not (chain and is_float32 and has_float32_links):
+    if not (chain and loss and is_float32 and has_float32_links):
         return None
     if settings.scheme != "merged" or model.buffer_names:
         return None

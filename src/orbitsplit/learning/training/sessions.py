@@ -56,7 +56,7 @@ class TrainingSetup:
         return fused.fuse_chain(self.model.back, self.settings)
 
     @functools.cached_property
-    def fused_loss(self) -> fused.FusedLoss:
+    def fused_loss(self) -> fused.FusedLoss | None:
         return fused.describe_loss(
             self.labels, self.settings.batch_size, self.logit_adjustment, self.logit_smoothing
         )
@@ -207,7 +207,7 @@ class BackSession:
         inputs = [setup.codec.decode_values(batch[1]) for batch in batches]
         labels = b"".join([batch[2] for batch in batches])
         is_writable = all(values.flags.writeable for values in inputs)
-        if setup.fused_back:
+        if setup.fused_back and setup.fused_loss:
             gradient = inputs if is_writable else [values.copy() for values in inputs]
             fused.step_back(setup.fused_back, setup.fused_loss, half.weights, gradient, labels)
         else:

@@ -1,5 +1,6 @@
 """The `[stop]`, `[record]`, `[runtime]` and `[[faults]]` tables."""
 
+import re
 from typing import Annotated, Literal
 
 from msgspec import Meta
@@ -20,14 +21,31 @@ Trigger = Literal[
     "training_started",
 ]
 
+_CLASS_METRICS = "(recall|average_precision|auroc)"
+_METRIC_NAME = re.compile(
+    rf"accuracy|macro_{_CLASS_METRICS}|{_CLASS_METRICS}_(0|[1-9][0-9]{{0,8}})"
+)
+
 
 class Stop(Section):
-    """When training ends. Every version is evaluated on the whole test set."""
+    """When training ends. The target is judged on the validation split, or without one on the test split."""
 
     target_macro_recall: Annotated[
         float,
         Meta(ge=0, le=1, description="Must hold at two successive versions. 0 means no target."),
     ] = 0.54
+    target_metric: Annotated[
+        str | None,
+        Meta(
+            description="With `target_value`, it replaces `target_macro_recall`: `accuracy`, `macro_recall`, `macro_average_precision`, `macro_auroc`, or one class's column of `metrics.csv`, such as `auroc_3`."
+        ),
+    ] = None
+    target_value: Annotated[
+        Annotated[float, Meta(ge=0, le=1)] | None,
+        Meta(
+            description="`target_metric` must reach it at two successive versions. 0 means no target."
+        ),
+    ] = None
     min_class_recall: Annotated[
         float,
         Meta(
@@ -39,6 +57,9 @@ class Stop(Section):
     class_recall_versions: Annotated[
         int, Meta(ge=1, description="Number of evaluations that `min_class_recall` averages.")
     ] = 3
+    exempt_classes: Annotated[
+        tuple[str, ...], Meta(description="Names of the classes that `min_class_recall` ignores.")
+    ] = ()
     max_versions: Annotated[
         int, Meta(ge=1, description="Training stops when this version commits.")
     ] = 100
@@ -52,6 +73,24 @@ class Stop(Section):
             description="The job fails if no version commits for this long after the last fault has ended.",
         ),
     ] = 21600.0
+
+    def __post_init__(self) -> None:
+        if (self.target_metric is None) != (self.target_value is None):
+            raise ValueError("target_metric and target_value must be set together")
+        if self.target_metric is not None and not _METRIC_NAME.fullmatch(self.target_metric):
+            raise ValueError(
+                f"target_metric = {self.target_metric!r} must be accuracy, macro_recall, "
+                "macro_average_precision, macro_auroc, or one class's metric, such as auroc_3"
+            )
+
+    def get_target(self) -> tuple[str, float]:
+        """Return a column of `metrics.csv` and its target, which is 0 if there is none."""
+        if self.target_metric is None:
+            return "macro_recall", self.target_macro_recall
+        return self.target_metric, self.target_value or 0.0
+
+    def has_target(self) -> bool:
+        return self.get_target()[1] > 0
 
 
 class Recording(Section):

@@ -69,7 +69,7 @@ class Data(Section):
         str | None,
         Meta(
             description="`.npz` with `train_images`, `train_labels`, `test_images`, `test_labels` "
-            "and optionally `class_names`. Absent: built-in synthetic calls."
+            "and optionally `class_names`, `validation_images` and `validation_labels`. Absent: built-in synthetic calls."
         ),
     ] = None
     partition_path: Annotated[

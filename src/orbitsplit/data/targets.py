@@ -1,0 +1,38 @@
+"""Checks the classes that `[stop]` names against the data set."""
+
+import difflib
+
+from orbitsplit.data.datasets import Dataset, count_class_clips
+from orbitsplit.errors import InputError
+from orbitsplit.scenario.sections.control import Stop
+from orbitsplit.tables.names import normalize_name
+
+
+def find_exempt_labels(stop: Stop, dataset: Dataset) -> list[int]:
+    """Return the indices of `stop.exempt_classes`, whatever their case or spacing."""
+    if not stop.exempt_classes:
+        return []
+    labels = {normalize_name(name): label for label, name in enumerate(dataset.class_names)}
+    for name in stop.exempt_classes:
+        if normalize_name(name) not in labels:
+            (closest,) = difflib.get_close_matches(name, dataset.class_names, 1, cutoff=0)
+            raise InputError(
+                f"stop.exempt_classes: the data set has no class {name!r}; did you mean {closest!r}?"
+            )
+    return [labels[normalize_name(name)] for name in stop.exempt_classes]
+
+
+def check_target(stop: Stop, dataset: Dataset) -> None:
+    """Raise `InputError` if `stop` names a class whose metric does not exist."""
+    find_exempt_labels(stop, dataset)
+    suffix = stop.get_target()[0].rpartition("_")[2]
+    if not suffix.isdecimal():
+        return
+    split = "validation" if dataset.validation else "test"
+    labels = dataset.validation.labels if dataset.validation else dataset.test_labels
+    counts = count_class_clips(labels, dataset.class_count)
+    if int(suffix) >= dataset.class_count or counts[int(suffix)] == 0:
+        raise InputError(
+            f"stop.target_metric = {stop.target_metric!r}: {split}_labels has no clip of class "
+            f"{suffix}; the classes are 0 to {dataset.class_count - 1}"
+        )

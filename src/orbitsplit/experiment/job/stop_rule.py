@@ -1,0 +1,38 @@
+"""Decides whether a version meets the target of `[stop]`."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from orbitsplit.learning.metrics import Evaluation
+from orbitsplit.scenario.sections.control import Stop
+
+
+class StopRule:
+    """With `uses_validation`, no metric of the test split affects a decision."""
+
+    def __init__(self, stop: Stop, exempt_labels: Sequence[int], uses_validation: bool) -> None:
+        self._stop = stop
+        self._exempt_labels = exempt_labels
+        self._uses_validation = uses_validation
+        self._metric, self._value = stop.get_target()
+
+    def has_target_value(self, evaluation: Evaluation) -> bool:
+        return self._select_split(evaluation).get_columns()[self._metric] >= self._value
+
+    def is_met(self, evaluations: Sequence[Evaluation]) -> bool:
+        """Return whether the last of `evaluations`, which start at version 0, meets the target."""
+        if not self._value or len(evaluations) < 3:
+            return False
+        if not all(map(self.has_target_value, evaluations[-2:])):
+            return False
+        recent = map(self._select_split, evaluations[-self._stop.class_recall_versions :])
+        recalls = np.mean([evaluation.recalls for evaluation in recent], axis=0)
+        return all(
+            math.isnan(recall) or recall >= self._stop.min_class_recall
+            for recall in np.delete(recalls, list(self._exempt_labels))
+        )
+
+    def _select_split(self, evaluation: Evaluation) -> Evaluation:
+        return (evaluation.validation if self._uses_validation else None) or evaluation

@@ -1,0 +1,109 @@
+"""The metrics of a model's outputs. docs/detection.md defines them."""
+
+import math
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from orbitsplit.learning.layout import Array, FloatArray
+
+
+@dataclass(frozen=True)
+class Evaluation:
+    """The metrics of one split. A class without clips has NaN, and is not in the macro means."""
+
+    accuracy: float
+    macro_recall: float
+    recalls: list[float]
+    loss: float
+    average_precisions: list[float] = field(default_factory=list)
+    aurocs: list[float] = field(default_factory=list)
+    validation: "Evaluation | None" = None  # of the same version, if this is the test split's
+
+    def get_summary_columns(self) -> dict[str, float]:
+        return {
+            "loss": self.loss,
+            "accuracy": self.accuracy,
+            "macro_recall": self.macro_recall,
+            "macro_average_precision": _average_defined(self.average_precisions),
+            "macro_auroc": _average_defined(self.aurocs),
+        }
+
+    def get_class_metrics(self) -> dict[str, list[float]]:
+        return {
+            "recall": self.recalls,
+            "average_precision": self.average_precisions,
+            "auroc": self.aurocs,
+        }
+
+    def get_columns(self) -> dict[str, float]:
+        """Return every metric by its column in `metrics.csv`."""
+        columns = self.get_summary_columns()
+        for name, values in self.get_class_metrics().items():
+            columns |= {f"{name}_{label}": value for label, value in enumerate(values)}
+        if self.validation:
+            columns |= {f"validation_{k}": v for k, v in self.validation.get_columns().items()}
+        return columns
+
+
+@np.errstate(all="ignore")
+def compute_log_scores(logits: FloatArray, is_multilabel: bool) -> Array:
+    """Return the logarithm of each class's sigmoid, or of the softmax. It does not saturate."""
+    values = logits.astype(np.float64)
+    if is_multilabel:
+        return np.negative(np.logaddexp(0, -values))
+    values -= values.max(axis=1, keepdims=True)
+    values -= np.log(np.exp(values).sum(axis=1, keepdims=True))
+    return values
+
+
+@np.errstate(all="ignore")
+def compute_evaluation(logits: FloatArray, labels: Array, is_multilabel: bool) -> Evaluation:
+    """Return the metrics of a model's `logits`, for N class indices or N x classes flags.
+
+    A clip with a non-finite logit has no recalled label, and the lowest score in every class.
+    """
+    class_count = logits.shape[1]
+    is_finite = np.isfinite(logits).all(axis=1, keepdims=True)
+    if labels.ndim == 1:
+        is_positive = labels[:, None] == np.arange(class_count)
+        is_predicted = logits.argmax(axis=1)[:, None] == np.arange(class_count)
+    else:
+        is_positive = labels
+        ranks = np.argsort(-logits, axis=1, kind="stable").argsort(axis=1)
+        is_predicted = ranks < labels.sum(axis=1, keepdims=True)
+    hit_counts = np.count_nonzero(is_positive & is_predicted & is_finite, axis=0)
+    positive_counts = np.count_nonzero(is_positive, axis=0)
+    recalls = hit_counts / positive_counts
+    log_scores = compute_log_scores(logits, is_multilabel)
+    loss = -log_scores[is_positive].sum()
+    if is_multilabel:
+        loss -= compute_log_scores(-logits, True)[~is_positive].sum()
+    class_scores = np.ascontiguousarray(np.where(is_finite, log_scores, -np.inf).T)
+    areas = [_compute_areas(*pair) for pair in zip(class_scores, is_positive.T, strict=True)]
+    return Evaluation(
+        float(hit_counts.sum() / positive_counts.sum()),
+        float(np.nanmean(recalls)),
+        recalls.tolist(),
+        float(loss / len(logits)),
+        [average_precision for average_precision, _ in areas],
+        [auroc for _, auroc in areas],
+    )
+
+
+def _compute_areas(scores: Array, is_positive: Array) -> tuple[float, float]:
+    """Return one class's average precision and AUROC. Equal scores share one threshold."""
+    positives, negatives = np.sort(scores[is_positive]), np.sort(scores[~is_positive])
+    if not len(positives):
+        return math.nan, math.nan
+    lower_counts = negatives.searchsorted(positives)
+    true_counts = len(positives) - positives.searchsorted(positives)
+    precisions = true_counts / (true_counts + len(negatives) - lower_counts)
+    ordered_count = (lower_counts + negatives.searchsorted(positives, "right")).sum() / 2
+    auroc = ordered_count / (len(positives) * len(negatives))
+    return float(precisions.sum() / len(positives)), float(auroc)
+
+
+def _average_defined(values: list[float]) -> float:
+    defined = [value for value in values if not math.isnan(value)]
+    return math.fsum(defined) / len(defined) if defined else math.nan
