@@ -1,10 +1,10 @@
-"""A run or sweep without `strategy.revision` keeps the merge formulas that it was made with."""
+"""A run without `strategy.revision` keeps the merge formulas that it was made with."""
 
 import re
 
 import pytest
 
-from orbitsplit import run_job, run_sweep
+from orbitsplit import run_job
 from orbitsplit.errors import InputError
 from orbitsplit.verify import verify_run
 
@@ -18,10 +18,12 @@ def tiny_path(repository_directory):
 
 def remove_revision(directory):
     """Delete the key from every file that records settings, as releases before it wrote them."""
-    for name in ("scenario.toml", "inputs.json", "sweep.json"):
+    for name in ("scenario.toml", "inputs.json"):
         for path in directory.rglob(name):
             text, count = re.subn(
-                r'revision = 1\n|"strategy.revision": ?"1",', "", path.read_text()
+                r'revision = 1\n|"strategy.revision": ?"1",',
+                "",
+                path.read_text(),
             )
             assert count
             path.write_text(text)
@@ -47,14 +49,3 @@ def test_run_is_verified_extended_and_forked_with_revision_1(tiny_path, tmp_path
             run_job(tiny_path, output, overrides={"strategy.revision": 2}, **options)
         assert run_job(tiny_path, output, overrides=longer, **options, **OPTIONS).verdict.passed
         assert read_version(output, 5) == expected
-
-
-def test_sweep_keeps_revision_1_for_an_added_job(tiny_path, tmp_path):
-    path, directory = tmp_path / "sweep.toml", tmp_path / "sweep"
-    text = f'base = "{tiny_path}"\n[stop]\nmax_versions = 1\n[variants.first]\n'
-    path.write_text(text)
-    run_sweep(path, directory, overrides={"strategy.revision": 1}, **OPTIONS)
-    remove_revision(directory)
-    path.write_text(f"{text}[variants.second]\nseed = 2\n")
-    run_sweep(path, directory, **OPTIONS)
-    assert "revision = 1\n" in (directory / "jobs/second/scenario.toml").read_text()

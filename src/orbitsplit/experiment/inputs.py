@@ -1,6 +1,5 @@
 """Identifies a job's settings, input files and user code by their content."""
 
-import contextlib
 import functools
 import hashlib
 import json
@@ -11,9 +10,6 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.output_directory import read_json
-from orbitsplit.records.layout import INPUTS_FILE
-from orbitsplit.records.run import Run
 from orbitsplit.scenario import (
     Scenario,
     format_scenario,
@@ -21,9 +17,6 @@ from orbitsplit.scenario import (
     list_input_files,
     list_source_files,
 )
-from orbitsplit.scenario.conversion import convert_scenario
-from orbitsplit.scenario.keys import SettingError
-from orbitsplit.scenario.migration import apply_format_1_defaults, remove_default_move_limit
 
 MAX_LISTED_DIFFERENCE_COUNT = 5
 TARGET_KEYS = ("stop.target_macro_recall", "stop.target_value", "stop.min_class_recall")
@@ -61,45 +54,9 @@ def read_input_stamps(scenario: Scenario) -> dict[str, FileStamp]:
 
 def describe_inputs(scenario: Scenario) -> dict[str, str]:
     """Return every setting by its dotted key, and the SHA-256 of every input file and module."""
-    return _describe_settings(scenario) | {
+    return describe_settings(scenario) | {
         f"sha256({name})": _hash_file(stamp) for name, stamp in read_input_stamps(scenario).items()
     }
-
-
-def is_format_1_run(directory: Path) -> bool:
-    """Return whether `directory` holds a job that must continue with the defaults of format 1."""
-    with contextlib.suppress(InputError):
-        return Run(directory).info.get("format_version") == 1
-    with contextlib.suppress(InputError, KeyError):  # The job ended before it wrote run.json.
-        return "logit_smoothing" not in Run(directory).settings["strategy"]
-    return False
-
-
-def predates_move_limit(directory: Path) -> bool:
-    """Return whether `directory` holds a job that began without `mobility.max_distance_km`."""
-    with contextlib.suppress(InputError):
-        return "max_move_distance_km" not in Run(directory).info
-    return False
-
-
-def read_revision(directory: Path) -> int:
-    """Return the `strategy.revision` of the job in `directory`, or the default if there is none."""
-    with contextlib.suppress(InputError, KeyError):
-        return int(Run(directory).settings["strategy"]["revision"])
-    return Scenario().strategy.revision
-
-
-def migrate_inputs(recorded: Mapping[str, str], directory: Path) -> dict[str, str]:
-    """Return the `recorded` inputs of the job in `directory`, as this release describes them."""
-    with contextlib.suppress(InputError, SettingError):
-        scenario = convert_scenario(_revert_edits(Run(directory).settings, recorded))
-        if predates_move_limit(directory):
-            scenario = remove_default_move_limit(scenario)
-        if not is_format_1_run(directory):
-            return _describe_settings(scenario) | dict(recorded)
-        digests = {key: value for key, value in recorded.items() if key.startswith("sha256(")}
-        return _describe_settings(apply_format_1_defaults(scenario)) | digests
-    return dict(recorded)
 
 
 def format_differences(recorded: Mapping[str, str], current: Mapping[str, str]) -> str:
@@ -148,10 +105,6 @@ def format_conflicts(recorded: Mapping[str, str], current: Mapping[str, str]) ->
     return format_differences(recorded, current)
 
 
-def read_recorded_inputs(run_directory: Path) -> dict[str, str]:
-    return migrate_inputs(read_json(run_directory / INPUTS_FILE, dict[str, str]), run_directory)
-
-
 def require_same_inputs(
     recorded: Mapping[str, str],
     current: Mapping[str, str],
@@ -179,30 +132,17 @@ def _remove_path(description: Mapping[str, str], key: str) -> str | None:
     return description[key].rpartition(":")[2] if key.endswith("factory") else ""
 
 
-def _describe_settings(scenario: Scenario) -> dict[str, str]:
-    return dict(_flatten_table(tomllib.loads(format_scenario(scenario))))
+def describe_settings(scenario: Scenario) -> dict[str, str]:
+    return dict(flatten_table(tomllib.loads(format_scenario(scenario))))
 
 
-def _revert_edits(table: dict[str, Any], recorded: Mapping[str, str]) -> dict[str, Any]:
-    """Return the run's `scenario.toml` without the values that its user has changed or added."""
-    for name, section in table.items():
-        for key, value in list(section.items()) if isinstance(section, dict) else ():
-            inputs = dict(_flatten_table({key: value}, f"{name}."))
-            if (text := recorded.get(f"{name}.{key}")) is not None:
-                section[key] = value if inputs.get(f"{name}.{key}") == text else json.loads(text)
-            elif inputs and inputs.keys().isdisjoint(recorded):
-                del section[key]
-    table.get("strategy", {}).setdefault("revision", 1)  # Inputs without the key predate it.
-    return table
-
-
-def _flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
+def flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
     for key, value in table.items():
         if isinstance(value, dict):
-            yield from _flatten_table(value, f"{prefix}{key}.")
+            yield from flatten_table(value, f"{prefix}{key}.")
         elif isinstance(value, list) and value and isinstance(value[0], dict):
             for index, element in enumerate(value):
-                yield from _flatten_table(element, f"{prefix}{key}[{index}].")
+                yield from flatten_table(element, f"{prefix}{key}[{index}].")
         else:
             yield f"{prefix}{key}", json.dumps(value, default=str)
 

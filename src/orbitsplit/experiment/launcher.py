@@ -9,17 +9,13 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.continuation.defaults import apply_former_defaults, read_former_defaults
 from orbitsplit.experiment.continuation.fork import (
     create_fork_scenario,
     inherit_forks,
     initialize_fork,
 )
 from orbitsplit.experiment.executor import Executor, Task
-from orbitsplit.experiment.inputs import (
-    is_format_1_run,
-    predates_move_limit,
-    read_revision,
-)
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import (
     open_output_directory,
@@ -41,11 +37,6 @@ from orbitsplit.records.layout import (
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Overrides, Scenario, apply_overrides, load_scenario
 from orbitsplit.scenario.loading import read_assignments
-from orbitsplit.scenario.migration import (
-    build_format_1_continuation,
-    inherit_revision,
-    remove_default_move_limit,
-)
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
 
 if TYPE_CHECKING:
@@ -89,13 +80,11 @@ def run_job(
     scenario = _resolve_scenario(scenario, overrides)
     check_process_limit(process_limit)
     directory = Path(output_directory).absolute()
-    assigned_keys = {item.key for item in read_assignments(path, overrides)}
     if resume or fork:
-        scenario = inherit_revision(scenario, read_revision(Path(fork or directory)), assigned_keys)
-    if resume and is_format_1_run(directory):
-        scenario = build_format_1_continuation(scenario, assigned_keys, str(directory))
-    if (resume or fork) and predates_move_limit(Path(fork or directory)):
-        scenario = remove_default_move_limit(scenario)
+        stored_directory = Path(fork or directory)
+        assigned_keys = {item.key for item in read_assignments(path, overrides)}
+        defaults = read_former_defaults(stored_directory)
+        scenario = apply_former_defaults(scenario, defaults, assigned_keys, stored_directory)
     if (fork is None) != (at_version is None):
         raise InputError("--fork RUN and --at-version K must be given together")
     source = None if fork is None or at_version is None else (Path(fork).absolute(), at_version)

@@ -17,8 +17,8 @@ from orbitsplit.experiment.capacity import (
     count_step_clips,
     measure_machine,
 )
+from orbitsplit.experiment.continuation.defaults import FormerDefaults, apply_former_defaults
 from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.experiment.inputs import predates_move_limit
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
 from orbitsplit.experiment.output_directory import (
     open_output_directory,
@@ -30,13 +30,9 @@ from orbitsplit.experiment.output_directory import (
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
-from orbitsplit.scenario import Overrides, Scenario, Sweep, apply_overrides, load_sweep
+from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
 from orbitsplit.scenario.link_budget import check_crosslink_rate
-from orbitsplit.scenario.migration import (
-    build_format_1_continuation,
-    inherit_revision,
-    remove_default_move_limit,
-)
+from orbitsplit.scenario.loading import read_assignments
 from orbitsplit.tables.writer import write_table
 
 if TYPE_CHECKING:
@@ -68,13 +64,12 @@ class SweepRecord(msgspec.Struct):
 
     jobs: dict[str, JobRecord]
     format_version: int = 1  # of the release that started the sweep, whose defaults it keeps
+    # False if that release had neither `strategy.revision` nor `mobility.max_distance_km`.
+    has_current_defaults: bool = False
 
-    def get_revision(self) -> int:
-        """Return the highest `strategy.revision` of the jobs. Inputs without one have 1."""
-        return max(
-            (int(job.inputs.get("strategy.revision", 1)) for job in self.jobs.values()),
-            default=Scenario().strategy.revision,
-        )
+    def get_former_defaults(self) -> FormerDefaults:
+        is_former = not self.has_current_defaults
+        return FormerDefaults(self.format_version == 1, is_former, is_former)
 
 
 @dataclass(frozen=True)
@@ -115,19 +110,15 @@ def run_sweep(
         # The executor's processes start while the scenarios load.
         executor = create_executor(cluster, verify)
         stack.callback(executor.close)
-        format_version = FORMAT_VERSION
-        revision: int = Scenario().strategy.revision
+        record = SweepRecord({}, FORMAT_VERSION, has_current_defaults=True)
         if os.path.isfile(directory / SWEEP_FILE):
-            earlier = read_json(directory / SWEEP_FILE, SweepRecord)
-            format_version, revision = earlier.format_version, earlier.get_revision()
-        jobs = _load_jobs(sweep, overrides, directory, format_version, revision)
+            record = read_json(directory / SWEEP_FILE, SweepRecord)
+        jobs = _load_jobs(sweep, overrides, directory, record.get_former_defaults())
         table = _ResultTable(directory / RESULTS_FILE, progress_callback)
         cache_directory = stack.enter_context(
             open_output_directory(directory, SWEEP_FILE, "; it is not a sweep")
         )
-        record = SweepRecord(
-            {job.name: JobRecord(job.settings, job.inputs) for job in jobs}, format_version
-        )
+        record.jobs = {job.name: JobRecord(job.settings, job.inputs) for job in jobs}
         scheduler = Scheduler(
             executor,
             jobs,
@@ -201,8 +192,7 @@ def _load_jobs(
     sweep: Sweep | PathLike,
     overrides: Overrides,
     directory: Path,
-    format_version: int,
-    revision: int,
+    defaults: FormerDefaults,
 ) -> list[ScheduledJob]:
     if not isinstance(sweep, Sweep):
         sweep, overrides = load_sweep(Path(sweep), overrides), ()
@@ -210,17 +200,11 @@ def _load_jobs(
         apply_overrides(job.scenario, overrides) if overrides else job.scenario
         for job in sweep.jobs
     ]
+    keys = {item.key for item in read_assignments(None, overrides)}
     scenarios = [
-        inherit_revision(scenario, revision, job.assigned_keys)
+        apply_former_defaults(scenario, defaults, {*job.assigned_keys, *keys}, directory)
         for job, scenario in zip(sweep.jobs, scenarios, strict=True)
     ]
-    if format_version == 1:
-        scenarios = [
-            build_format_1_continuation(scenario, job.assigned_keys, str(directory))
-            for job, scenario in zip(sweep.jobs, scenarios, strict=True)
-        ]
-    if any(map(predates_move_limit, directory.glob(f"{JOB_DIRECTORY}/*"))):
-        scenarios = list(map(remove_default_move_limit, scenarios))
     return [
         ScheduledJob(job.name, scenario, directory / JOB_DIRECTORY / job.name, job.settings)
         for job, scenario in zip(sweep.jobs, scenarios, strict=True)

@@ -12,8 +12,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.continuation.defaults import read_recorded_inputs
 from orbitsplit.experiment.continuation.rewind import Rewind, write_rewind
-from orbitsplit.experiment.inputs import describe_inputs, read_recorded_inputs, require_same_inputs
+from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
 from orbitsplit.experiment.output_directory import initialize_run_directory
 from orbitsplit.records import layout
 from orbitsplit.records.files import FORMAT_VERSION, format_version_stem, sync_tree

@@ -7,8 +7,8 @@ from pathlib import Path
 from typing import Any
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.continuation.defaults import read_recorded_inputs
 from orbitsplit.experiment.continuation.rewind import Rewind, find_stop, read_rewind
-from orbitsplit.experiment.inputs import read_recorded_inputs
 from orbitsplit.records import layout
 from orbitsplit.records.run import Run
 

@@ -1,0 +1,38 @@
+"""Directories that earlier releases wrote for `format-1/scenario.toml`, and their continuation.
+
+Release 5a3c2b2 wrote those in `format-1/`, and cdc722c those in `format-2/`: `finished`,
+`interrupted` (at version 2), `central` (finished) and `sweep` (finished, with the job `seed-1`).
+"""
+
+import shutil
+from pathlib import Path
+
+from orbitsplit import run_job, run_sweep
+
+SCENARIO_PATH = Path(__file__).parent / "format-1" / "scenario.toml"
+OPTIONS = {"process_limit": 1, "report": False}
+
+
+def unpack_directory(format_version, name, directory):
+    archive_path = Path(__file__).parent / f"format-{format_version}" / f"{name}.tar.xz"
+    shutil.unpack_archive(archive_path, directory, filter="data")
+    return directory
+
+
+def resume_run(directory, overrides=(), scenario_path=SCENARIO_PATH, **options):
+    return run_job(scenario_path, directory, overrides=overrides, resume=True, **OPTIONS, **options)
+
+
+def resume_sweep(directory, overrides=(), tables="[grid]\nseed = [1]\n"):
+    path = directory.with_suffix(".toml")
+    path.write_text(f'base = "{SCENARIO_PATH}"\n{tables}')
+    return run_sweep(path, directory, overrides=overrides, **OPTIONS)
+
+
+def read_file_states(directory, pattern="**/*"):
+    """Return each file's content and inode. A rewrite of the same content changes the inode."""
+    return {
+        str(path.relative_to(directory)): (path.read_bytes(), path.stat().st_ino)
+        for path in directory.glob(pattern)
+        if path.is_file()
+    }
