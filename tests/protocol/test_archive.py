@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter
+from functools import partial
 
 import pytest
 from msgspec.structs import astuple, replace
@@ -13,6 +14,7 @@ from tests.protocol.harness import (
     create_ring_scenario,
     run_job,
 )
+from tests.seeded.fakes import MemoryFiles
 
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.backends.storage import Database
@@ -153,13 +155,25 @@ def test_a_version_is_found_on_a_satellite_that_the_record_does_not_name(world):
     assert get_version_count(holder, network, 1) == 1
 
 
-def test_a_corrupt_copy_is_reported_as_missing(world):
-    holder, context, network = create_holder(world)
-    version = create_version(0)
-    holder.handle_message(AGGREGATOR, create_poll(1, version))
-    assert get_version_count(holder, network, 1) == 1
-    context.store_value(format_blob_key(version.info.digest), b"corrupt")
-    assert get_version_count(holder, network, 1) == 0
+@pytest.mark.parametrize("is_final_check", [False, True])
+def test_a_corrupt_copy_is_reported_as_missing(world, is_final_check):
+    """A holder reads every copy within one pass window, and again before the job ends."""
+    files, network = MemoryFiles(None), RecordingNetwork()
+    context = create_context(world, 0)
+    context.device.read = partial(files.read, 0)
+    holder = ArchiveHolder(context, network, lambda number: None)
+    versions = [create_version(number) for number in range(5)]
+    for version in versions:
+        holder.handle_message(1, m.ArchiveCopy(version))
+    files.commit(0, 0, context.take_effects().stores, True)
+    assert get_version_count(holder, network, 5) == 5
+    assert holder.confirm_copies()
+    files.corrupt_value(0, format_blob_key(versions[3].info.digest))
+    if is_final_check:
+        assert not holder.confirm_copies()
+    else:
+        advance_time(context, WINDOW_S)
+    assert get_version_count(holder, network, 5) == 3
 
 
 def test_two_versions_under_one_number_violate_an_invariant(world):
