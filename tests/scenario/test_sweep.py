@@ -3,7 +3,7 @@ import re
 import pytest
 
 from orbitsplit.errors import InputError
-from orbitsplit.scenario import load_sweep
+from orbitsplit.scenario import load_scenario, load_sweep
 
 GRID = '[grid]\n"model.cut" = [1, 2]\nseed = [1, 2]\n'
 
@@ -105,3 +105,19 @@ def test_invalid_sweep(write_file, text, expected):
         load_sweep(path)
     assert str(caught.value).startswith(str(path))
     assert expected in str(caught.value)
+
+
+def test_every_job_equals_its_scenario_loaded_alone(write_file):
+    text = (
+        '[grid]\nseed = [3, 4, 5]\n"model.cut" = [1, 2]\n[variants.a]\n[variants.b]\nworld_seed = 7'
+    )
+    for job in load_sweep(write_file("sweep.toml", text)).jobs:
+        settings = dict(job.settings)
+        settings |= {"world_seed": 7} if settings.pop("variant") == "b" else {}
+        assert job.scenario == load_scenario(overrides=settings)
+
+
+def test_invalid_last_seed_is_refused(write_file):
+    path = write_file("sweep.toml", '[grid]\n"model.cut" = [1, 2]\nseed = [1, 2, -1]')
+    with pytest.raises(InputError, match="seed = -1"):
+        load_sweep(path)

@@ -9,14 +9,16 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import tomli_w
+
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import (
     Scenario,
-    format_scenario,
     list_factories,
     list_input_files,
     list_source_files,
 )
+from orbitsplit.scenario.table_cache import cache_by_table
 
 MAX_LISTED_DIFFERENCE_COUNT = 5
 TARGET_KEYS = ("stop.target_macro_recall", "stop.target_value", "stop.min_class_recall")
@@ -133,7 +135,13 @@ def _remove_path(description: Mapping[str, str], key: str) -> str | None:
 
 
 def describe_settings(scenario: Scenario) -> dict[str, str]:
-    return dict(flatten_table(tomllib.loads(format_scenario(scenario))))
+    return dict(_list_settings(scenario))
+
+
+@cache_by_table
+def _list_settings(table: dict[str, Any]) -> Iterator[tuple[str, str]]:
+    """The values are those that scenario.toml returns."""
+    return flatten_table(tomllib.loads(tomli_w.dumps(table)))
 
 
 def flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:

@@ -11,7 +11,8 @@ from typing import Any
 
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.scenario.keys import Key, create_value_error, format_key, walk_values
-from orbitsplit.scenario.schema import Scenario, convert_to_toml
+from orbitsplit.scenario.schema import Scenario
+from orbitsplit.scenario.table_cache import cache_by_table
 
 _FACTORY_FORMAT = 'expected "module:function" or "file.py:function"'
 
@@ -36,9 +37,9 @@ def resolve_files(key: Key, value: object, directory: Path) -> Any:
     return f"{resolve_path(file, directory)}{value[len(file) :]}" if value else None
 
 
-def check_files(table: dict[str, Any]) -> None:
+def check_files(scenario: Scenario) -> None:
     """Raise SettingError for a malformed factory or a file that cannot be read."""
-    for key, value in walk_values(table):
+    for key, value in _list_file_settings(scenario):
         if _has_suffix(key, "factory") and not _is_factory(value):
             raise create_value_error(key, value, _FACTORY_FORMAT)
         file = _get_file(key, value)
@@ -62,7 +63,7 @@ def list_input_files(scenario: Scenario) -> dict[str, Path]:
     """Return every file that `scenario` names, by dotted key."""
     return {
         format_key(key): Path(file)
-        for key, value in walk_values(convert_to_toml(scenario))
+        for key, value in _list_file_settings(scenario)
         if (file := _get_file(key, value))
     }
 
@@ -71,7 +72,7 @@ def list_factories(scenario: Scenario) -> dict[str, str]:
     """Return the file or module of every factory, by dotted key."""
     return {
         format_key(key): value.rpartition(":")[0]
-        for key, value in walk_values(convert_to_toml(scenario))
+        for key, value in _list_file_settings(scenario)
         if _has_suffix(key, "factory")
     }
 
@@ -113,6 +114,15 @@ def _import_file(path: Path) -> ModuleType:
             del sys.modules[name]
             raise
     return sys.modules[name]
+
+
+@cache_by_table
+def _list_file_settings(table: dict[str, Any]) -> list[tuple[Key, str]]:
+    return [
+        (key, value)
+        for key, value in walk_values(table)
+        if _has_suffix(key, "path") or _has_suffix(key, "factory")
+    ]
 
 
 def _has_suffix(key: Key, suffix: str) -> bool:

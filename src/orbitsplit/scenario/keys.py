@@ -1,6 +1,7 @@
 """Dotted keys: parsing, formatting and lookup in TOML tables."""
 
 import difflib
+import functools
 import json
 import re
 from collections.abc import Iterable, Iterator
@@ -22,6 +23,7 @@ def create_value_error(key: Key, value: object, cause: str) -> SettingError:
     return SettingError(key, f"{format_key(key)} = {format_value(value)}: {cause}")
 
 
+@functools.lru_cache(maxsize=4096)
 def parse_key(text: str) -> Key:
     """Parse `fleet.regions[0].name` or `fleet.regions.0.name`."""
     parts = [part.strip() for part in re.sub(r"\[(\d+)\]", r".\1", text).split(".")]

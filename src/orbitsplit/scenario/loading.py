@@ -65,7 +65,7 @@ def build_scenario(initial: Scenario, assignments: Sequence[KeyAssignment]) -> S
         scenario = convert_scenario(table)
         check_effects(scenario, functools.partial(_find_layer, assignments))
         scenario = reset_ignored_keys(scenario)
-        check_files(convert_to_toml(scenario))
+        check_files(scenario)
         validate_scenario(scenario)
     except SettingError as error:
         raise InputError(f"{_find_sources(error, assignments)}: {error}") from None

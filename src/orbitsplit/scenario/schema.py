@@ -16,6 +16,7 @@ from orbitsplit.scenario.sections.sensors import Mobility, SensorTraits
 from orbitsplit.scenario.sections.world import Constellation, Fleet
 
 Seed = Annotated[int, Meta(ge=0)]
+_SCALAR_TYPES = frozenset((bool, int, float, str))
 
 
 class BeforeFork(Section):
@@ -81,6 +82,8 @@ class Scenario(Section):
 
 def convert_to_toml(value: object) -> Any:
     """Return a copy of `value` in the types that `tomllib` produces, without absent keys."""
+    if type(value) in _SCALAR_TYPES:
+        return value
     if isinstance(value, msgspec.Struct):
         value = msgspec.structs.asdict(value)
     if isinstance(value, dict):

@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from orbitsplit.errors import InputError
 from orbitsplit.scenario.keys import Key, flatten_tables, format_key, format_value
 from orbitsplit.scenario.layers import KeyAssignment, create_assignments, expand_bases, read_toml
@@ -20,6 +22,7 @@ from orbitsplit.scenario.schema import Scenario, convert_to_toml
 MAX_JOB_COUNT = 10_000
 MAX_JOB_NAME_LENGTH = 120
 VARIANT_KEY: Key = ("variant",)
+SEED_KEY: Key = ("seed",)
 SEED_KEYS = ("seed", "world_seed")
 
 
@@ -88,15 +91,24 @@ def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
     base_assignments = expand_bases(path, table)
     combinations = list(itertools.product(*dimensions))
     jobs = []
+    scenarios: dict[tuple[int, ...], Scenario] = {}  # By the choices of all keys but `seed`.
+    seeds: dict[int, int] = {}  # By the choice of `seed`.
     for name, choices in zip(_create_job_names(combinations), combinations, strict=True):
         assignments = [item for choice in choices for item in choice.assignments]
         # Shorter keys first, so that an array is replaced before one of its items is set.
         assignments = sorted(assignments + fixed_assignments, key=lambda item: len(item.key))
         assignments = base_assignments + assignments
-        try:
-            scenario = build_scenario(Scenario(), assignments)
-        except InputError as error:
-            raise InputError(f"{error} (job {name})") from None
+        # No rule relates `seed` to another key, so each of the two parts is validated once.
+        other_ids = tuple(id(choice) for choice in choices if choice.key != SEED_KEY)
+        seed_id = next((id(choice) for choice in choices if choice.key == SEED_KEY), 0)
+        if other_ids in scenarios and seed_id in seeds:
+            scenario = msgspec.structs.replace(scenarios[other_ids], seed=seeds[seed_id])
+        else:
+            try:
+                scenario = build_scenario(Scenario(), assignments)
+            except InputError as error:
+                raise InputError(f"{error} (job {name})") from None
+            scenarios[other_ids], seeds[seed_id] = scenario, scenario.seed
         settings = {format_key(choice.key): choice.value for choice in choices}
         jobs.append(SweepJob(name, settings, scenario, frozenset(item.key for item in assignments)))
     return Sweep(path, jobs)
