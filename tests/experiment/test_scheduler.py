@@ -8,8 +8,9 @@ import pytest
 from orbitsplit import InputError, load_scenario
 from orbitsplit.experiment.executor import TaskResult
 from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
+from orbitsplit.experiment.result_table import format_row
 from orbitsplit.experiment.scheduler import MAX_ATTEMPT_COUNT, ScheduledJob, Scheduler
-from orbitsplit.experiment.sweep import format_row, select_checked_jobs
+from orbitsplit.experiment.sweep import select_checked_jobs
 
 
 class ScriptedExecutor:

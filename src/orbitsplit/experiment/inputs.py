@@ -81,6 +81,18 @@ def format_differences(recorded: Mapping[str, str], current: Mapping[str, str]) 
     return "; ".join(differences[:MAX_LISTED_DIFFERENCE_COUNT])
 
 
+def is_report_key(key: str, inputs: Mapping[str, str]) -> bool:
+    """Return whether `key` changes nothing but the reports of the job that has `inputs`."""
+    return key.startswith("energy.")
+
+
+def describe_training(inputs: Mapping[str, str]) -> dict[str, str]:
+    """Return `inputs` without the files' paths, and without what only reports use."""
+    return {
+        key: _remove_path(inputs, key) or "" for key in inputs if not is_report_key(key, inputs)
+    }
+
+
 def list_raised_limits(recorded: Mapping[str, str], current: Mapping[str, str]) -> list[str]:
     """Return the keys of `[stop]` whose current values let a job run longer than the recorded."""
 
@@ -100,7 +112,9 @@ def format_conflicts(recorded: Mapping[str, str], current: Mapping[str, str]) ->
         {
             key: value
             for key, value in inputs.items()
-            if key not in ignored_keys and not key.startswith("runtime.")
+            if key not in ignored_keys
+            and not key.startswith("runtime.")
+            and not is_report_key(key, inputs)
         }
         for inputs in (recorded, current)
     )

@@ -18,6 +18,7 @@ from orbitsplit.units import to_microseconds, to_seconds
 from orbitsplit.verify import verify_run
 from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.measures import compute_inclusion_waits
+from orbitsplit.verify.quantities import estimate_energy
 
 TIER_LABELS = {
     "sensor_uplink": "Sensor to relay",
@@ -267,36 +268,20 @@ def _summarize_regions(relays: list[dict[str, Any]], names: list[str]) -> list[d
     ]
 
 
-def _get_batch_size(run: Run, base_version: int) -> int:
-    forks = run.settings.get("before_fork", [])
-    settings = next((fork for fork in forks if base_version < fork["version"]), run.settings)
-    return int(settings["training"]["batch_size"])
-
-
 def _estimate_energy(
-    run: Run, steps: list[events.StepSent], byte_counts: Mapping[str, int], end_s: float
+    run: Run, steps: list[events.StepSent], byte_counts: dict[str, int], end_s: float
 ) -> dict[str, Any]:
-    """Apply `[energy]`. Each sensor is charged the total in proportion to its steps."""
-    model = run.settings["energy"]
-    clip_count = sum(
-        count * _get_batch_size(run, base_version)
-        for base_version, count in Counter(map(attrgetter("base_version"), steps)).items()
+    sensors, base_versions = (
+        np.fromiter(map(attrgetter(name), steps), np.int64) for name in ("sensor", "base_version")
     )
-    flop_count = clip_count * run.info["model"]["front_flops_per_clip"]
-    parts_j = {
-        "transmit_j": byte_counts["sensor_uplink"] * 8e-9 * model["transmit_nj_per_bit"],
-        "receive_j": byte_counts["sensor_downlink"] * 8e-9 * model["receive_nj_per_bit"],
-        "compute_j": flop_count * 1e-9 * model["compute_nj_per_flop"],
-    }
-    total_j = sum(parts_j.values())
-    max_step_count = max(Counter(map(attrgetter("sensor"), steps)).values(), default=0)
-    max_sensor_j = total_j * max_step_count / max(len(steps), 1)
-    battery_j = model["battery_wh"] * WATT_HOUR_J
-    return parts_j | {
-        "total_j": total_j,
-        "mean_sensor_j": total_j / run.names.sensor_count,
-        "max_sensor_j": max_sensor_j,
-        "max_battery_fraction_per_day": _compute_ratio(max_sensor_j / battery_j * DAY_S, end_s),
+    energy, model = (
+        estimate_energy(run, sensors, base_versions, byte_counts),
+        run.settings["energy"],
+    )
+    fraction = energy["max_sensor_j"] / (model["battery_wh"] * WATT_HOUR_J)
+    return {
+        **energy,
+        "max_battery_fraction_per_day": _compute_ratio(fraction * DAY_S, end_s),
         "model": model,
     }
 

@@ -1,8 +1,8 @@
 """Runs every job of a sweep, and keeps `results.csv` up to date."""
 
 import contextlib
+import dataclasses
 import os
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +19,7 @@ from orbitsplit.experiment.capacity import (
 )
 from orbitsplit.experiment.continuation.defaults import FormerDefaults, apply_former_defaults
 from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.job_reuse import copy_job, find_duplicates, locate_stored_jobs
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
 from orbitsplit.experiment.output_directory import (
     open_output_directory,
@@ -27,13 +28,13 @@ from orbitsplit.experiment.output_directory import (
     write_json,
     write_scenario,
 )
+from orbitsplit.experiment.result_table import ResultTable, format_rows
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
 from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
 from orbitsplit.scenario.link_budget import check_crosslink_rate
 from orbitsplit.scenario.loading import read_assignments
-from orbitsplit.tables.writer import write_table
 
 if TYPE_CHECKING:
     from orbitsplit.verify import SweepVerdict
@@ -49,7 +50,6 @@ OPTIONAL_TABLE_GROUPS = (
     ("training",),
 )
 MAX_OPTIONAL_CHECK_COUNT = 16
-TABLE_INTERVAL_FACTOR = 10  # times the CPU time of the last rewrite of results.csv
 
 
 class JobRecord(msgspec.Struct):
@@ -100,7 +100,7 @@ def run_sweep(
     """Run the jobs that `output_directory` does not yet hold. A failed job stops no other.
 
     Raises InputError, leaving no new directory behind, if a job's scenario is invalid, or if
-    `output_directory` holds anything but a sweep. An earlier sweep may gain jobs, and its
+    `output_directory` holds anything but a sweep. An earlier sweep may gain jobs or keys, and its
     incomplete jobs may change. It cannot lose a job, or change the inputs of a complete one except
     to raise a limit or target of `[stop]`, which extends that job.
     """
@@ -114,14 +114,16 @@ def run_sweep(
         if os.path.isfile(directory / SWEEP_FILE):
             record = read_json(directory / SWEEP_FILE, SweepRecord)
         jobs = _load_jobs(sweep, overrides, directory, record.get_former_defaults())
-        table = _ResultTable(directory / RESULTS_FILE, progress_callback)
+        table = ResultTable(directory / RESULTS_FILE, jobs, progress_callback)
         cache_directory = stack.enter_context(
             open_output_directory(directory, SWEEP_FILE, "; it is not a sweep")
         )
+        locate_stored_jobs(jobs, directory)
+        originals = find_duplicates(jobs)
         record.jobs = {job.name: JobRecord(job.settings, job.inputs) for job in jobs}
         scheduler = Scheduler(
             executor,
-            jobs,
+            [job for job in jobs if job.name not in originals],
             cache_directory,
             is_sweep=True,
             process_limit=process_limit,
@@ -131,26 +133,20 @@ def run_sweep(
             has_cluster=cluster is not None,
         )
         if (directory / SWEEP_FILE).exists():
-            _require_recorded_jobs(directory, record)
+            _require_recorded_jobs(directory, jobs)
         _check_jobs(scheduler, [job for job in jobs if job.state == "pending"], cluster is None)
         scheduler.inspect_jobs()
         remove_temporary_files(directory, is_recursive=False)
         write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
         scheduler.run_jobs()
+        if duplicates := [job for job in jobs if job.name in originals]:
+            for job in duplicates:
+                copy_job(originals[job.name], job, cache_directory)
+            dataclasses.replace(scheduler, jobs=duplicates).run_jobs()
+            scheduler.jobs = jobs
         report_path = scheduler.write_report(directory) if report else None
     verdict = _combine_verdicts(directory, jobs) if verify else None
-    return SweepResult(directory, jobs, [format_row(job) for job in jobs], verdict, report_path)
-
-
-def format_row(job: ScheduledJob) -> dict[str, Any]:
-    """Return a job's row of results.csv: its name, swept keys and the summary's scalar fields."""
-    row: dict[str, Any] = {"job": job.name, **job.settings, "status": job.get_status()}
-    for key, value in (job.summary or {}).items():
-        if not isinstance(value, list | dict):
-            row.setdefault(key, value)
-    if job.verdict is not None:
-        row["verified"] = job.verdict.passed
-    return row
+    return SweepResult(directory, jobs, format_rows(jobs), verdict, report_path)
 
 
 def select_checked_jobs(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:
@@ -166,26 +162,6 @@ def select_checked_jobs(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:
                 covered.add(value)
                 selected_jobs[job.name] = job
     return list(selected_jobs.values())
-
-
-class _ResultTable:
-    """Rewrites results.csv when a job changes state, within a tenth of the launcher's time."""
-
-    def __init__(self, path: Path, progress_callback: ProgressCallback | None) -> None:
-        self._path = path
-        self._progress_callback = progress_callback
-        self._states: list[str] = []
-        self._due_s = 0.0
-
-    def update(self, jobs: Sequence[ScheduledJob]) -> None:
-        states: list[str] = [job.state for job in jobs]
-        started_s, started_cpu_s = time.monotonic(), time.thread_time()
-        if states != self._states and (started_s >= self._due_s or set(states) == {"ended"}):
-            self._states = states
-            write_table(self._path, [format_row(job) for job in jobs])
-            self._due_s = started_s + TABLE_INTERVAL_FACTOR * (time.thread_time() - started_cpu_s)
-        if self._progress_callback is not None:
-            self._progress_callback(jobs)
 
 
 def _load_jobs(
@@ -222,14 +198,14 @@ def _combine_verdicts(directory: Path, jobs: Sequence[ScheduledJob]) -> "SweepVe
     )
 
 
-def _require_recorded_jobs(directory: Path, current: SweepRecord) -> None:
+def _require_recorded_jobs(directory: Path, jobs: Sequence[ScheduledJob]) -> None:
     """Raise InputError if results in `directory` would be orphaned."""
-    recorded = read_json(directory / SWEEP_FILE, SweepRecord)
-    for name in recorded.jobs:
-        if name not in current.jobs and (directory / JOB_DIRECTORY / name).exists():
+    claimed_names = {job.name for job in jobs}
+    for name in read_json(directory / SWEEP_FILE, SweepRecord).jobs:
+        if name not in claimed_names and (directory / JOB_DIRECTORY / name).exists():
             raise InputError(
                 f"{directory} holds job {name}, which the sweep no longer defines. "
-                f"Restore it, delete jobs/{name}, or choose another output directory."
+                f"Restore its settings, move jobs/{name} elsewhere, or choose another output directory."
             )
 
 

@@ -11,6 +11,7 @@ from typing import Any
 
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.scenario.keys import Key, create_value_error, format_key, walk_values
+from orbitsplit.scenario.relocation import find_moved_file
 from orbitsplit.scenario.schema import Scenario
 from orbitsplit.scenario.table_cache import cache_by_table
 
@@ -34,7 +35,10 @@ def resolve_files(key: Key, value: object, directory: Path) -> Any:
     file = _get_file(key, value)
     if file is None or "\0" in file:
         return value
-    return f"{resolve_path(file, directory)}{value[len(file) :]}" if value else None
+    if not value:
+        return None
+    path = find_moved_file(resolve_path(file, directory), format_key(key), directory)
+    return f"{path}{value[len(file) :]}"
 
 
 def check_files(scenario: Scenario) -> None:

@@ -18,6 +18,7 @@ from orbitsplit.verify.intervals import merge_intervals
 from orbitsplit.verify.merges import check_merges
 from orbitsplit.verify.outcomes import check_outcomes
 from orbitsplit.verify.progress import check_progress
+from orbitsplit.verify.quantities import compute_quantities
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.steps import StepChecker
 from orbitsplit.verify.verdict import Check, SweepVerdict, Verdict
@@ -54,6 +55,7 @@ def verify_run(path: str | os.PathLike[str], exact: bool = False) -> Verdict:
     records = RunRecords(load_run(path))
     checks = {promise: Check(promise, title) for promise, title in TITLES.items()}
     check_versions(records, checks["P1"])
+    quantities = {}
     if records.scenario.training.scheme == "central":
         for check in list(checks.values())[1:]:
             check.applies = False
@@ -68,8 +70,9 @@ def verify_run(path: str | os.PathLike[str], exact: bool = False) -> Verdict:
         check_handoffs(records, checks["F1"])
         check_budgets(records, checks["F2"])
         steps.check_gradients(checks["F3"])
+        quantities = compute_quantities(records, steps.tables.sent)
     _report_log_gaps(records, list(checks.values()))
-    return Verdict(str(path), records.state, list(checks.values()))
+    return Verdict(str(path), records.state, list(checks.values()), quantities)
 
 
 def _report_log_gaps(records: RunRecords, checks: list[Check]) -> None:

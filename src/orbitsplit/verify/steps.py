@@ -23,12 +23,12 @@ _ABSENT = -1  # in place of a time or an index
 class StepChecker:
     def __init__(self, records: RunRecords) -> None:
         self._records = records
-        self._tables = tables = load_step_tables(records)
+        self.tables = tables = load_step_tables(records)
         self._sent_times_us = self._index_times(tables.sent)
         self._gradient_times_us = self._index_times(tables.used)
 
     def check_outcomes(self, check: Check) -> None:
-        tables, sent = self._tables, self._tables.sent
+        tables, sent = self.tables, self.tables.sent
         self._report_repeats(check, sent, "{} was sent {} times")
         has_outcome = np.zeros(tables.key_count, np.bool_)
         outcomes = {
@@ -67,7 +67,7 @@ class StepChecker:
         check.measures["step_counts"] = counts
 
     def check_gradients(self, check: Check) -> None:
-        records, tables, applied = self._records, self._tables, self._tables.applied
+        records, tables, applied = self._records, self.tables, self.tables.applied
         self._check_used_activations(check)
         sent_us = self._sent_times_us[applied.key]
         gradient_us = self._gradient_times_us[applied.key]
@@ -142,7 +142,7 @@ class StepChecker:
 
     def _check_used_activations(self, check: Check) -> None:
         """Require that relays used each activation message once, and only those that were sent."""
-        records, used = self._records, self._tables.used
+        records, used = self._records, self.tables.used
         self._report_repeats(check, used, "the relay used {} {} times")
         is_unsent = (self._sent_times_us[used.key] == _ABSENT) & ~self._mark_repeats(used)
         for index in _list_indices(is_unsent & records.is_finished):
@@ -154,7 +154,7 @@ class StepChecker:
             )
 
     def _check_refusal_reasons(self, check: Check) -> None:
-        refused, reasons = self._tables.refused, self._tables.refusal_reasons
+        refused, reasons = self.tables.refused, self.tables.refusal_reasons
         for index in _list_indices(reasons == ""):
             check.add_violation(f"{refused.describe_row(index)} was refused without a reason")
         is_used = self._gradient_times_us[refused.key] != _ABSENT
@@ -167,8 +167,8 @@ class StepChecker:
     def _check_abandonment_reasons(self, check: Check) -> None:
         records, steps, reasons = (
             self._records,
-            self._tables.abandoned,
-            self._tables.abandonment_reasons,
+            self.tables.abandoned,
+            self.tables.abandonment_reasons,
         )
         sent_us = np.maximum(self._sent_times_us[steps.key], 0)
         is_true = np.isin(reasons, _UNOBSERVABLE_REASONS)
@@ -198,14 +198,14 @@ class StepChecker:
 
     def _index_times(self, steps: Steps) -> IntArray:
         """Return the time of a row of `steps` by key."""
-        times_us = np.full(self._tables.key_count, _ABSENT)
+        times_us = np.full(self.tables.key_count, _ABSENT)
         times_us[steps.key] = steps.time_us
         return times_us
 
     def _mark_repeats(self, steps: Steps) -> BoolArray:
         """Return which rows have the key of an earlier row."""
         indices = np.arange(len(steps.key))
-        first_indices = np.full(self._tables.key_count, len(indices))
+        first_indices = np.full(self.tables.key_count, len(indices))
         np.minimum.at(first_indices, steps.key, indices)
         is_repeat: BoolArray = first_indices[steps.key] != indices
         return is_repeat
@@ -217,7 +217,7 @@ class StepChecker:
 
     def _mark_after_relay_logs(self) -> BoolArray:
         """The log of a live job's relay may have been read before that of its sensor."""
-        applied = self._tables.applied
+        applied = self.tables.applied
         if self._records.is_finished:
             return np.zeros(len(applied.key), np.bool_)
         last_us = {row.relay: row.time_us for row in self._records.get_rows(GradientsSent)}
@@ -227,7 +227,7 @@ class StepChecker:
 
     def _find_replacement_times_us(self, steps: Steps) -> IntArray:
         """Return when each row's sensor replaced its base version: NEVER_US, or -1 if it had none."""
-        adoptions = self._tables.adoptions
+        adoptions = self.tables.adoptions
         time_us, sensor, version = adoptions[:, np.argsort(adoptions[1], kind="stable")]
         is_replaced = (sensor[1:] == sensor[:-1]) & (version[1:] > version[:-1])
         ends_us: IntArray = np.full(len(sensor), NEVER_US)
@@ -248,7 +248,7 @@ class StepChecker:
     @cached_property
     def _sorted_moves(self) -> IntArray:
         """The moves by sensor and time, after one of no sensor, so that every search has a result."""
-        moves = np.hstack((np.full((4, 1), _ABSENT), self._tables.moves))
+        moves = np.hstack((np.full((4, 1), _ABSENT), self.tables.moves))
         return moves[:, np.lexsort((moves[0], moves[1]))]
 
 

@@ -86,6 +86,7 @@ class Verdict:
     path: str
     state: RunState
     checks: list[Check]
+    quantities: dict[str, Any] = field(default_factory=dict)  # from `compute_quantities`
 
     @property
     def passed(self) -> bool:
@@ -105,6 +106,7 @@ class Verdict:
             "passed": self.passed,
             "violation_count": self.violation_count,
             "checks": [check.to_dict() for check in self.checks],
+            "quantities": self.quantities,
         }
 
     def format_result(self) -> str:

@@ -10,6 +10,7 @@ from orbitsplit.experiment.inputs import (
     LIMIT_KEYS,
     TARGET_KEYS,
     format_conflicts,
+    is_report_key,
     list_raised_limits,
 )
 
@@ -32,7 +33,7 @@ class Continuation:
     |---|---|
     | `start` | It runs from time 0. Earlier versions, if any, move to `superseded/`. |
     | `keep` | It is complete, and nothing runs. |
-    | `relabel` | As `keep`, with new limits, none of which it has reached. |
+    | `relabel` | As `keep`, with new limits that it has not reached, paths or settings of reports. |
     | `resume` | It replays up to its last record, and continues. |
     | `extend` | It replays up to its stop, and continues in place of its drain. |
     """
@@ -81,10 +82,14 @@ def decide_continuation(
         list_raised_limits(stored.inputs, request.inputs)
     )
     if is_complete and not is_extended:
-        has_same_limits = all(
-            stored.inputs.get(key) == request.inputs.get(key) for key in LIMIT_KEYS
+        has_same_labels = all(
+            stored.inputs.get(key) == request.inputs.get(key)
+            for key in {*LIMIT_KEYS, *request.inputs}
+            if key in LIMIT_KEYS
+            or is_report_key(key, request.inputs)
+            or f"sha256({key})" in request.inputs
         )
-        return Continuation("keep" if has_same_limits else "relabel")
+        return Continuation("keep" if has_same_labels else "relabel")
     if not stored.has_begun or (stored.rewind and stored.rewind.version_count == 0):
         return Continuation("start")
     if inspection and (refusal := _check_inspection(stored, inspection)):

@@ -35,6 +35,9 @@ def apply_continuation(
         for name in _END_FILES:
             (directory / name).unlink(missing_ok=True)
         sync_directory(directory)
+    if continuation.action == "relabel":
+        for name in (layout.MEASURES_FILE, layout.REPORT_FILE):
+            (directory / name).unlink(missing_ok=True)
     if continuation.action == "extend":
         request_extension(directory)
     if continuation.action != "keep":  # Last, so that no summary stands beside a limit it lacks.

@@ -134,6 +134,11 @@ def summarize_job(
             if world.dataset.validation
         },
         "final_min_class_recall": float(np.nanmin(evaluation.recalls)) if evaluation else None,
+        "class_names": list(world.dataset.class_names),
+        "final_class_recalls": [
+            None if np.isnan(recall) else float(recall)
+            for recall in (evaluation.recalls if evaluation else ())
+        ],
         "stop_time_s": to_seconds(min(stopped.time_us, end_us)) if stopped else None,
         "simulated_time_s": to_seconds(end_us),
         "trained_clip_count": sum(version["clip_count"] for version in versions),

@@ -1,0 +1,75 @@
+"""Judges a job's species beside a sweep's central jobs: some species no training learns."""
+
+import statistics
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+Inputs = Mapping[str, str]  # from `describe_inputs`
+
+_TASK_PREFIXES = ("data.synthetic.", "sha256(data.path)", "model.", "sha256(model.")
+_IGNORED_KEYS = ("model.cut",)
+# A job is compared with the central jobs that also share these, or else with all of its task.
+_POOL_PREFIXES = (*_TASK_PREFIXES, "seed", "world_seed", "data.", "fleet.", "sha256(data.")
+
+
+class CentralReference:
+    def __init__(self, jobs: Iterable[tuple[Inputs, Mapping[str, Any]]]) -> None:
+        """`jobs` has each job's inputs and summary."""
+        self._recalls: dict[object, list[list[float | None]]] = {}
+        for inputs, summary in jobs:
+            recalls = summary.get("final_class_recalls")
+            is_central = inputs.get("training.scheme") == '"central"'
+            if is_central and recalls and summary["status"] != "failed":
+                for key in _list_keys(inputs):
+                    self._recalls.setdefault(key, []).append(recalls)
+
+    def get_recalls(self, inputs: Inputs) -> list[float | None]:
+        """Return the mean recall of each class over the matching central jobs; empty without one."""
+        for key in _list_keys(inputs) if self._recalls else ():
+            if key in self._recalls:
+                return average_recalls(self._recalls[key])
+        return []
+
+
+def average_recalls(job_recalls: Sequence[Sequence[float | None]]) -> list[float | None]:
+    """Return each class's mean over the jobs. None is a class without test clips."""
+    columns = (
+        [item for item in column if item is not None] for column in zip(*job_recalls, strict=False)
+    )
+    return [statistics.fmean(column) if column else None for column in columns]
+
+
+def compare_species(
+    names: Sequence[str], recalls: Sequence[float | None], central_recalls: Sequence[float | None]
+) -> dict[str, Any]:
+    """Return the worst species, and the one that is furthest below central training."""
+    tested = {index: recall for index, recall in enumerate(recalls) if recall is not None}
+    if not tested or len(names) != len(recalls):
+        return {}
+    worst = min(tested, key=tested.__getitem__)
+    columns: dict[str, Any] = {"worst_species": names[worst]}
+    deficits = {
+        index: central - tested[index]
+        for index, central in enumerate(central_recalls)
+        if central is not None and index in tested
+    }
+    if worst in deficits:
+        furthest = max(deficits, key=deficits.__getitem__)
+        columns["worst_species_central_recall"] = central_recalls[worst]
+        columns["max_deficit_species"] = names[furthest]
+        columns["max_recall_deficit"] = deficits[furthest]
+    return columns
+
+
+def _list_keys(inputs: Inputs) -> list[object]:
+    return [
+        (
+            prefixes,
+            frozenset(
+                (key, value)
+                for key, value in inputs.items()
+                if key.startswith(prefixes) and key not in _IGNORED_KEYS
+            ),
+        )
+        for prefixes in (_POOL_PREFIXES, _TASK_PREFIXES)
+    ]
