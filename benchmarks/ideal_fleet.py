@@ -12,7 +12,7 @@ from orbitsplit.data.partition import build_partition
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.learner import Evaluation, build_learner
-from orbitsplit.learning.training.rounds import RelayRound, SensorRounds, SlotLayout
+from orbitsplit.learning.training.rounds import BufferLayout, RelayRound, SensorRounds
 from orbitsplit.protocol.consensus.record import ManifestEntry
 from orbitsplit.scenario import Scenario
 
@@ -39,8 +39,8 @@ class IdealFleet:
         self._home_relays = sensors.home_relay
         self._state = self.learner.merger.initial_state
         self._fronts = SensorRounds(self.learner)
-        byte_count = SlotLayout(self.learner).byte_count
-        self._slots = [
+        byte_count = BufferLayout(self.learner).byte_count
+        self._buffers = [
             memoryview(mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE))
             for _ in range(scenario.training.sensors_per_round)
         ]
@@ -52,12 +52,12 @@ class IdealFleet:
         attached = np.flatnonzero(self._home_relays == relay)
         sensors = generator.permutation(attached)[: training.sensors_per_round].tolist()
         back_seed, *seeds = generator.integers(2**63, size=1 + len(sensors)).tolist()
-        slots = {sensor: self._slots[index] for index, sensor in enumerate(sensors)}
-        back = RelayRound(learner, self.versions[base_version], back_seed, slots)
-        self._fronts.start_fronts(dict(zip(sensors, seeds, strict=True)), slots)
+        buffers = {sensor: self._buffers[index] for index, sensor in enumerate(sensors)}
+        back = RelayRound(learner, self.versions[base_version], back_seed, buffers)
+        self._fronts.start_fronts(dict(zip(sensors, seeds, strict=True)), buffers)
         for step in range(training.steps_per_round):
             back.step_back(sensors)
-            self._fronts.step_fronts(sensors, slots, step == training.steps_per_round - 1)
+            self._fronts.step_fronts(sensors, buffers, step == training.steps_per_round - 1)
         update = back.finish_round(dict.fromkeys(sensors, 1), has_fronts=True)
         return b"" if update.defect else update.payload
 

@@ -25,6 +25,12 @@ def format_user_error(error: BaseException) -> str:
     return text
 
 
+def describe_failure(error: BaseException) -> str:
+    """Return the message of an expected error, and the traceback of any other."""
+    is_expected = isinstance(error, JobError | InputError | OSError)
+    return str(error) if is_expected else "".join(traceback.format_exception(error))
+
+
 def is_user_file(path: Path) -> bool:
     """Return whether `path` is a Python source that neither Python nor an installer supplied."""
     return (

@@ -89,9 +89,9 @@ def test_interpreter_without_memfd_create(run_with_startup_code):
 
 def test_exception_outside_a_task_reaches_the_user(run_with_startup_code):
     command = run_with_startup_code(
-        "from orbitsplit.backends import spawner\ndel spawner.Arena\n"
+        "from orbitsplit.backends import spawner\ndel spawner.WorkerPool\n"
     ).expect_exit(1)
-    assert "NameError: name 'Arena'" in command.stdout
+    assert "NameError: name 'WorkerPool'" in command.stdout
     assert "Traceback" in command.stderr
 
 
@@ -110,7 +110,7 @@ def test_sockets_are_outside_the_output_and_are_removed(
     (socket_directory,) = temporary_directory.iterdir()
     assert socket_directory.stat().st_mode & 0o777 == 0o700
     entries = {path.name: path.is_socket() for path in socket_directory.iterdir()}
-    assert entries == {"0": True, "1": True, "2": True, "permits": False}
+    assert entries == {"0": True, "1": True, "2": True, "rounds": True}
     assert not any(path.is_socket() for path in (tmp_path / "long").rglob("*"))
     command.process.terminate()
     command.expect_exit(130)

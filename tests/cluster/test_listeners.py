@@ -50,7 +50,7 @@ def send_to_host(data, host_tls, client_tls, expected_count):
     with contextlib.closing(poller), wire.create_listener("127.0.0.1") as listener:
         TcpPeers(
             listener,
-            Endpoint("", 0, TICKET, 0, ""),
+            Endpoint("", 0, TICKET, 0),
             host_tls,
             None,
             poller,

@@ -134,7 +134,7 @@ def test_frame_does_not_leave_before_the_root_has_the_history():
         wire.create_listener("127.0.0.1") as peer,
     ):
         peers = TcpPeers(own, b"", None, link, poller, lambda *_: None, 4)
-        link.endpoints[1] = frames.Endpoint(*peer.getsockname(), b"ticket", 0, "peer")
+        link.endpoints[1] = frames.Endpoint(*peer.getsockname(), b"ticket", 0)
         link.append_rows("history/relay-0.log", [RelayAdopted(0, 0, 0, b"")], True)
         peers.send_frame(1, EnvelopeBatch(7, []), ())
         request = root.receive(frames.RootRequest)

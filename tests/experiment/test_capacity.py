@@ -1,5 +1,7 @@
 """How many jobs fit on a machine."""
 
+import math
+
 import pytest
 
 from orbitsplit import InputError, plan_job, run_job, run_sweep
@@ -14,7 +16,7 @@ from orbitsplit.experiment.capacity import (
     limit_process_count,
 )
 from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.system_limits import Allowance
+from orbitsplit.system_limits import Allowance, count_cores
 
 GIB = 1 << 30
 LAB_SIZE = JobSize(80, 200, 216_900, 312, 16_384, 80)
@@ -39,12 +41,12 @@ def create_task(process_limit=None):
 @pytest.mark.parametrize(
     ("process_limit", "core_count", "memory_gib", "expected_job_count"),
     [
-        (None, 32, 100, 3),
-        (None, 256, 1000, 3),
+        (None, 32, 100, 2),
+        (None, 256, 1000, 1),
         (None, 2, 20, 2),
         (None, 32, 9, 2),
         (1, 32, 100, 32),
-        (1000, 32, 100, 3),
+        (1000, 32, 100, 2),
     ],
 )
 def test_concurrent_job_count(process_limit, core_count, memory_gib, expected_job_count):
@@ -58,12 +60,13 @@ def test_finishing_job_leaves_capacity_for_the_next():
     machine = Resources(998, 32, 100 * GIB)
     running = estimate_resources(create_task(), machine)
     finishing = estimate_resources(create_task(), machine, is_finishing=True)
-    assert can_fit([finishing, running, running, running], machine)
+    assert can_fit([finishing, running, running], machine)
+    assert not can_fit([running, running, running], machine)
 
 
-def test_estimate_includes_the_processes_that_fork_the_hosts():
+def test_estimate_includes_the_pool_and_the_processes_that_fork_the_hosts():
     machine = Resources(998, 32, 1000 * GIB)
-    assert estimate_resources(create_task(247), machine).process_count == 247 + 2 + 16
+    assert estimate_resources(create_task(247), machine).process_count == 247 + 65 + 2 + 16
 
 
 def test_process_limit_includes_launcher_server_coordinator_and_evaluator():
@@ -134,7 +137,8 @@ def test_job_beyond_the_disk_is_refused(tiny_path, tmp_path, launch):
 
 def test_plan_estimates_the_requested_processes(tiny_path):
     default_costs, costs = (plan_job(tiny_path, process_limit=n)["costs"] for n in (None, 4))
-    assert costs["process_count"] == 4 + 2 + 1
+    worker_count = min(4, math.ceil(count_cores()))
+    assert costs["process_count"] == 4 + 1 + worker_count + 2 + 1
     assert costs["memory_byte_count"] < default_costs["memory_byte_count"]
 
 

@@ -72,8 +72,9 @@ class JobRunner:
         return psutil.Process(status["coordinator_pid"]), hosts
 
     def list_hosts(self):
+        """The dispatcher is the only one of their siblings that has children."""
         parents = psutil.Process(self.executor._server.pid).children()
-        return {host for parent in parents for host in parent.children()}
+        return {host for parent in parents for host in parent.children() if not host.children()}
 
 
 @pytest.fixture

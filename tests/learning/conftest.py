@@ -11,7 +11,7 @@ from orbitsplit.data.partition import build_partition
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.learner import build_learner
-from orbitsplit.learning.training.rounds import RelayRound, SensorRounds, SlotLayout
+from orbitsplit.learning.training.rounds import BufferLayout, RelayRound, SensorRounds
 from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.scenario import apply_overrides, load_scenario
 
@@ -85,13 +85,13 @@ def train_version():
 
     def train_version(learner, sensors=(0, 1, 2), parent=None, clip_counts=None):
         parent, merger = parent or learner.initial_version, learner.merger
-        byte_count, sensors = SlotLayout(learner).byte_count, list(sensors)
-        slots = {sensor: memoryview(bytearray(byte_count)) for sensor in sensors}
-        back, fronts = RelayRound(learner, parent, 0, slots), SensorRounds(learner)
-        fronts.start_fronts({sensor: sensor for sensor in sensors}, slots)
+        byte_count, sensors = BufferLayout(learner).byte_count, list(sensors)
+        buffers = {sensor: memoryview(bytearray(byte_count)) for sensor in sensors}
+        back, fronts = RelayRound(learner, parent, 0, buffers), SensorRounds(learner)
+        fronts.start_fronts({sensor: sensor for sensor in sensors}, buffers)
         for remaining_count in reversed(range(learner.scenario.training.steps_per_round)):
             back.step_back(sensors)
-            fronts.step_fronts(sensors, slots, is_last=remaining_count == 0)
+            fronts.step_fronts(sensors, buffers, is_last=remaining_count == 0)
         counts = clip_counts or [1] * len(sensors)
         update = back.finish_round(dict(zip(sensors, counts, strict=True)), has_fronts=True)
         assert len(update.payload) == learner.update_byte_count

@@ -8,7 +8,7 @@ import pytest
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import format_tensors
 from orbitsplit.learning.training.fused import FusedBack
-from orbitsplit.learning.training.rounds import RelayRound, SensorRounds, SlotLayout
+from orbitsplit.learning.training.rounds import BufferLayout, RelayRound, SensorRounds
 
 pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
 
@@ -21,8 +21,8 @@ def instruction_set(request):
     kernels.set_instruction_set(previous)
 
 
-def create_slots(learner, sensors):
-    return {sensor: memoryview(bytearray(SlotLayout(learner).byte_count)) for sensor in sensors}
+def create_buffers(learner, sensors):
+    return {sensor: memoryview(bytearray(BufferLayout(learner).byte_count)) for sensor in sensors}
 
 
 @pytest.mark.parametrize(
@@ -55,32 +55,32 @@ def test_sensors_do_not_depend_on_those_in_the_same_call(create_learner, cut):
     learner, sensors = create_learner({"model.cut": cut}), [0, 1, 2]
 
     def train_round(groups):
-        slots = create_slots(learner, sensors)
-        back = RelayRound(learner, learner.initial_version, 0, slots)
+        buffers = create_buffers(learner, sensors)
+        back = RelayRound(learner, learner.initial_version, 0, buffers)
         hosts = [(SensorRounds(learner), group) for group in groups]
         for fronts, group in hosts:
-            fronts.start_fronts({sensor: 2**63 + sensor for sensor in group}, slots)
+            fronts.start_fronts({sensor: 2**63 + sensor for sensor in group}, buffers)
         for step in range(4):
             back.step_back(sensors)
             for fronts, group in hosts:
-                fronts.step_fronts(group, slots, is_last=step == 3)
+                fronts.step_fronts(group, buffers, is_last=step == 3)
         return back.finish_round(dict.fromkeys(sensors, 1), has_fronts=True)
 
     assert train_round([sensors]) == train_round([[2, 0], [1]]) == train_round([[0], [1], [2]])
 
 
-def test_invalid_slots_and_clips_are_refused(create_learner):
+def test_invalid_buffers_and_clips_are_refused(create_learner):
     learner = create_learner()
-    slots = create_slots(learner, [0])
-    back = RelayRound(learner, learner.initial_version, 0, slots)
-    slots[0][0] = 5
+    buffers = create_buffers(learner, [0])
+    back = RelayRound(learner, learner.initial_version, 0, buffers)
+    buffers[0][0] = 5
     with pytest.raises(ValueError, match="label 5 is not below class_count = 5"):
         back.step_back([0])
-    with pytest.raises(ValueError, match="slot has 100 bytes"):
-        SensorRounds(learner).start_fronts({0: 0}, {0: slots[0][:100]})
+    with pytest.raises(ValueError, match="buffer has 100 bytes"):
+        SensorRounds(learner).start_fronts({0: 0}, {0: buffers[0][:100]})
     with pytest.raises(ValueError, match="exceeds the version's"):
-        RelayRound(learner, learner.initial_version[:-4], 0, slots)
+        RelayRound(learner, learner.initial_version[:-4], 0, buffers)
     partition = learner.partition
     learner.partition = dataclasses.replace(partition, clip_indices=partition.clip_indices + 200)
     with pytest.raises(ValueError, match="clip_indices below 200"):
-        SensorRounds(learner).start_fronts({0: 0}, slots)
+        SensorRounds(learner).start_fronts({0: 0}, buffers)

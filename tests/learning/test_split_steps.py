@@ -16,7 +16,7 @@ from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.learning.models.torch_model import create_builtin_module
 from orbitsplit.learning.training import fused
-from orbitsplit.learning.training.rounds import RelayRound, SensorRounds, SlotLayout
+from orbitsplit.learning.training.rounds import BufferLayout, RelayRound, SensorRounds
 from orbitsplit.learning.training.sessions import BatchSampler
 from orbitsplit.scenario import load_factory
 
@@ -318,14 +318,14 @@ def test_copy_of_a_learner_trains_without_building_the_model(create_learner, tra
     learner = create_learner()
     copied = pickle.loads(pickle.dumps(learner))
     copied.attach_inputs(learner.dataset, learner.partition)
-    slots = {0: memoryview(bytearray(SlotLayout(copied).byte_count))}
+    buffers = {0: memoryview(bytearray(BufferLayout(copied).byte_count))}
     # Metadata moves the values within the file.
     file = safetensors.numpy.save(parse_tensors(learner.initial_version), {"key": "value"})
-    back, fronts = RelayRound(copied, file, 0, slots), SensorRounds(copied)
-    fronts.start_fronts({0: 0}, slots)
+    back, fronts = RelayRound(copied, file, 0, buffers), SensorRounds(copied)
+    fronts.start_fronts({0: 0}, buffers)
     for step in range(3):
         back.step_back([0])
-        fronts.step_fronts([0], slots, is_last=step == 2)
+        fronts.step_fronts([0], buffers, is_last=step == 2)
     assert back.finish_round({0: 1}, has_fronts=True) == train_version(learner, [0])[1]
     assert not vars(copied).keys() & {"_model", "merger", "setup"}
 

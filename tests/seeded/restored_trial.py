@@ -66,10 +66,12 @@ class SavedJob:
             self.simulation.run_slot()
 
     def count_open_rounds(self):
-        """Count those that have taken a step, so that a restore has arithmetic to repeat."""
+        """Count those that have taken a step, so that a restore has a plan to complete."""
         drivers = self.backend.runner.host.drivers.values()
-        logs = [driver.cell.round_log for driver in drivers if isinstance(driver, RelayDriver)]
-        return sum(len(log.steps) > 1 for log in logs if log)
+        rounds = [
+            driver.cell.trainer._round for driver in drivers if isinstance(driver, RelayDriver)
+        ]
+        return sum(bool(current.steps) for current in rounds if current)
 
     def save(self, name):
         (self.directory / name).mkdir()

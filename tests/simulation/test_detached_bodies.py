@@ -34,9 +34,6 @@ class Hosts:
     def send_frame(self, host, frame, buffers):
         self.sent.append((host, frame))
 
-    def shares_memory(self, host):
-        return True
-
     def send_packet(self, created_us=0):
         """Send `BODY` on the first hop of the route 0, 1, 2. Return the frames that leave."""
         route = Branch(1, False, (Branch(2, True, ()),))

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 from orbitsplit.contacts.routing import Router
 from orbitsplit.data.datasets import Dataset
+from orbitsplit.learning.learner import Learner
 from orbitsplit.protocol.policies import load_policies
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.world import World
@@ -25,12 +26,17 @@ UNPICKLED_FIELDS = ("dataset", "policies", "router", "branch_counts")
 SHARED_FIELDS = ("plan", "relays", "sensors", "partition", "mobility", "placement")
 MAX_SHARED_COUNT = 48
 _HEADER = struct.Struct("<QQ")  # the offset and length of the index
+Ranges = list[tuple[int, int]]
 
 
 class Assignment(NamedTuple):
     world: World
     placement: Placement
     run_directory: Path
+
+
+def format_assignment_name(job_id: int) -> str:
+    return f"assignment-{job_id}"
 
 
 def write_assignment(path: Path, assignment: Assignment) -> None:
@@ -68,16 +74,11 @@ class AssignmentReader:
         self._shared: dict[bytes, Any] = {}  # by digest, least recently used first
 
     def read_assignment(self, path: Path) -> Assignment:
-        with path.open("rb") as stream:
-            view = memoryview(mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_COPY))
-        offset, length = _HEADER.unpack_from(view)
-        index, values = pickle.loads(view[offset : offset + length]), {}
+        view, index = _map_file(path)
+        values = {}
         for name, (digest, ranges) in index.items():
             value = self._shared.pop(digest, None)
-            if value is None:
-                data, *buffers = [view[start:end] for start, end in ranges]
-                value = pickle.loads(data, buffers=buffers)
-            values[name] = value
+            values[name] = value = _load_value(view, ranges) if value is None else value
             if digest:
                 self._shared[digest] = value
         while len(self._shared) > MAX_SHARED_COUNT:
@@ -91,3 +92,37 @@ class AssignmentReader:
             policies=load_policies(values["scenario"]),
         )
         return Assignment(world, placement, run_directory)
+
+
+class LearnerReader:
+    """Gives a standing worker the learner of each job whose assignment is in `directory`."""
+
+    def __init__(self, directory: Path, dataset: Dataset) -> None:
+        self._directory = directory
+        self._dataset = dataset
+        self._learners: dict[int, Learner] = {}
+
+    def get_learner(self, job_id: int, base_version: int) -> Learner:
+        if job_id not in self._learners:
+            self._learners = {  # A job deletes its assignment when it ends.
+                other: learner
+                for other, learner in self._learners.items()
+                if (self._directory / format_assignment_name(other)).exists()
+            }
+            view, index = _map_file(self._directory / format_assignment_name(job_id))
+            learner = _load_value(view, index["learner"][1])
+            learner.attach_inputs(self._dataset, _load_value(view, index["partition"][1]))
+            self._learners[job_id] = learner
+        return self._learners[job_id]
+
+
+def _map_file(path: Path) -> tuple[memoryview, dict[str, tuple[bytes, Ranges]]]:
+    with path.open("rb") as stream:
+        view = memoryview(mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_COPY))
+    offset, length = _HEADER.unpack_from(view)
+    return view, pickle.loads(view[offset : offset + length])
+
+
+def _load_value(view: memoryview, ranges: Ranges) -> Any:
+    data, *buffers = [view[start:end] for start, end in ranges]
+    return pickle.loads(data, buffers=buffers)

@@ -40,7 +40,6 @@ class DetachedBodies:
         self._placement = placement
         self._index = index
         self._send_frame = peers.send_frame
-        self.shares_memory = peers.shares_memory
         self._accept_batch = accept_batch
         self._round_us = world.timing.round_us
         # A body is attached once, so a link that duplicates packets must carry it.

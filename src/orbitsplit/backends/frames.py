@@ -1,12 +1,12 @@
 """Frames between a job's coordinator and its hosts, and between hosts."""
 
+from orbitsplit.backends.workers.frames import RoundResult
 from orbitsplit.protocol.messages import SatelliteMessage
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.simulation.cell import Deliveries, Replies
 from orbitsplit.simulation.control import AnyEnvelope, Command, DetachedBody, Frame
 
 TOKEN_SENDER_BITS = 16
-INLINE = -1  # instead of an offset in shared memory: the bytes follow the frame's header
 
 
 def create_token(sender: int, time_us: int) -> int:
@@ -86,8 +86,6 @@ class SensorBatch(Frame):
     exchange: tuple[int, int]  # the cell's boot time and counter
     global_us: int
     deliveries: Deliveries
-    offsets: dict[int, int]  # by sensor: that of its slot in the arena, or INLINE
-    inline_lengths: dict[int, int]  # by sensor: the slots in the frame's payload
     job: int = 0
 
 
@@ -98,11 +96,10 @@ class SensorReplies(Frame):
     relay: int
     exchange: tuple[int, int]
     replies: Replies
-    inline_lengths: dict[int, int]
     job: int = 0
 
 
 PeerFrame = EnvelopeBatch | PacketBody | SensorBatch | SensorReplies
 CoordinatorRequest = StartJob | CommandBatch | Grant | PeerChanged
-HostFrame = CommandBatch | Grant | PeerChanged | PeerFrame
+HostFrame = CommandBatch | Grant | PeerChanged | PeerFrame | RoundResult
 CoordinatorFrame = Report | HostFailure

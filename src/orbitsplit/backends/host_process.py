@@ -4,9 +4,9 @@ import gc
 import resource
 import socket
 import time
-import traceback
 from collections import deque
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -16,10 +16,10 @@ from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.peers import PeerHandler, Peers
-from orbitsplit.backends.round_permits import RoundPermits
-from orbitsplit.backends.shared_buffers import Region
 from orbitsplit.backends.transport import Buffer, Connection, Poller
-from orbitsplit.errors import InputError, JobError
+from orbitsplit.backends.workers.clients import PoolClient, RoundClient
+from orbitsplit.backends.workers.frames import RoundResult
+from orbitsplit.errors import describe_failure
 from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.storage import DiskLostError, Storage
 from orbitsplit.units import NEVER_US
@@ -47,19 +47,17 @@ class HostedJob:
         coordinator: Connection,
         peers: Peers,
         index: int,
-        region: Region,
-        permits: RoundPermits | None,
+        rounds: RoundClient,
     ) -> None:
         self.job_id = start.job
         self._is_shared = bool(start.assignment_path)
         self._coordinator = coordinator
         self._peers = peers
-        self.shares_memory = peers.shares_memory
         self._index = index
         (world, placement, _), self._storage, command_log = create_job(start)
         self._bodies = DetachedBodies(world, placement, index, self, self._accept_batch)
         self._runner = HostRunner(
-            world, placement, index, self._storage, command_log, self._bodies, region, permits
+            world, placement, index, self._storage, command_log, self._bodies, rounds, start.job
         )
         self.exchanges = self._runner.exchanges
         self.requests: deque[frames.Grant | frames.CommandBatch] = deque()
@@ -77,6 +75,9 @@ class HostedJob:
             self.requests.append(frame)
         elif isinstance(frame, frames.EnvelopeBatch):
             self._bodies.receive_batch(frame)
+        elif isinstance(frame, RoundResult):
+            self.cpu_time_s += frame.cpu_time_s
+            self._runner.accept_result(frame, payload)
         elif isinstance(frame, frames.PacketBody):
             self._bodies.receive_body(frame)
         elif isinstance(frame, frames.PeerChanged):
@@ -88,7 +89,7 @@ class HostedJob:
             else:
                 self.exchanges.handle_lost_host(frame.index)
         else:
-            self.exchanges.handle_frame(frame, payload)
+            self.exchanges.handle_frame(frame)
 
     def serve_requests(self) -> None:
         requests = self.requests
@@ -103,7 +104,6 @@ class HostedJob:
             requests.popleft()
 
     def close(self) -> None:
-        self.exchanges.close()
         self._storage.close()
 
     def _try_slot(self, grant: frames.Grant) -> bool:
@@ -152,16 +152,14 @@ class HostProcess:
         index: int,
         create_peers: Callable[[PeerHandler], Peers],
         create_job: JobFactory,
-        region: Region,
-        permits: RoundPermits | None,
+        pool_directory: Path,
     ) -> None:
         self._poller = poller
         self._index = index
         self._create_peers = create_peers
         self._peers: Peers | None = None
         self._create_job = create_job
-        self._region = region
-        self._permits = permits
+        self._rounds = PoolClient(pool_directory, poller, self._handle_peer_frame)
         self._coordinators: dict[Connection, HostedJob | None] = {}
         self._jobs: dict[int, tuple[HostedJob, Connection]] = {}
         self._active: dict[int, HostedJob] = {}  # those that may have a request or work
@@ -184,23 +182,17 @@ class HostProcess:
     def serve_jobs(self, is_standing: bool) -> None:
         """Return when no coordinator is left or, with `is_standing`, never."""
         gc.set_threshold(COLLECTION_THRESHOLD)
-        active, jobs, has_work = self._active, self._jobs, False
+        active, jobs = self._active, self._jobs
         while is_standing or self._coordinators:
-            self._poller.dispatch_events(0 if has_work else None)
-            has_work = False
+            self._poller.dispatch_events(None)
             for job_id, job in list(active.items()):
-                self._call_guarded(jobs[job_id][1], self._advance_job, job, not has_work)
-                if job_id in active and job.exchanges.has_work():
-                    has_work = True
-                elif not (job.requests or job.exchanges.has_waiting_cell()):
+                self._call_guarded(jobs[job_id][1], self._advance_job, job)
+                if not job.requests:
                     active.pop(job_id, None)
-            if self._permits and not has_work:
-                self._permits.release_spare()
 
-    def _advance_job(self, job: HostedJob, may_compute: bool) -> None:
-        """Of all jobs, the one that has been active longest computes, between two polls."""
+    def _advance_job(self, job: HostedJob) -> None:
         job.serve_requests()
-        if may_compute and job.exchanges.has_work():
+        while job.exchanges.has_work():
             job.exchanges.run_work()
             job.serve_requests()
         now_s = time.process_time()
@@ -215,12 +207,13 @@ class HostProcess:
             connection,
             self._peers,
             self._index,
-            self._region,
-            self._permits,
+            self._rounds,
         )
         self._coordinators[connection], self._jobs[start.job] = job, (job, connection)
 
-    def _handle_peer_frame(self, frame: frames.PeerFrame, payload: memoryview) -> None:
+    def _handle_peer_frame(
+        self, frame: frames.PeerFrame | RoundResult, payload: memoryview
+    ) -> None:
         if entry := self._jobs.get(frame.job):
             job, connection = entry
             self._active[frame.job] = job
@@ -235,10 +228,7 @@ class HostProcess:
         except DiskLostError:
             self._remove_coordinator(connection)  # To the job, this is a crash like any other.
         except (Exception, SystemExit) as error:
-            is_expected = isinstance(error, JobError | InputError | OSError)
-            connection.send_frame(
-                frames.HostFailure(str(error) if is_expected else traceback.format_exc())
-            )
+            connection.send_frame(frames.HostFailure(describe_failure(error)))
             connection.flush_backlog()
             self._remove_coordinator(connection)
 

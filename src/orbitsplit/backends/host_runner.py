@@ -3,8 +3,10 @@
 from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.exchanges import Exchanges, PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, Report, create_token
-from orbitsplit.backends.round_permits import RoundPermits
-from orbitsplit.backends.shared_buffers import Region
+from orbitsplit.backends.workers.clients import RoundClient
+from orbitsplit.backends.workers.frames import RoundRequest, RoundResult
+from orbitsplit.errors import JobError
+from orbitsplit.learning.learner import Update
 from orbitsplit.learning.memory import (
     MIN_LARGE_VERSION_BYTE_COUNT,
     HeapLimit,
@@ -37,15 +39,18 @@ class HostRunner:
         storage: Storage,
         command_log: CommandLog,
         peers: PeerSender,
-        region: Region | None = None,
-        permits: RoundPermits | None = None,
+        rounds: RoundClient,
+        job_id: int = 0,
     ) -> None:
         self._node_hosts = placement.node_hosts
         self._index = index
         self._peers = peers
         self._storage = storage
+        self._world = world
+        self._rounds = rounds
+        self._job_id = job_id
         self.host = Host(world, placement, index, storage, command_log)
-        self.exchanges = Exchanges(world, placement, index, self.host, peers, region, permits)
+        self.exchanges = Exchanges(world, placement, index, self.host, peers, self._submit_round)
         self._unsettled: list[RelayDriver] = []
         self._is_settling = False
         byte_count = len(world.learner.initial_version)
@@ -67,13 +72,22 @@ class HostRunner:
             self.exchanges.schedule_cell(driver)
 
     def is_ready(self) -> bool:
-        """Return whether every cell that the slot waits for is settled."""
+        """Return whether every cell that the slot waits for is settled, with its result."""
         if self._is_settling:
             return self.exchanges.is_idle()
         unsettled = self._unsettled
         while unsettled and not self.exchanges.is_cell_busy(unsettled[-1]):
             unsettled.pop()
-        return not unsettled
+        return not (unsettled or self.host.is_result_due())
+
+    def accept_result(self, result: RoundResult, payload: memoryview) -> None:
+        if result.failure:
+            raise JobError(result.failure)
+        _, relay, invited_us = result.key
+        driver = self.host.drivers.get(self._world.names.satellite_count + relay)
+        if isinstance(driver, RelayDriver):
+            update = Update(bytes(payload), result.defect, result.checksums)
+            driver.accept_update(invited_us, update, result.payload_digest)
 
     def run_slot(self) -> Report:
         """Handle the slot's events. `flush_slot` must follow."""
@@ -116,14 +130,21 @@ class HostRunner:
                 case SaveBodies():
                     self._save_bodies(command)
                 case RestoreState():
-                    for entry in self.host.list_open_rounds(command.directory):
-                        self.exchanges.recompute_round(*entry)
+                    for driver in self.host.list_relays():
+                        self._submit_round(driver)
         if self._heap_limit:
             self._heap_limit.release_growth()
 
     def get_wake_us(self, now_us: int) -> int:
         """Before a checkpoint, every host needs a slot to collect its envelopes and settle."""
         return now_us if self._is_settling or self.host.copy_failures else self.host.get_wake_us()
+
+    def _submit_round(self, driver: RelayDriver) -> None:
+        if open_round := driver.get_open_round():
+            plan, job = open_round
+            uses_shared_memory = self._world.scenario.runtime.shared_memory
+            request = RoundRequest(self._job_id, job.info.digest, plan, uses_shared_memory)
+            self._rounds.submit_round(request, job.file)
 
     def _save_bodies(self, command: SaveBodies) -> None:
         for key in command.keys:

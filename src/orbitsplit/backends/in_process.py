@@ -9,6 +9,7 @@ from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.frames import PeerFrame
 from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.transport import Buffer
+from orbitsplit.backends.workers.clients import InlineClient
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.simulation.control import Command, NodeRanges
 from orbitsplit.simulation.placement import place_nodes
@@ -20,16 +21,18 @@ class NoPeers:
     def send_frame(self, host: int, frame: PeerFrame, buffers: Sequence[Buffer]) -> None:
         raise RuntimeError(f"a single host cannot send to host {host}")
 
-    def shares_memory(self, host: int) -> bool:
-        return False
-
 
 class InProcessBackend:
     def __init__(self, world: World, storage: Storage) -> None:
         self._world = world
         self._storage = storage
         self._placement = place_nodes(world, 1)
-        self.runner = HostRunner(world, self._placement, 0, storage, [], NoPeers())
+        rounds = InlineClient(
+            world.get_learner, lambda result, payload: self.runner.accept_result(result, payload)
+        )
+        self.runner: HostRunner = HostRunner(
+            world, self._placement, 0, storage, [], NoPeers(), rounds
+        )
 
     def get_wake_us(self) -> int:
         return self.runner.host.get_wake_us()
@@ -37,10 +40,10 @@ class InProcessBackend:
     def run_slot(self, time_us: int, horizon_us: int) -> list[tuple[int, Observation]]:
         runner = self.runner
         runner.begin_slot(time_us, horizon_us)
-        self._run_cells()
+        runner.exchanges.run_work()
         report = runner.run_slot()
         runner.flush_slot()
-        self._run_cells()
+        runner.exchanges.run_work()
         return report.observations
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:
@@ -57,11 +60,6 @@ class InProcessBackend:
 
     def close(self) -> None:
         self._storage.close()
-
-    def _run_cells(self) -> None:
-        exchanges = self.runner.exchanges
-        while exchanges.has_work():
-            exchanges.run_work()
 
     @functools.cached_property
     def _description(self) -> dict[str, Any]:

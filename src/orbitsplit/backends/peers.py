@@ -1,6 +1,7 @@
 """A host's connections to the other hosts: one per direction, opened on first use."""
 
 import socket
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -12,6 +13,7 @@ from orbitsplit.backends.transport import Buffer, Connection, Poller
 from orbitsplit.errors import JobError
 
 LISTEN_BACKLOG = 4096
+CONNECT_INTERVAL_S = 0.01
 PeerHandler = Callable[[PeerFrame, memoryview], None]
 decode_peer_frame = msgspec.msgpack.Decoder(PeerFrame).decode
 
@@ -56,10 +58,6 @@ class Peers(ABC):
         return any(connection.backlog for connection in self._outgoing.values())
 
     @abstractmethod
-    def shares_memory(self, host: int) -> bool:
-        """Return whether `host` maps the same arena as this one."""
-
-    @abstractmethod
     def _connect_host(self, host: int) -> Connection | None: ...
 
     @abstractmethod
@@ -80,6 +78,14 @@ def create_unix_listener(path: Path) -> socket.socket:
     return listener
 
 
+def connect_when_listening(path: Path) -> socket.socket:
+    """Wait until a process listens at `path`. If none ever will, this process is killed."""
+    stream = socket.socket(socket.AF_UNIX)
+    while stream.connect_ex(str(path)):
+        time.sleep(CONNECT_INTERVAL_S)
+    return stream
+
+
 class UnixPeers(Peers):
     """Unix sockets in a directory that only this user can enter."""
 
@@ -94,9 +100,6 @@ class UnixPeers(Peers):
         self._directory = directory
         listener = create_unix_listener(directory / str(index))
         super().__init__(listener, poller, handle_frame, connection_limit)
-
-    def shares_memory(self, host: int) -> bool:
-        return True
 
     def _connect_host(self, host: int) -> Connection | None:
         stream = socket.socket(socket.AF_UNIX)

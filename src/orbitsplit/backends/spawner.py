@@ -7,18 +7,18 @@ from typing import Any, Protocol
 
 from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.descriptions import describe_process
-from orbitsplit.backends.exchanges import measure_region
 from orbitsplit.backends.forking import ChildTable
 from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
 from orbitsplit.backends.peers import UnixPeers
-from orbitsplit.backends.round_permits import PermitPipe, RoundPermits
-from orbitsplit.backends.shared_buffers import Arena, Region
 from orbitsplit.backends.socket_directory import SocketDirectory, open_short_path
 from orbitsplit.backends.transport import Poller
+from orbitsplit.backends.workers.pool import PoolSettings, WorkerPool
+from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.learning.memory import occupy_free_heap
 from orbitsplit.simulation.control import CommandLog
+from orbitsplit.system_limits import count_cores
 
 
 class Spawner(Protocol):
@@ -48,9 +48,10 @@ class ForkSpawner:
         world, placement, _ = self._assignment = assignment
         self._children = ChildTable()
         self._socket_directory = SocketDirectory()
-        self._permit_pipe = PermitPipe(self._socket_directory.path, world.scenario)
-        self._arena = Arena(placement.host_count, measure_region(world, placement))
         self.poller = Poller()
+        size = choose_pool_size(count_cores(), placement.host_count, world.names.relay_count)
+        settings = PoolSettings(self._socket_directory.path, size, world.get_learner)
+        self._pool = WorkerPool(settings, self.poller)
         self.start_request = StartJob()
         self._descriptions: dict[int, dict[str, Any]] = {}
 
@@ -67,7 +68,7 @@ class ForkSpawner:
         self._children.kill_children(hosts)
 
     def handle_death(self, host: int) -> None:
-        self._permit_pipe.refill_permits()
+        """The pool drops the requests of `host` when its connection closes."""
 
     def take_moved_hosts(self) -> set[int]:
         return set()
@@ -77,8 +78,8 @@ class ForkSpawner:
 
     def close(self) -> None:
         self.kill_hosts(list(self._children.pids))
+        self._pool.close()
         self.poller.close()
-        self._permit_pipe.close()
         self._socket_directory.close()
 
     def _serve_job(self, command_log: CommandLog, index: int, stream: socket.socket) -> None:
@@ -94,8 +95,7 @@ class ForkSpawner:
                     RunFiles(world, run_directory, descriptor_count),
                     command_log,
                 ),
-                Region(self._arena, index),
-                RoundPermits(directory, poller),
+                directory,
             )
             process.add_coordinator(stream)
             process.serve_jobs(is_standing=False)

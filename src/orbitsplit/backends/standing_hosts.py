@@ -11,53 +11,57 @@ import itertools
 import os
 import socket
 import struct
-import time
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any
 
-from orbitsplit.backends.assignment import Assignment, AssignmentReader, write_assignment
+from orbitsplit.backends.assignment import (
+    Assignment,
+    AssignmentReader,
+    LearnerReader,
+    format_assignment_name,
+    write_assignment,
+)
 from orbitsplit.backends.descriptions import describe_process
-from orbitsplit.backends.exchanges import measure_region
 from orbitsplit.backends.forking import fork_children
 from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
-from orbitsplit.backends.peers import UnixPeers, create_unix_listener
-from orbitsplit.backends.round_permits import PermitPipe, RoundPermits
-from orbitsplit.backends.shared_buffers import Arena, Region
+from orbitsplit.backends.peers import UnixPeers, connect_when_listening, create_unix_listener
 from orbitsplit.backends.socket_directory import open_short_path
 from orbitsplit.backends.transport import Poller
+from orbitsplit.backends.workers.pool import PoolSettings, WorkerPool
+from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.errors import HostsLostError
 from orbitsplit.learning.memory import occupy_free_heap
 from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
-from orbitsplit.system_limits import MAX_JOB_COUNT
+from orbitsplit.system_limits import MAX_JOB_COUNT, count_cores
 
 JOBS_PER_COLLECTION = 4
-CONNECT_INTERVAL_S = 0.01
 _CREDENTIALS = struct.Struct("iII")  # of SO_PEERCRED: pid, uid and gid
 
 
 def run_standing_hosts(world: World, placement: Placement, directory: Path) -> None:
     """Start the hosts of jobs like `world`, with sockets in `directory`. Return when one exits."""
-    arena = Arena(placement.host_count, MAX_JOB_COUNT * measure_region(world, placement))
-    serve_jobs = partial(_serve_jobs, world, placement.host_count, directory, arena)
-    with contextlib.closing(PermitPipe(directory, world.scenario)):
-        with occupy_free_heap():
-            for _, stream in fork_children(range(placement.host_count), serve_jobs):
-                stream.close()
-        os.wait()
+    size = choose_pool_size(count_cores(), placement.host_count, world.names.relay_count)
+    learners = LearnerReader(directory, world.dataset)
+    pool = WorkerPool(PoolSettings(directory, size, learners.get_learner), Poller())
+    serve_jobs = partial(_serve_jobs, world, placement.host_count, directory)
+    with occupy_free_heap():
+        for _, stream in fork_children(range(placement.host_count), serve_jobs):
+            stream.close()
+    os.wait()
+    del pool  # Its dispatcher exits once the connection closes.
 
 
 def _serve_jobs(
     inherited: World,
     host_count: int,
     directory: Path,
-    arena: Arena,
     index: int,
     stream: socket.socket,
 ) -> None:
@@ -86,8 +90,7 @@ def _serve_jobs(
             index,
             create_peers,
             create_job,
-            Region(arena, index),
-            RoundPermits(short_directory, poller),
+            short_directory,
         )
         listener = create_unix_listener(short_directory / f"jobs-{index}")
         poller.add_descriptor(
@@ -103,7 +106,7 @@ class StandingSpawner:
         self._directory = directory
         self._assignment = assignment
         job_id = int.from_bytes(os.urandom(7))
-        self.start_request = StartJob(job_id, f"assignment-{job_id}")
+        self.start_request = StartJob(job_id, format_assignment_name(job_id))
         with _require_directory():
             write_assignment(directory / self.start_request.assignment_path, assignment)
         self.poller = Poller()
@@ -114,7 +117,7 @@ class StandingSpawner:
         world, placement, _ = self._assignment
         with _require_directory(), open_short_path(self._directory) as directory:
             for host in hosts:
-                self._streams.append(stream := _connect_host(directory / f"jobs-{host}"))
+                self._streams.append(stream := connect_when_listening(directory / f"jobs-{host}"))
                 credentials = stream.getsockopt(
                     socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size
                 )
@@ -155,11 +158,3 @@ def _require_directory() -> Iterator[None]:
         yield
     except FileNotFoundError as error:
         raise HostsLostError(f"the standing hosts have exited: {error}") from error
-
-
-def _connect_host(path: Path) -> socket.socket:
-    """Wait until the host listens. If it never will, the fork server kills this process."""
-    stream = socket.socket(socket.AF_UNIX)
-    while stream.connect_ex(str(path)):
-        time.sleep(CONNECT_INTERVAL_S)
-    return stream

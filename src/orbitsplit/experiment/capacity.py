@@ -9,10 +9,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.backends.forking import count_forkers
-from orbitsplit.backends.round_permits import count_permits
+from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.learning.memory import MAX_RETAINED_BYTE_COUNT, MIN_LARGE_VERSION_BYTE_COUNT
+from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT
 from orbitsplit.scenario import Scenario
 from orbitsplit.system_limits import (
     MAX_PROCESS_COUNT,
@@ -82,9 +82,16 @@ def count_standing_hosts(task: Task, machine: Resources) -> int:
     return fit_process_count(task.size, task.process_limit, machine) if task.size else 1
 
 
+def count_pool_processes(size: JobSize, host_count: int, machine: Resources) -> int:
+    """A job of one process trains in that process."""
+    pool_size = choose_pool_size(machine.core_count, host_count, size.relay_count)
+    return pool_size.process_count if host_count > 1 else 0
+
+
 def estimate_hosts_resources(task: Task, machine: Resources) -> Resources:
     """Return what the standing hosts of `task` occupy without a job, with their parent."""
     process_count = count_standing_hosts(task, machine)
+    process_count += count_pool_processes(task.size, process_count, machine) if task.size else 0
     return Resources(process_count + 1, 0.0, process_count * PROCESS_BYTE_COUNT)
 
 
@@ -117,19 +124,16 @@ def estimate_job_resources(size: JobSize, process_count: int, machine: Resources
         PYTORCH_ACTIVATION_COPIES_PER_STEP if size.uses_pytorch else ACTIVATION_COPIES_PER_STEP
     )
     step_byte_count = copy_count * size.step_clip_count * size.activation_byte_count
-    relay_host_count = min(process_count, size.relay_count)
-    round_count = min(relay_host_count, count_permits(machine.core_count, not size.uses_pytorch))
-    # An idle relay keeps only a small heap.
-    retained_byte_count = min(step_byte_count, MAX_RETAINED_BYTE_COUNT // 2)
+    worker_count = min(process_count, size.relay_count, math.ceil(machine.core_count))
+    all_count = process_count + count_pool_processes(size, process_count, machine)
     return Resources(
-        process_count
+        all_count
         + JOB_SERVICE_PROCESS_COUNT
         + count_forkers(process_count, int(machine.core_count)),
         max(1.0, min(process_count, size.relay_count, machine.core_count) / JOBS_PER_CORE),
         TASK_BYTE_COUNT
-        + process_count * PROCESS_BYTE_COUNT
-        + round_count * (step_byte_count + MODEL_COPIES_PER_ROUND * size.version_byte_count)
-        + (relay_host_count - round_count) * retained_byte_count
+        + all_count * PROCESS_BYTE_COUNT
+        + worker_count * (step_byte_count + MODEL_COPIES_PER_ROUND * size.version_byte_count)
         + model_count * size.version_byte_count,
     )
 

@@ -5,6 +5,8 @@ sensors and takes their replies, without the global clock. During a round it may
 clock, up to the next fault. It may also lag, but only until its hold time, which precedes anything
 that could observe the difference: its result, a fault, or a move of one of its sensors. From then
 on the global clock waits until the cell is settled, which means that it has reached its limit.
+
+A cell computes no tensor. Its timeline ends in a plan, whose result is due only at `result_us`.
 """
 
 import heapq
@@ -14,7 +16,6 @@ from msgspec.structs import replace
 
 from orbitsplit.protocol.context import TrainingJob
 from orbitsplit.protocol.policies import create_generator
-from orbitsplit.protocol.training.effects import Compute, StartBack, StepBack
 from orbitsplit.protocol.training.steps import (
     Activations,
     FromSensor,
@@ -39,13 +40,6 @@ class SensorLink(NamedTuple):
     step_us: int
 
 
-class RoundLog(NamedTuple):
-    """The inputs of an open round's arithmetic, from which a restored host computes it again."""
-
-    start: StartBack
-    steps: list[StepBack | FromSensor]  # a reply stands for the step that its sensors took
-
-
 class Cell:
     def __init__(self, world: World, conditions: Conditions, relay: int, boot_us: int) -> None:
         self._world = world
@@ -67,7 +61,6 @@ class Cell:
         self.result_us = NEVER_US  # when the relay takes the trainer's result
         self.exchange_id = (boot_us, 0)
         self.exchange: Deliveries = []  # handed out, and not yet answered
-        self.round_log: RoundLog | None = None
 
     def start_round(self, now_us: int, horizon_us: int, job: TrainingJob) -> None:
         world, trainer = self._world.get_phase(job.info.number), self.trainer
@@ -156,16 +149,6 @@ class Cell:
             if was_training and not trainer.is_training():
                 self.result_us, self._departures = time_us, []
 
-    def take_computes(self) -> list[Compute]:
-        effects = self.trainer.effects
-        computes, effects.computes = effects.computes, []
-        for compute in computes:
-            if isinstance(compute, StepBack) and self.round_log:
-                self.round_log.steps.append(compute)
-            else:
-                self.round_log = RoundLog(compute, []) if isinstance(compute, StartBack) else None
-        return computes
-
     def finish_exchange(self, replies: Replies) -> None:
         """Take the sensors' replies, in any order and division."""
         exchange, self.exchange = self.exchange, []
@@ -175,10 +158,7 @@ class Cell:
                 attachments = dict(sorted((other.attachments | reply.attachments).items()))
                 reply = replace(reply, attachments=attachments)
             merged[index] = reply
-        log = self.round_log
         for index in sorted(merged):
-            if log and merged[index].tag.invited_us == log.start.invited_us:
-                log.steps.append(merged[index])
             self._transmit_message(exchange[index][0], None, merged[index])
 
     def _get_pending_us(self) -> int:

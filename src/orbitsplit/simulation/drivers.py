@@ -4,15 +4,14 @@ import heapq
 from collections.abc import Mapping
 
 from orbitsplit.learning.learner import Update
+from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.protocol.access.contribution import create_contribution, encode_contribution
-from orbitsplit.protocol.consensus.record import compute_digest
 from orbitsplit.protocol.context import Effects, NodeContext, TrainingJob
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.observations import CopiesMissing, CorruptionDetected, Observation
 from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.satellite import Satellite
 from orbitsplit.protocol.stored import parse_blob_keys, read_blob
-from orbitsplit.protocol.training.effects import Compute
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records.events import DiskChanged, DiskListed
 from orbitsplit.records.layout import HISTORY_DIRECTORY, LINK_DIRECTORY
@@ -192,22 +191,32 @@ class RelayDriver(Driver):
             self.cell.start_round(now_us, horizon_us, effects.training_job)
         return effects
 
-    def advance_cell(self) -> list[Compute]:
-        """Run the cell to its next exchange. Return what must be computed before that leaves."""
+    def advance_cell(self) -> bool:
+        """Run the cell to its next exchange. Return whether that has produced a round's plan."""
+        had_plan = self.cell.trainer.plan is not None
         self.cell.run_events()
         self.write_logs()
-        return self.cell.take_computes()
+        return not had_plan and self.cell.trainer.plan is not None
 
-    def accept_update(self, update: Update | None) -> None:
-        """Take the result of `FinishBack`, which is due at `cell.result_us`.
+    def get_open_round(self) -> tuple[RoundPlan, TrainingJob] | None:
+        """Return the round whose timeline has ended, and whose result has not been accepted."""
+        plan = self.cell.trainer.plan
+        return (plan, self._job) if plan and self._job else None
+
+    def is_result_due(self, now_us: int) -> bool:
+        return self.cell.trainer.plan is not None and self.cell.result_us <= now_us
+
+    def accept_update(self, invited_us: int, update: Update, digest: bytes) -> None:
+        """Take the result of the round of `invited_us`, which is due at `cell.result_us`.
 
         No fault comes first, so the contribution is written now, and no slot waits for that sync.
         A payload that is recorded must reach the observer before the disk.
         """
-        if update is None or self._job is None:
-            return
-        digest = compute_digest(update.payload)
-        self._result = TrainingResult(update, self.cell.trainer.clip_count, digest)
+        trainer = self.cell.trainer
+        if trainer.plan is None or trainer.plan.invited_us != invited_us or self._job is None:
+            return  # An earlier incarnation asked for it.
+        trainer.plan = None
+        self._result = TrainingResult(update, trainer.clip_count, digest)
         if not self._records_payloads:
             contribution = create_contribution(self.cell.relay, self._job, self._result)
             self._early_stores = encode_contribution(contribution, update.payload)

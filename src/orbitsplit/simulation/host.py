@@ -1,21 +1,19 @@
 """A host holds the nodes of one process, and runs them one granted slot at a time.
 
-It calls nothing but its `Storage`. Envelopes, exchanges and arithmetic are returned to the backend.
+It calls nothing but its `Storage`. Envelopes, exchanges and round plans are returned to the backend.
 `run_slot` handles the events and says what will be sent, which is all that the clock needs. The
 backend then calls `write_effects`, and only afterwards sends. Cells advance between slots.
 """
 
 import bisect
 import heapq
-from collections.abc import Iterator
 from typing import NamedTuple
 
 from orbitsplit.protocol.context import Effects
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.observations import Observation
-from orbitsplit.protocol.training.effects import Compute
 from orbitsplit.simulation import control
-from orbitsplit.simulation.cell import Deliveries, Replies, RoundLog
+from orbitsplit.simulation.cell import Deliveries, Replies
 from orbitsplit.simulation.conditions import RUNNING, Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Command, CommandLog, NodeRanges
 from orbitsplit.simulation.drivers import Driver, RelayDriver, SatelliteDriver, format_history_name
@@ -91,6 +89,13 @@ class Host:
                 unsettled.append(driver)
         return unsettled
 
+    def is_result_due(self) -> bool:
+        """Return whether the slot needs a round's result that has not been computed yet."""
+        return any(
+            isinstance(driver, RelayDriver) and driver.is_result_due(self.now_us)
+            for driver in self._due
+        )
+
     def run_slot(self) -> SlotResult:
         now_us, result = self.now_us, SlotResult([], [], self.copy_failures)
         due, self._due, self.copy_failures = self._due, [], []
@@ -104,13 +109,11 @@ class Host:
             self._schedule_node(driver.node, max(driver.get_wake_us(now_us), now_us + 1))
         return result
 
-    def deliver_to_sensors(
-        self, deliveries: Deliveries, global_us: int
-    ) -> tuple[Replies, list[Compute]]:
+    def deliver_to_sensors(self, deliveries: Deliveries, global_us: int) -> Replies:
         """Run a cell's exchange on this host's sensors. Their history is written on return."""
         replies: Replies = []
         groups: set[SensorGroup] = set()
-        sensor_groups, computes = self._placement.sensor_groups, []
+        sensor_groups = self._placement.sensor_groups
         for index, (time_us, message) in enumerate(deliveries):
             if len(self.groups) == 1:
                 receivers = list(self.groups.values())
@@ -122,34 +125,12 @@ class Host:
                 if reply := group.deliver_message(time_us, message):
                     replies.append((index, reply))
         for group in groups:
-            computes += group.finish_exchange(global_us)
-        return replies, computes
+            group.finish_exchange(global_us)
+        return replies
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:
         for command in commands:
             self._apply_command(time_us, command)
-
-    def list_open_rounds(self, directory: str) -> Iterator[tuple[int, RoundLog, set[int]]]:
-        """Yield each open round of the restored checkpoint in which a node of this host takes part.
-
-        Each has its relay, its log, and this host's sensors that are still in it.
-        """
-        first_relay, reader = self._world.names.satellite_count, self._create_reader(directory)
-        tags: dict[int, dict[int, int]] = {driver.cell.relay: {} for driver in self._list_relays()}
-        for group in self.groups.values():
-            for sensor, tag in group.list_open_steps():
-                tags.setdefault(tag.relay, {})[sensor] = tag.invited_us
-        for relay, invited_times_us in tags.items():
-            driver = self.drivers.get(first_relay + relay)
-            if driver is None:
-                (driver, _), _ = reader.read_unit(self._world.names.format(first_relay + relay))
-            if isinstance(driver, RelayDriver) and (log := driver.cell.round_log):
-                sensors = {
-                    sensor
-                    for sensor, invited_us in invited_times_us.items()
-                    if invited_us == log.start.invited_us
-                }
-                yield relay, log, sensors
 
     def _save_state(self, time_us: int, directory: str) -> None:
         writer = StateWriter(self._storage, directory, self._list_references(), self._saved_digests)
@@ -199,7 +180,7 @@ class Host:
             case control.SetPaused():
                 self._pause_nodes(time_us, command)
             case control.StopTraining():
-                for relay in self._list_relays():
+                for relay in self.list_relays():
                     relay.machine.is_stopped = True
             case control.ConfirmCopies():
                 self._confirm_copies(time_us, command.nodes)
@@ -261,7 +242,7 @@ class Host:
         self.conditions.apply_command(time_us, command)
         for state in states:
             state.apply_move(time_us)
-        if relays := self._list_relays():
+        if relays := self.list_relays():
             sensors = {
                 node - self.conditions.first_sensor for node in control.unpack_nodes(command.nodes)
             }
@@ -290,6 +271,8 @@ class Host:
                 close_contributions(
                     self._storage, format_history_name(self._world, node), time_us, reason
                 )
+        for relay in self.list_relays():
+            relay.cell.trainer.plan = None  # A late result must not reach the closed disk.
         for group in self.groups.values():
             group.stop_all(time_us, "job_ended")
         self._storage.close()
@@ -303,7 +286,7 @@ class Host:
             ]
         ]
 
-    def _list_relays(self) -> list[RelayDriver]:
+    def list_relays(self) -> list[RelayDriver]:
         return [driver for driver in self.drivers.values() if isinstance(driver, RelayDriver)]
 
     def _schedule_node(self, node: int, time_us: int) -> None:

@@ -5,9 +5,9 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from orbitsplit.protocol.training.effects import Compute, TrainingEffects
+from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.sensor import Sensor, deliver_message
-from orbitsplit.protocol.training.steps import FromSensor, Invitation, StepTag, ToSensor
+from orbitsplit.protocol.training.steps import FromSensor, Invitation, ToSensor
 from orbitsplit.records.layout import HISTORY_DIRECTORY
 from orbitsplit.simulation.control import NodeRanges
 from orbitsplit.simulation.history import close_steps
@@ -77,11 +77,11 @@ class SensorGroup:
         ]
         if isinstance(message, Invitation):
             self._expiries.append((message.expires_us, list(message.attachments)))
-        return deliver_message(self._world, sensors, time_us, message, self._effects)
+        return deliver_message(self._world, sensors, time_us, message)
 
-    def finish_exchange(self, global_us: int) -> list[Compute]:
+    def finish_exchange(self, global_us: int) -> None:
         """Time out the rounds that no cell can still reach, and write the history."""
-        timing, effects = self._world.timing, self._effects
+        timing = self._world.timing
         safe_us = global_us - timing.max_training_us - timing.poll_us - timing.slot_us
         while self._expiries and self._expiries[0][0] < safe_us:
             expires_us, sensors = self._expiries.popleft()
@@ -89,12 +89,6 @@ class SensorGroup:
                 if state := self._sensors.get(sensor):
                     state.advance_time(expires_us + 1)
         self.write_history()
-        computes, effects.computes = effects.computes, []
-        return computes
-
-    def list_open_steps(self) -> list[tuple[int, StepTag]]:
-        """Return each sensor that awaits a gradient, with the step."""
-        return [(index, state.tag) for index, state in self._sensors.items() if state.tag]
 
     def write_history(self) -> None:
         if history := self._effects.history:

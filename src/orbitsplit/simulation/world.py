@@ -28,6 +28,10 @@ class World(Environment):
     dataset: Dataset
     names: NodeNames
 
+    def get_learner(self, job_id: int, base_version: int) -> Learner:
+        """A `LearnerSource` for the processes that serve only this world's job."""
+        return self.get_phase(base_version).learner
+
     def prepare_until(self, time_us: int) -> None:
         """Compute the contacts and moves that nodes will look up until some time after `time_us`."""
         self.plan.prepare_until(time_us + 2 * self.timing.round_us + 5 * self.timing.pass_window_us)

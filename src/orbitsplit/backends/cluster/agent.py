@@ -20,13 +20,14 @@ from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
 from orbitsplit.backends.cluster.remote_host import run_remote_host
 from orbitsplit.backends.cluster.tls import create_context
-from orbitsplit.backends.exchanges import measure_region
 from orbitsplit.backends.forking import ChildTable
 from orbitsplit.backends.isolation import build_isolated_world
 from orbitsplit.backends.processes import read_cpu_name
-from orbitsplit.backends.shared_buffers import Arena
-from orbitsplit.backends.transport import RequestStream
+from orbitsplit.backends.socket_directory import SocketDirectory, open_short_path
+from orbitsplit.backends.transport import Poller, RequestStream
 from orbitsplit.backends.watchdog import Watchdog
+from orbitsplit.backends.workers.pool import PoolSettings, WorkerPool
+from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.records.layout import NODE_DIRECTORY
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.placement import create_placement
@@ -57,7 +58,9 @@ class Agent:
         self._world.prepare_until(0)
         self._children = ChildTable()
         self._watchdog = Watchdog(os.getpid())
-        self._arena: Arena | None = None
+        self._resources = contextlib.ExitStack()
+        self._pool_poller = Poller()
+        self._pool_directory: Path | None = None
         if credentials.tls:
             create_context(credentials.tls, False)  # the hosts inherit it
         gc.freeze()
@@ -69,6 +72,9 @@ class Agent:
                 self._world.prepare_until(request.time_us)
             else:
                 root.send(self._handle_request(request))
+
+    def close(self) -> None:
+        self._resources.close()
 
     def _inherit_attempts(self) -> None:
         """Move the run's earlier directories, so that a host that outlived its root loses its disk."""
@@ -91,6 +97,7 @@ class Agent:
             case frames.KillHosts():
                 self._children.kill_children(request.hosts)
             case frames.Probe():
+                self._pool_poller.dispatch_events(0)
                 self._watchdog.kill_hung_processes(self._world.scenario.runtime.hang_timeout_s)
             case frames.ReadDisks():
                 return self._read_disks(request.is_inherited)
@@ -106,9 +113,7 @@ class Agent:
 
     def _start_hosts(self, request: frames.StartHosts) -> list[tuple[frames.Endpoint, int]]:
         placement = create_placement(self._world, request.node_hosts, request.group_hosts)
-        self._arena = self._arena or Arena(
-            placement.host_count, measure_region(self._world, placement)
-        )
+        self._pool_directory = self._pool_directory or self._start_pool(placement.host_count)
         run_host = partial(
             run_remote_host,
             self._world,
@@ -117,13 +122,21 @@ class Agent:
             self._address,
             self._credentials,
             request.command_log,
-            self._arena,
+            self._pool_directory,
         )
         endpoints = []
         for stream in self._children.start_children(request.hosts, run_host):
             with stream:
                 endpoints.append(RequestStream(stream).receive(tuple[frames.Endpoint, int]))
         return endpoints
+
+    def _start_pool(self, host_count: int) -> Path:
+        """Return the directory of the pool's socket, by a path that the hosts inherit."""
+        directory = self._resources.enter_context(contextlib.closing(SocketDirectory())).path
+        size = choose_pool_size(count_cores(), host_count, self._world.names.relay_count)
+        pool = WorkerPool(PoolSettings(directory, size, self._world.get_learner), self._pool_poller)
+        self._resources.callback(pool.close)
+        return self._resources.enter_context(open_short_path(directory))
 
     def _read_disks(self, is_inherited: bool) -> list[tuple[str, Archive]]:
         """Return the disks, with the id of the agent that they belong to."""
@@ -140,7 +153,7 @@ def main() -> None:
         agent = Agent(settings, listener.getsockname()[0])
         listener.settimeout(ROOT_TIMEOUT_S)
         root = wire.accept_root(listener, settings.credentials)
-    with contextlib.suppress(OSError):
+    with contextlib.closing(agent), contextlib.suppress(OSError):
         agent.serve_requests(root)
 
 

@@ -11,7 +11,6 @@ class Endpoint(Frame):
     port: int
     ticket: bytes
     pid: int
-    agent: str  # the hosts of one agent share memory
 
 
 # Root to agent.

@@ -10,7 +10,6 @@ from orbitsplit.backends.cluster.frames import Endpoint
 from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
 from orbitsplit.backends.cluster.tcp_peers import TcpPeers
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
-from orbitsplit.backends.shared_buffers import Arena, Region
 from orbitsplit.backends.transport import Poller, RequestStream
 from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.placement import Placement
@@ -24,14 +23,14 @@ def run_remote_host(
     address: str,
     credentials: wire.Credentials,
     command_log: CommandLog,
-    arena: Arena,
+    pool_directory: Path,
     index: int,
     agent: socket.socket,
 ) -> None:
     """Listen on `address`, tell the agent where, and serve the root once it has connected twice."""
     listener, ticket = wire.create_listener(address), os.urandom(wire.TOKEN_BYTES)
     with wire.create_listener(address) as root_listener, agent:
-        endpoint = Endpoint(address, listener.getsockname()[1], ticket, os.getpid(), directory.name)
+        endpoint = Endpoint(address, listener.getsockname()[1], ticket, os.getpid())
         RequestStream(agent).send((endpoint, root_listener.getsockname()[1]))
         control, logs = (wire.accept_root(root_listener, credentials).stream for _ in range(2))
     poller = Poller()
@@ -45,8 +44,7 @@ def run_remote_host(
             listener, endpoint, credentials.tls, root, poller, handle_frame, descriptor_count
         ),
         lambda _: (Assignment(world, placement, directory), storage, command_log),
-        Region(arena, index),
-        None,
+        pool_directory,
     )
     process.add_coordinator(control)
     process.serve_jobs(is_standing=False)

@@ -71,10 +71,6 @@ class TcpPeers(Peers):
         self._is_draining = not self._root.is_acknowledged() or super().has_backlog()
         return self._is_draining
 
-    def shares_memory(self, host: int) -> bool:
-        endpoint = self._root.endpoints.get(host)
-        return endpoint is not None and endpoint.agent == self._endpoint.agent
-
     def _connect_host(self, host: int) -> Connection | None:
         endpoint = self._root.endpoints.get(host)
         if endpoint is None:

@@ -69,7 +69,7 @@ def step_back(
 
 
 class FusedFronts:
-    """Trains fronts on slots: `header_byte_count` bytes for the labels, then a float32 tensor."""
+    """Trains fronts on buffers: `header_byte_count` bytes for the labels, then a float32 tensor."""
 
     def __init__(
         self,
@@ -83,19 +83,19 @@ class FusedFronts:
         self._settings = (chain, *data, batch_size, header_byte_count)
 
     def start_fronts(self, starts: list[tuple[Array, int, memoryview]]) -> list[Any]:
-        """Return a front for each (clip indices, seed, slot), whose weights the slot holds.
+        """Return a front for each (clip indices, seed, buffer), whose weights the buffer holds.
 
         Replace them by the activations of the first batch of `BatchSampler(clip indices, seed)`.
         """
         pairs = [
-            (native.create_front(self._settings, clip_indices.astype("i4").tobytes(), seed), slot)
-            for clip_indices, seed, slot in starts
+            (native.create_front(self._settings, clip_indices.astype("i4").tobytes(), seed), buffer)
+            for clip_indices, seed, buffer in starts
         ]
         native.advance_fronts(pairs, False)
         return [front for front, _ in pairs]
 
     def step_fronts(self, pairs: list[tuple[Any, memoryview]], is_last: bool) -> None:
-        """Replace each (front, slot)'s gradient by the next activations, or last by the weights."""
+        """Replace each (front, buffer)'s gradient by the next activations, or last by the weights."""
         native.advance_fronts(pairs, is_last)
 
 

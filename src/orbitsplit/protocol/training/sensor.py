@@ -6,7 +6,7 @@ applied when it next has a message, at their own times.
 """
 
 from orbitsplit.protocol.context import Environment
-from orbitsplit.protocol.training.effects import DropFront, StartFronts, StepFronts, TrainingEffects
+from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.steps import (
     Activations,
     FromSensor,
@@ -19,8 +19,6 @@ from orbitsplit.protocol.training.steps import (
 )
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US
-
-SEED_MULTIPLIER = 0x9E3779B97F4A7C15
 
 
 class Sensor:
@@ -147,7 +145,6 @@ class Sensor:
                 time_us, self.index, tag.relay, self.attachment, tag.base_version, tag.step, reason
             )
         )
-        self._effects.computes.append(DropFront(self.index))
         self.tag, self._expires_us = None, NEVER_US
 
 
@@ -156,9 +153,8 @@ def deliver_message(
     sensors: list[Sensor],
     now_us: int,
     message: ToSensor,
-    effects: TrainingEffects,
 ) -> FromSensor | None:
-    """Give `message` to `sensors`, which share `effects`. Return the reply of those that have one."""
+    """Give `message` to `sensors`. Return the reply of those that have one."""
     tag = message.tag
     if isinstance(message, StepRefusal):
         for sensor in sensors:
@@ -170,9 +166,6 @@ def deliver_message(
             for sensor in sensors
             if sensor.accept_invitation(now_us, message)
         }
-        seed = environment.scenario.seed
-        seeds = {index: derive_seed(seed, index, tag.invited_us) for index in attachments}
-        effects.computes.append(StartFronts(seeds))
         return Activations(attachments, tag) if attachments else None
     tag = StepTag(tag.relay, tag.base_version, tag.invited_us, tag.step + 1)
     is_last = tag.step == environment.get_phase(tag.base_version).scenario.training.steps_per_round
@@ -183,11 +176,4 @@ def deliver_message(
     }
     if not attachments:
         return None
-    effects.computes.append(StepFronts(list(attachments), is_last))
     return FrontWeights(attachments, tag) if is_last else Activations(attachments, tag)
-
-
-def derive_seed(seed: int, sensor: int, invited_us: int) -> int:
-    for key in (sensor, invited_us):
-        seed = ((seed ^ seed >> 31) + key + 1) * SEED_MULTIPLIER % 2**63
-    return seed

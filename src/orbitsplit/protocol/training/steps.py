@@ -1,7 +1,7 @@
 """Messages between a relay and its sensors.
 
 One object stands for the same message to or from several sensors, each on its own link. Its
-tensor is the result of a compute effect (`effects.py`), and no state machine reads it.
+tensor is computed later, from the round's plan, and no state machine reads it.
 """
 
 from orbitsplit.learning.learner import Learner

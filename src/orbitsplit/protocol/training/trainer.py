@@ -8,10 +8,11 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from orbitsplit.learning.learner import Update
+from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.protocol.context import Environment, TrainingJob
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
-from orbitsplit.protocol.training.effects import FinishBack, StartBack, StepBack, TrainingEffects
+from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.selection import select_sensors
 from orbitsplit.protocol.training.steps import (
     UNKNOWN_ATTACHMENT,
@@ -27,6 +28,8 @@ from orbitsplit.protocol.training.steps import (
 from orbitsplit.records.events import GradientsSent, TrainingFinished, TrainingStarted
 from orbitsplit.units import NEVER_US, to_microseconds
 
+SEED_MULTIPLIER = 0x9E3779B97F4A7C15
+
 
 class TrainingResult(NamedTuple):
     update: Update
@@ -40,6 +43,8 @@ class TrainingRound:
     step_started_us: int
     timeouts_us: list[int]  # of each step, and then of the fronts' return
     awaited: dict[int, int]  # attachments by sensor
+    back_seed: int
+    steps: list[list[int]] = field(default_factory=list)  # the sensors of each completed step
     received: dict[int, int] = field(default_factory=dict)  # likewise
     departed: set[int] = field(default_factory=set)
     step_counts: dict[int, int] = field(default_factory=dict)  # of used activations, by sensor
@@ -57,6 +62,7 @@ class Trainer:
         self.timeout_us = NEVER_US
         self.earliest_end_us = 0  # of the round, as long as one sensor's link stays open
         self.clip_count = 0  # of the last round that ended
+        self.plan: RoundPlan | None = None  # of that round, until its arithmetic is done
         self.effects = TrainingEffects()
 
     def is_training(self) -> bool:
@@ -75,14 +81,13 @@ class Trainer:
         tag = StepTag(self._relay, info.number, now_us, 0)
         attachments = dict.fromkeys(sensors, UNKNOWN_ATTACHMENT)
         timeouts_us = self._list_timeouts(sensors)
-        self._round = TrainingRound(tag, now_us, timeouts_us, dict(attachments))
+        self._round = TrainingRound(
+            tag, now_us, timeouts_us, dict(attachments), generator.getrandbits(63)
+        )
         self.timeout_us = now_us + timeouts_us[0]
         fastest_us = self._list_phases(sensors, is_slowest=False)
         self.earliest_end_us = now_us + min(
             sum(fastest_us), compute_step_timeout_us(environment.scenario, fastest_us[0])
-        )
-        self.effects.computes.append(
-            StartBack(job.file, generator.getrandbits(63), sensors, now_us, info.number)
         )
         expires_us = now_us + sum(timeouts_us)
         invitation = Invitation(attachments, tag, info.digest, job.confirmed_us, expires_us)
@@ -139,7 +144,7 @@ class Trainer:
         if not sensors or tag.step == phase.scenario.training.steps_per_round:
             self._finish_round(now_us, current, sensors)
             return
-        self.effects.computes.append(StepBack(sensors))
+        current.steps.append(sensors)
         compute_us = to_microseconds(phase.learner.relay_step_s)
         self._send_message(current, compute_us, Gradient(received, tag))
         self.effects.history.append(
@@ -167,7 +172,18 @@ class Trainer:
             current.step_counts,
         )
         clip_counts = {sensor: step_counts[sensor] * batch_size for sensor in fronts or step_counts}
-        self.effects.computes.append(FinishBack(clip_counts, bool(fronts)))
+        if clip_counts:
+            seed, invited_us = self._environment.scenario.seed, current.tag.invited_us
+            self.plan = RoundPlan(
+                self._relay,
+                invited_us,
+                current.tag.base_version,
+                current.back_seed,
+                {sensor: derive_seed(seed, sensor, invited_us) for sensor in current.steps[0]},
+                current.steps,
+                clip_counts,
+                bool(fronts),
+            )
         self.clip_count = sum(step_counts.values()) * batch_size
         self.effects.history.append(
             TrainingFinished(
@@ -223,3 +239,9 @@ class Trainer:
             min(rates_kbit_s) if is_slowest else max(rates_kbit_s),
             max(steps_us) if is_slowest else min(steps_us),
         ).list_phases(environment.scenario.training.steps_per_round)
+
+
+def derive_seed(seed: int, sensor: int, invited_us: int) -> int:
+    for key in (sensor, invited_us):
+        seed = ((seed ^ seed >> 31) + key + 1) * SEED_MULTIPLIER % 2**63
+    return seed

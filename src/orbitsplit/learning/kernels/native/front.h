@@ -117,10 +117,10 @@ static void set_next_inputs(const Chain *chain, const Front *next_front) {
 }
 
 /* next_front may be NULL. */
-static bool advance_front(Front *front, char *slot, bool is_last, const Front *next_front) {
+static bool advance_front(Front *front, char *buffer, bool is_last, const Front *next_front) {
     const Chain *chain = &front->chain;
     const Layer *last = get_last_layer(chain);
-    Value *tensor = (Value *)(slot + front->header_bytes);
+    Value *tensor = (Value *)(buffer + front->header_bytes);
     point_to_samples(last->gradients, chain->sample_count, tensor, last->output_count);
     set_next_inputs(chain, is_last ? next_front : NULL);
     if (!is_last)
@@ -135,7 +135,7 @@ static bool advance_front(Front *front, char *slot, bool is_last, const Front *n
     for (Index sample = 0; sample < chain->sample_count; sample++) {
         const Index label_bytes = front->label_bytes;
         front->batch[sample] = get_next_image(front, sample);
-        memcpy(slot + sample * label_bytes, front->labels + front->next_clips[sample] * label_bytes,
+        memcpy(buffer + sample * label_bytes, front->labels + front->next_clips[sample] * label_bytes,
                label_bytes);
         front->next_clips[sample] = draw_clip(front);
     }
@@ -143,31 +143,31 @@ static bool advance_front(Front *front, char *slot, bool is_last, const Front *n
     return forward_chain(chain, front->batch);
 }
 
-/* Return the front of a (front, slot) pair, or NULL with an exception. */
-static Front *parse_pair(PyObject *pairs, Index index, PyObject **slot) {
+/* Return the front of a (front, buffer) pair, or NULL with an exception. */
+static Front *parse_pair(PyObject *pairs, Index index, PyObject **buffer) {
     PyObject *capsule;
-    return PyArg_Parse(PyList_GetItem(pairs, index), "(OO)", &capsule, slot)
+    return PyArg_Parse(PyList_GetItem(pairs, index), "(OO)", &capsule, buffer)
                ? PyCapsule_GetPointer(capsule, FRONT_CAPSULE_NAME)
                : NULL;
 }
 
 static PyObject *advance_fronts(PyObject *module, PyObject *arguments) {
-    PyObject *pairs, *slot;
+    PyObject *pairs, *buffer;
     int is_last;
     if (!PyArg_ParseTuple(arguments, "O!p", &PyList_Type, &pairs, &is_last))
         return NULL;
     Acquisition *list = NULL;
     for (Index index = 0, count = PyList_Size(pairs); index < count; index++) {
-        const Front *next_front = index + 1 < count ? parse_pair(pairs, index + 1, &slot) : NULL;
-        Front *front = PyErr_Occurred() ? NULL : parse_pair(pairs, index, &slot);
-        const Py_buffer *view = front ? acquire_buffer(&list, slot, "slot", PyBUF_WRITABLE) : NULL;
+        const Front *next_front = index + 1 < count ? parse_pair(pairs, index + 1, &buffer) : NULL;
+        Front *front = PyErr_Occurred() ? NULL : parse_pair(pairs, index, &buffer);
+        const Py_buffer *view = front ? acquire_buffer(&list, buffer, "buffer", PyBUF_WRITABLE) : NULL;
         if (!view)
             return finish_call(list, false);
         const Chain *chain = &front->chain;
         const Index capacity = (view->len - front->header_bytes) / 4;
         if (capacity < chain->value_count ||
             capacity < chain->sample_count * get_last_layer(chain)->output_count)
-            PyErr_Format(PyExc_ValueError, "slot has %zd bytes, too few for its tensor", view->len);
+            PyErr_Format(PyExc_ValueError, "buffer has %zd bytes, too few for its tensor", view->len);
         if (PyErr_Occurred() || !advance_front(front, view->buf, is_last, next_front))
             return finish_call(list, false);
     }

@@ -1,0 +1,1 @@
+"""The pool of processes that computes rounds as futures. See journal/round-futures.md."""

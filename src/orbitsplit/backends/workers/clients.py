@@ -1,0 +1,67 @@
+"""How a host has its rounds computed: by the pool, or in its own process."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Protocol
+
+import msgspec
+
+from orbitsplit.backends.peers import connect_when_listening
+from orbitsplit.backends.transport import Connection, Poller
+from orbitsplit.backends.workers.frames import RoundKey, RoundRequest, RoundResult, VersionRequest
+from orbitsplit.backends.workers.halves import JoinedHalves, LearnerSource
+from orbitsplit.backends.workers.pool import SOCKET_NAME
+
+ResultHandler = Callable[[RoundResult, memoryview], None]
+_decode = msgspec.msgpack.Decoder(RoundResult | VersionRequest).decode
+
+
+class RoundClient(Protocol):
+    def submit_round(self, request: RoundRequest, version_file: bytes) -> None:
+        """The client's `ResultHandler` gets the result, during this call or later."""
+
+
+class InlineClient:
+    def __init__(self, get_learner: LearnerSource, handle_result: ResultHandler) -> None:
+        self._halves = JoinedHalves(get_learner)
+        self._handle_result = handle_result
+
+    def submit_round(self, request: RoundRequest, version_file: bytes) -> None:
+        result, payload = self._halves.compute_request(request, version_file)
+        self._handle_result(result, memoryview(payload))
+
+
+class PoolClient:
+    """Keeps each request until its result, so that it can repeat it to a new dispatcher."""
+
+    def __init__(self, directory: Path, poller: Poller, handle_result: ResultHandler) -> None:
+        self._path = directory / SOCKET_NAME
+        self._poller = poller
+        self._handle_result = handle_result
+        self._connection: Connection | None = None
+        self._pending: dict[RoundKey, tuple[RoundRequest, bytes]] = {}
+
+    def submit_round(self, request: RoundRequest, version_file: bytes) -> None:
+        self._pending[request.key] = (request, version_file)
+        self._get_connection().send_frame(request)
+
+    def _get_connection(self) -> Connection:
+        if self._connection is None:
+            stream = connect_when_listening(self._path)
+            self._connection = Connection(
+                stream, self._poller, self._handle_frame, self._repeat_requests
+            )
+        return self._connection
+
+    def _handle_frame(self, header: memoryview, payload: memoryview) -> None:
+        frame = _decode(header)
+        if isinstance(frame, RoundResult):
+            del self._pending[frame.key]
+            self._handle_result(frame, payload)
+        elif entry := self._pending.get(frame.key):
+            self._get_connection().send_frame(entry[0], [entry[1]])
+
+    def _repeat_requests(self) -> None:
+        self._connection = None
+        for request, _ in self._pending.values():
+            self._get_connection().send_frame(request)

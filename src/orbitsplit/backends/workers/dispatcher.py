@@ -1,0 +1,129 @@
+"""The queue between the hosts that request rounds and the workers that compute them.
+
+A round is a pure function of its request, so the rounds of a lost worker return to the queue.
+"""
+
+import socket
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+
+from orbitsplit.backends.transport import Connection, Poller
+from orbitsplit.backends.workers.frames import RoundKey, RoundRequest, RoundResult, VersionRequest
+from orbitsplit.backends.workers.versions import VersionCache
+from orbitsplit.backends.workers.worker import CACHE_BYTE_COUNT
+
+DISPATCHER_CACHE_BYTE_COUNT = 32 << 20
+MAX_ATTEMPT_COUNT = 8
+_decode_request = msgspec.msgpack.Decoder(RoundRequest).decode
+_decode_result = msgspec.msgpack.Decoder(RoundResult).decode
+
+
+@dataclass(slots=True)
+class _Round:
+    client: Connection
+    request: RoundRequest
+    file: bytes = b""
+    attempt_count: int = 0
+
+
+@dataclass(slots=True, eq=False)
+class _Worker:
+    versions: VersionCache  # has the same contents as the worker's own
+    rounds: dict[RoundKey, _Round] = field(default_factory=dict)  # in order of sending
+    connection: Connection = field(init=False)
+
+
+class Dispatcher:
+    def __init__(self, poller: Poller) -> None:
+        self._poller = poller
+        self._versions = VersionCache(DISPATCHER_CACHE_BYTE_COUNT)
+        # By digest, the rounds whose version is missing. The first one's client has been asked.
+        self._incomplete: dict[bytes, list[_Round]] = {}
+        self._queue: deque[_Round] = deque()
+        self._workers: list[_Worker] = []
+
+    def add_client(self, stream: socket.socket) -> None:
+        client: Connection = Connection(
+            stream,
+            self._poller,
+            lambda header, file: self._accept_request(client, _decode_request(header), file),
+            lambda: self._remove_client(client),
+        )
+
+    def add_worker(self, stream: socket.socket, handle_loss: Callable[[], None]) -> None:
+        worker = _Worker(VersionCache(CACHE_BYTE_COUNT))
+        worker.connection = Connection(
+            stream,
+            self._poller,
+            partial(self._forward_result, worker),
+            partial(self._remove_worker, worker, handle_loss),
+        )
+        self._workers.append(worker)
+
+    def assign_rounds(self) -> None:
+        """Give each idle worker a round, and a second one while there are rounds for all.
+
+        The second hides the dispatcher's latency, but at the queue's end it would leave cores idle.
+        """
+        queue, workers = self._queue, self._workers
+        for round_count, reserved_count in ((0, 0), (1, len(workers))):
+            for worker in workers:
+                if len(queue) <= reserved_count:
+                    break
+                if len(worker.rounds) == round_count:
+                    self._send_round(worker, queue.popleft())
+
+    def _accept_request(self, client: Connection, request: RoundRequest, file: memoryview) -> None:
+        digest = request.version_digest
+        if file:  # the answer to a VersionRequest
+            cached = self._versions.add_file(digest, bytes(file))
+            for entry in self._incomplete.pop(digest, ()):
+                entry.file = cached
+                self._queue.append(entry)
+        elif digest not in self._incomplete and (known := self._versions.find_file(digest)):
+            self._queue.append(_Round(client, request, known))
+        else:
+            entries = self._incomplete.setdefault(digest, [])
+            entries.append(_Round(client, request))
+            if len(entries) == 1:
+                client.send_frame(VersionRequest(request.key))
+
+    def _remove_client(self, client: Connection) -> None:
+        self._queue = deque(entry for entry in self._queue if entry.client is not client)
+        for digest, entries in list(self._incomplete.items()):
+            remaining = self._incomplete[digest] = [e for e in entries if e.client is not client]
+            if not remaining:
+                del self._incomplete[digest]
+            elif remaining[0] is not entries[0]:
+                remaining[0].client.send_frame(VersionRequest(remaining[0].request.key))
+
+    def _send_round(self, worker: _Worker, entry: _Round) -> None:
+        digest = entry.request.version_digest
+        is_cached = worker.versions.find_file(digest) is not None
+        worker.versions.add_file(digest, entry.file)
+        worker.rounds[entry.request.key] = entry
+        worker.connection.send_frame(entry.request, () if is_cached else [entry.file])
+
+    def _forward_result(self, worker: _Worker, header: memoryview, payload: memoryview) -> None:
+        result = _decode_result(header)
+        worker.rounds.pop(result.key).client.send_frame(result, [payload])
+
+    def _remove_worker(self, worker: _Worker, handle_loss: Callable[[], None]) -> None:
+        self._workers.remove(worker)
+        entries = list(worker.rounds.values())
+        if entries:
+            entries[0].attempt_count += 1  # The others had not begun.
+        for entry in reversed(entries):
+            if entry.attempt_count < MAX_ATTEMPT_COUNT:
+                self._queue.appendleft(entry)
+                continue
+            failure = (
+                f"{MAX_ATTEMPT_COUNT} processes died while they trained one round of "
+                f"relay-{entry.request.plan.relay}; check the free memory and the model's code"
+            )
+            entry.client.send_frame(RoundResult(entry.request.key, failure=failure))
+        handle_loss()

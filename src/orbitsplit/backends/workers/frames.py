@@ -1,0 +1,40 @@
+"""Frames from a host to the dispatcher, from there to a worker, and back."""
+
+from orbitsplit.learning.training.plan import RoundPlan
+from orbitsplit.simulation.control import Frame
+
+RoundKey = tuple[int, int, int]  # the job, the relay, and the time of its invitation
+
+
+class RoundRequest(Frame):
+    """The frame's payload is the base version, or empty if the receiver may have that."""
+
+    job: int
+    version_digest: bytes
+    plan: RoundPlan
+    uses_shared_memory: bool
+
+    @property
+    def key(self) -> RoundKey:
+        return self.job, self.plan.relay, self.plan.invited_us
+
+
+class VersionRequest(Frame):
+    """Asks for the request `key` again, with its base version."""
+
+    key: RoundKey
+
+
+class RoundResult(Frame):
+    """The frame's payload is the contribution's, unless there is a `failure`."""
+
+    key: RoundKey
+    payload_digest: bytes = b""
+    defect: str | None = None
+    checksums: tuple[int, ...] = ()
+    cpu_time_s: float = 0.0
+    failure: str = ""
+
+    @property
+    def job(self) -> int:
+        return self.key[0]

@@ -1,0 +1,121 @@
+"""Computes a round's two halves, in one process or with the sensors' half in a second one."""
+
+import contextlib
+import mmap
+import os
+import socket
+import time
+from collections.abc import Callable, Iterator
+
+from orbitsplit.backends.forking import fork_child
+from orbitsplit.backends.transport import RequestStream
+from orbitsplit.backends.workers.frames import RoundRequest, RoundResult
+from orbitsplit.errors import JobError, describe_failure
+from orbitsplit.learning.learner import Learner, Update
+from orbitsplit.learning.training.rounds import (
+    SensorBuffers,
+    compute_round,
+    divide_memory,
+    iterate_fronts,
+    measure_memory,
+)
+from orbitsplit.protocol.consensus.record import compute_digest
+
+LearnerSource = Callable[[int, int], Learner]  # takes the job and the base version
+
+
+class JoinedHalves:
+    """Both halves run in this process."""
+
+    def __init__(self, get_learner: LearnerSource) -> None:
+        self._get_learner = get_learner
+        self._memory = memoryview(b"")
+
+    def compute_request(self, request: RoundRequest, file: bytes) -> tuple[RoundResult, bytes]:
+        """Return the result and its payload."""
+        started_s = self._read_cpu_time()
+        update = self._compute_update(request, file)
+        digest, cpu_time_s = compute_digest(update.payload), self._read_cpu_time() - started_s
+        result = RoundResult(request.key, digest, update.defect, update.checksums, cpu_time_s)
+        return result, update.payload
+
+    def _compute_update(self, request: RoundRequest, file: bytes) -> Update:
+        learner, plan = self._get_learner(request.job, request.plan.base_version), request.plan
+        byte_count = measure_memory(learner, plan)
+        if len(self._memory) < byte_count:
+            self._memory = _allocate_aligned(byte_count)
+        buffers = divide_memory(self._memory, learner, plan)
+        return compute_round(learner, file, plan, buffers, iterate_fronts(learner, plan, buffers))
+
+    def _read_cpu_time(self) -> float:
+        return time.process_time()
+
+
+class SplitHalves(JoinedHalves):
+    """A child runs the sensors' half, so activations and gradients cross a process boundary.
+
+    The two processes take turns. If the child dies, this process exits.
+    """
+
+    def __init__(self, get_learner: LearnerSource) -> None:
+        super().__init__(get_learner)
+        self._descriptor = os.memfd_create("activations")
+        self._child_cpu_time_s = 0.0
+        self._stream = RequestStream(fork_child(self._serve_fronts)[1])
+
+    def _compute_update(self, request: RoundRequest, file: bytes) -> Update:
+        learner, memory, buffers = self._open_round(request)
+        fronts = self._iterate_remote_fronts(request, memory)
+        return compute_round(learner, file, request.plan, buffers, fronts)
+
+    def _read_cpu_time(self) -> float:
+        return time.process_time() + self._child_cpu_time_s
+
+    def _open_round(self, request: RoundRequest) -> tuple[Learner, memoryview, SensorBuffers]:
+        learner, plan = self._get_learner(request.job, request.plan.base_version), request.plan
+        byte_count = measure_memory(learner, plan)
+        if not request.uses_shared_memory:
+            memory = _allocate_aligned(byte_count)
+            return learner, memory, divide_memory(memory, learner, plan)
+        if len(self._memory) < byte_count:
+            if os.fstat(self._descriptor).st_size < byte_count:
+                os.ftruncate(self._descriptor, byte_count)
+            self._memory = memoryview(mmap.mmap(self._descriptor, byte_count))
+        return learner, memoryview(b""), divide_memory(self._memory, learner, plan)
+
+    def _iterate_remote_fronts(self, request: RoundRequest, copied: memoryview) -> Iterator[None]:
+        """`copied` is the memory that crosses the socket, which is empty if it is shared."""
+        message: RoundRequest | None = request
+        while True:
+            try:
+                reply = self._stream.call((message, copied), tuple[float, str, bytes])
+            except OSError:
+                os._exit(1)
+            self._child_cpu_time_s, failure, content = reply
+            if failure:
+                raise JobError(failure)
+            if content:
+                copied[:] = content
+            message = None
+            yield
+
+    def _serve_fronts(self, stream: socket.socket) -> None:
+        parent, copied, fronts = RequestStream(stream), memoryview(b""), iter([None])
+        with contextlib.suppress(ConnectionError):
+            while True:
+                request, content = parent.receive(tuple[RoundRequest | None, bytes])
+                failure = ""
+                try:
+                    if request:
+                        learner, copied, buffers = self._open_round(request)
+                        fronts = iterate_fronts(learner, request.plan, buffers)
+                    if content:
+                        copied[:] = content
+                    next(fronts)
+                except (Exception, SystemExit) as error:
+                    failure = describe_failure(error)
+                parent.send((time.process_time(), failure, copied))
+
+
+def _allocate_aligned(byte_count: int) -> memoryview:
+    return memoryview(mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE))

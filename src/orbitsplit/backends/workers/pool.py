@@ -1,0 +1,95 @@
+"""Starts a machine's dispatcher and workers, and replaces those that die."""
+
+import contextlib
+import os
+import signal
+import socket
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from orbitsplit.backends.forking import fork_child, fork_children
+from orbitsplit.backends.peers import create_unix_listener
+from orbitsplit.backends.socket_directory import open_short_path
+from orbitsplit.backends.transport import Connection, Poller
+from orbitsplit.backends.workers.dispatcher import Dispatcher
+from orbitsplit.backends.workers.halves import LearnerSource
+from orbitsplit.backends.workers.sizing import PoolSize
+from orbitsplit.backends.workers.worker import run_worker
+from orbitsplit.errors import JobError
+
+SOCKET_NAME = "rounds"
+MAX_RESTART_COUNT = 100
+
+
+class PoolSettings(NamedTuple):
+    directory: Path  # for the dispatcher's socket
+    size: PoolSize
+    get_learner: LearnerSource
+
+
+class WorkerPool:
+    """While `poller` is served, a dead dispatcher is replaced. Its clients repeat their requests."""
+
+    def __init__(self, settings: PoolSettings, poller: Poller) -> None:
+        self._settings = settings
+        self._poller = poller
+        self._restart_count = 0
+        self._start_dispatcher()
+
+    def close(self) -> None:
+        """Return once every process has exited, so that this one inherits their CPU time."""
+        self._connection.close()
+        os.waitpid(self._pid, 0)
+
+    def _start_dispatcher(self) -> None:
+        self._pid, stream = fork_child(partial(_run_dispatcher, self._settings))
+        self._connection = Connection(stream, self._poller, _ignore_frame, self._replace_dispatcher)
+
+    def _replace_dispatcher(self) -> None:
+        self._restart_count += 1
+        if self._restart_count > MAX_RESTART_COUNT:
+            raise JobError(f"the dispatcher of training died {MAX_RESTART_COUNT} times")
+        os.waitpid(self._pid, 0)
+        self._start_dispatcher()
+
+
+def _run_dispatcher(settings: PoolSettings, parent_stream: socket.socket) -> None:
+    poller, pids = Poller(), set[int]()
+    dispatcher = Dispatcher(poller)
+    serve_rounds = partial(run_worker, settings.get_learner, settings.size.is_split)
+
+    def add_worker(pid: int, stream: socket.socket) -> None:
+        pids.add(pid)
+        dispatcher.add_worker(stream, partial(replace_worker, pid))
+
+    def replace_worker(pid: int) -> None:
+        pids.remove(pid)
+        _reap_children(os.WNOHANG)
+        add_worker(*fork_child(serve_rounds))
+
+    with open_short_path(settings.directory) as directory:
+        listener = create_unix_listener(directory / SOCKET_NAME)
+    indices = range(settings.size.worker_count)
+    for child in fork_children(indices, lambda _, stream: serve_rounds(stream)):
+        add_worker(*child)
+    poller.add_descriptor(listener.fileno(), lambda _: dispatcher.add_client(listener.accept()[0]))
+    parent = Connection(parent_stream, poller, _ignore_frame)
+    while not parent.is_closed:
+        poller.dispatch_events(None)
+        dispatcher.assign_rounds()
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    _reap_children(0)
+
+
+def _reap_children(options: int) -> None:
+    """The children include each dead worker's own, which this process has adopted."""
+    with contextlib.suppress(ChildProcessError):
+        while os.waitpid(-1, options)[0]:
+            pass
+
+
+def _ignore_frame(header: memoryview, payload: memoryview) -> None:
+    """The connection between the pool and its dispatcher signals only by its end."""

@@ -1,0 +1,21 @@
+"""How many processes a pool has. The launcher imports this module, so it imports no NumPy."""
+
+import math
+from typing import NamedTuple
+
+MAX_WORKER_COUNT = 96  # with a connection from each relay's host, within 1,024 descriptors
+
+
+class PoolSize(NamedTuple):
+    worker_count: int
+    is_split: bool  # each worker has a second process, for the sensors' half
+
+    @property
+    def process_count(self) -> int:
+        return 1 + self.worker_count * (1 + self.is_split)
+
+
+def choose_pool_size(core_count: float, host_count: int, relay_count: int) -> PoolSize:
+    """Return a worker for each core. Where relays share hosts, the halves share a worker."""
+    worker_count = min(math.ceil(core_count), host_count, relay_count, MAX_WORKER_COUNT)
+    return PoolSize(worker_count, is_split=host_count > relay_count)
