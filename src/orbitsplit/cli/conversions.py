@@ -11,7 +11,11 @@ from typing import Annotated
 import typer
 
 from orbitsplit.cli.parameters import Overrides, ScenarioPath
-from orbitsplit.data.clip_settings import DEFAULT_TEST_FRACTION, ClipSettings
+from orbitsplit.data.clip_settings import (
+    DEFAULT_TEST_FRACTION,
+    DEFAULT_VALIDATION_FRACTION,
+    ClipSettings,
+)
 from orbitsplit.errors import InputError
 
 MAX_EXPORT_DURATION_S = 366 * 86400
@@ -28,8 +32,8 @@ def import_recordings(
         Path,
         typer.Argument(
             metavar="SOURCE",
-            help="One directory per species, or a CSV of file, species and optionally "
-            "sensor, start_s, end_s and split.",
+            help="A directory with Raven or Audacity files, or with one subdirectory per species; "
+            "a Raven table; or a CSV of file, species and optionally sensor, start_s, end_s and split.",
         ),
     ],
     output_path: Annotated[
@@ -60,9 +64,28 @@ def import_recordings(
             show_default=str(DEFAULT_TEST_FRACTION),
         ),
     ] = None,
-    seed: Annotated[
-        int | None, typer.Option(min=0, help="Selects the test files.", show_default="0")
+    validation_fraction: Annotated[
+        float | None,
+        typer.Option(
+            help="Likewise; 0 gives no validation split.",
+            show_default=str(DEFAULT_VALIDATION_FRACTION),
+        ),
     ] = None,
+    seed: Annotated[
+        int | None, typer.Option(min=0, help="Selects the splits' files.", show_default="0")
+    ] = None,
+    no_call_class: Annotated[
+        str | None,
+        typer.Option(
+            metavar="NAME", help="Every call is annotated, and all other time is this class."
+        ),
+    ] = None,
+    label_column: Annotated[
+        str | None, typer.Option(metavar="NAME", help="The species' column in Raven tables.")
+    ] = None,
+    ignore_annotations: Annotated[
+        bool, typer.Option("--ignore-annotations", help="Label files by their subdirectory alone.")
+    ] = False,
 ) -> None:
     """Convert audio recordings into a data set."""
     from orbitsplit.cli.progress import show_file_progress
@@ -83,7 +106,11 @@ def import_recordings(
             progress_callback,
             settings=settings,
             test_fraction=test_fraction,
+            validation_fraction=validation_fraction,
             seed=seed,
+            label_column=label_column,
+            no_call_class=no_call_class,
+            ignore_annotations=ignore_annotations,
         )
     for file, reason in report.skipped:
         print(f"Skipped {file}: {reason}")
@@ -97,6 +124,16 @@ def import_recordings(
         f"{report.train_clip_count} training clips, {report.test_clip_count} test clips"
         + (f", {validation_count} validation clips" if validation_count else "")
     )
+    if report.multilabel_clip_count:
+        print(
+            f"{report.multilabel_clip_count} clips hold several species, so the data set is multi-label"
+        )
+    if (duration_s := report.suggested_clip_duration_s) is not None:
+        print(f"Most calls are shorter than a clip; consider --clip-duration-s {duration_s:g}")
+    if report.has_segments and no_call_class is None:
+        print(
+            "If every call is annotated, add --no-call-class NAME: predict needs it to reject noise"
+        )
     if report.partition_path is not None:
         print(f"Wrote {report.partition_path}, for data.partition_path")
     for warning in report.warnings:

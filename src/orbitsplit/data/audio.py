@@ -2,7 +2,9 @@
 
 import contextlib
 import hashlib
+import math
 import os
+import statistics
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -10,13 +12,20 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from orbitsplit.data.clip_settings import DEFAULT_TEST_FRACTION, ClipSettings
+from orbitsplit.data.clip_settings import (
+    DEFAULT_TEST_FRACTION,
+    DEFAULT_VALIDATION_FRACTION,
+    ClipOrigin,
+    ClipSettings,
+)
+from orbitsplit.data.datasets import ORIGIN_ARRAY
+from orbitsplit.data.labelling import decode_file
 from orbitsplit.data.recordings import Recording, find_recordings
-from orbitsplit.data.spectrogram import compute_spectrogram, extract_clips
 from orbitsplit.data.splits import Decoded, Skip, assign_splits
 from orbitsplit.errors import InputError
 from orbitsplit.system_limits import count_workers
@@ -28,7 +37,7 @@ _LISTED_SKIP_COUNT = 20
 
 @dataclass(frozen=True)
 class ImportReport:
-    """`loaded_count + len(skipped) == found_count`, which counts files, or an index's rows."""
+    """`loaded_count + len(skipped) == found_count`, which counts files or segments."""
 
     found_count: int
     loaded_count: int
@@ -41,6 +50,8 @@ class ImportReport:
     validation_clip_count: int
     loaded_duration_s: float
     has_segments: bool
+    multilabel_clip_count: int
+    suggested_clip_duration_s: float | None
 
 
 def import_audio(
@@ -50,32 +61,56 @@ def import_audio(
     *,
     settings: ClipSettings | None = None,
     test_fraction: float | None = None,
+    validation_fraction: float | None = None,
     seed: int | None = None,
+    label_column: str | None = None,
+    no_call_class: str | None = None,
+    ignore_annotations: bool = False,
     worker_count: int | None = None,
 ) -> ImportReport:
-    """Write the clips of `source`, a directory by species or a CSV index, to a new file `output`.
+    """Write the clips of `source`, a directory, a Raven table or a CSV index, to a new `output`.
 
-    Unless the index has a `split` column, about `test_fraction` (0.2) of each species' files,
-    selected by `seed` (0), supply the test clips. If the index names sensors, `NAME.partition.csv`
-    is written beside `NAME.npz`. `progress_callback` receives the numbers of finished and of found
-    files. The result does not depend on `worker_count`.
+    Unless the index has a `split` column, about `test_fraction` (0.2) and `validation_fraction`
+    (0.1) of each species' files, selected by `seed` (0), supply those splits. `no_call_class`
+    declares the annotations complete, and names the class of all other time. If the index names
+    sensors, `NAME.partition.csv` is written beside `NAME.npz`. `progress_callback` receives the
+    numbers of finished and of found files. The result does not depend on `worker_count`.
     """
     source, output = Path(source), Path(output)
     if test_fraction is not None and not 0 < test_fraction < 1:
         raise InputError(f"test_fraction = {test_fraction} must be between 0 and 1, exclusive")
+    if validation_fraction is not None and not 0 <= validation_fraction < 1:
+        raise InputError(f"validation_fraction = {validation_fraction} must be from 0 to below 1")
     if worker_count is not None and worker_count < 1:
         raise InputError(f"worker_count = {worker_count} must be at least 1")
     _check_output(output)
-    recordings = find_recordings(source)
-    if recordings[0].split is not None and (test_fraction, seed) != (None, None):
-        raise InputError(f"{source}: test_fraction and seed have no effect with a split column")
+    recordings = find_recordings(
+        source,
+        label_column=label_column,
+        no_call_class=no_call_class,
+        ignore_annotations=ignore_annotations,
+    )
+    if recordings[0].split is not None:
+        if (test_fraction, validation_fraction, seed) != (None, None, None):
+            raise InputError(
+                f"{source}: test_fraction, validation_fraction and seed have no effect with a "
+                "split column"
+            )
+    elif validation_fraction is None:
+        validation_fraction = DEFAULT_VALIDATION_FRACTION
     partition_path = None
     if recordings[0].sensor is not None:
         partition_path = output.with_suffix(".partition.csv")
         _check_output(partition_path)
     settings = settings or ClipSettings()
-    results = _decode_all(recordings, settings, worker_count, progress_callback)
-    splits, skipped = assign_splits(results, test_fraction or DEFAULT_TEST_FRACTION, seed or 0)
+    origin = ClipOrigin(
+        settings,
+        next((r.species for r in recordings if r.is_unannotated_time and no_call_class), None),
+    )
+    results = _decode_all(recordings, origin, worker_count, progress_callback)
+    splits, skipped = assign_splits(
+        results, test_fraction or DEFAULT_TEST_FRACTION, validation_fraction or 0, seed or 0
+    )
     loaded = [decoded for members in splits.values() for decoded in members]
     class_names = sorted({decoded.recording.species for decoded in loaded})
     if len(class_names) < 2 or "train" not in splits:
@@ -85,10 +120,18 @@ def import_audio(
             f"{class_names} in the splits {sorted(splits)}; {len(skipped)} of {len(recordings)} "
             f"recordings were skipped{''.join(lines)}"
         )
-    arrays = {"class_names": np.array(class_names)}
+    arrays, sensors = {"class_names": np.array(class_names)}, {}
     for split, members in splits.items():
-        arrays |= _collect_arrays(split, members, class_names)
-    _write_outputs(output, arrays, partition_path, splits["train"])
+        split_arrays, sensors[split] = _collect_arrays(members, class_names)
+        arrays |= {f"{split}_{name}": array for name, array in split_arrays.items()}
+    label_names = [f"{split}_labels" for split in splits]
+    multilabel_count = sum(int((arrays[name].sum(axis=1) > 1).sum()) for name in label_names)
+    if not multilabel_count:
+        arrays |= {name: arrays[name].argmax(axis=1) for name in label_names}
+    if origin.no_call_class not in class_names:
+        origin = ClipOrigin(settings)
+    arrays[ORIGIN_ARRAY] = np.array(msgspec.json.encode(origin).decode())
+    _write_outputs(output, arrays, partition_path, sensors["train"])
     return ImportReport(
         found_count=len(recordings),
         loaded_count=len(loaded),
@@ -101,11 +144,38 @@ def import_audio(
             *sorted({f"{d.recording.name}: {text}" for d in loaded for text in d.warnings}),
             *_list_rate_warnings(loaded, settings),
             *_list_split_warnings(splits, class_names),
+            *_list_validation_warnings(splits, class_names, bool(validation_fraction)),
         ],
         validation_clip_count=len(arrays.get("validation_labels", ())),
         loaded_duration_s=sum(decoded.duration_s for decoded in loaded),
         has_segments=any(recording.segment_s for recording in recordings),
+        multilabel_clip_count=multilabel_count,
+        suggested_clip_duration_s=_suggest_clip_duration(loaded, settings),
     )
+
+
+def _suggest_clip_duration(loaded: list[Decoded], settings: ClipSettings) -> float | None:
+    """Return the median call's length, rounded up to one digit, if that is shorter than a clip."""
+    segments_s = filter(None, (decoded.recording.segment_s for decoded in loaded))
+    lengths_s = [end_s - start_s for start_s, end_s in segments_s if end_s > start_s]
+    if not lengths_s or (median_s := statistics.median(lengths_s)) >= settings.clip_duration_s:
+        return None
+    digit_count = -math.floor(math.log10(median_s))
+    duration_s = max(math.ceil(round(median_s * 10**digit_count, 6)) / 10**digit_count, 0.01)
+    return float(duration_s) if duration_s < settings.clip_duration_s else None
+
+
+def _list_validation_warnings(
+    splits: dict[str, list[Decoded]], class_names: list[str], is_requested: bool
+) -> list[str]:
+    if "validation" not in splits:
+        text = (
+            "there are too few recordings for a validation split, so the test split stops training"
+        )
+        return [text] if is_requested else []
+    absent = set(class_names) - {decoded.recording.species for decoded in splits["validation"]}
+    text = f"the species {sorted(absent)} have no validation clips, so the target ignores them"
+    return [text] if absent else []
 
 
 def _list_split_warnings(splits: dict[str, list[Decoded]], class_names: list[str]) -> list[str]:
@@ -145,7 +215,7 @@ def _check_output(path: Path) -> None:
 
 def _decode_all(
     recordings: list[Recording],
-    settings: ClipSettings,
+    origin: ClipOrigin,
     worker_count: int | None,
     progress_callback: ProgressCallback | None,
 ) -> list[Decoded | Skip]:
@@ -157,7 +227,7 @@ def _decode_all(
     pool = ThreadPoolExecutor(worker_count or count_workers())
     with threadpool_limits(1), contextlib.ExitStack() as stack:
         stack.callback(pool.shutdown, cancel_futures=True)
-        files = pool.map(lambda rows: _decode_file(rows, settings), by_path.values())
+        files = pool.map(lambda rows: decode_file(rows, origin), by_path.values())
         for finished_count, file_results in enumerate(files, 1):
             results += file_results
             if progress_callback is not None:
@@ -165,55 +235,46 @@ def _decode_all(
     return results
 
 
-def _decode_file(recordings: list[Recording], settings: ClipSettings) -> list[Decoded | Skip]:
-    """Return a result for each of `recordings`, which have the same path."""
-    path = recordings[0].path
-    try:
-        if not recordings[0].species:
-            raise InputError("not in a species subdirectory")
-        if not path.is_file():
-            raise InputError("does not exist or is not a regular file")
-        if path.stat().st_size == 0:
-            raise InputError("empty file")
-        spectrogram = compute_spectrogram(path, settings)
-        with path.open("rb") as stream:
-            digest = hashlib.file_digest(stream, "sha256").digest()
-    except (OSError, InputError) as error:
-        reason = f"cannot be read: {error.strerror}" if isinstance(error, OSError) else str(error)
-        return [Skip(recording.label, reason) for recording in recordings]
-    results: list[Decoded | Skip] = []
-    warnings = spectrogram.timeline.list_warnings()
-    for recording in recordings:
-        start_s, end_s = recording.segment_s or (0, spectrogram.duration_s)
-        duration_s = min(end_s, spectrogram.duration_s) - start_s
-        try:
-            clips = extract_clips(spectrogram, settings, recording.segment_s)
-        except InputError as error:
-            results.append(Skip(recording.label, str(error)))
-        else:
-            rate_hz = spectrogram.sample_rate_hz
-            results.append(Decoded(recording, digest, clips, rate_hz, duration_s, warnings))
-    return results
-
-
 def _collect_arrays(
-    split: str, members: list[Decoded], class_names: list[str]
-) -> dict[str, NDArray[Any]]:
-    clip_counts = [len(decoded.clips.images) for decoded in members]
+    members: list[Decoded], class_names: list[str]
+) -> tuple[dict[str, NDArray[Any]], list[int | None]]:
+    """Return a split's arrays and each clip's sensor. A clip that calls share is kept once."""
     labels = {name: label for label, name in enumerate(class_names)}
-    names = [decoded.recording.name for decoded in members]
+    row_by_clip: dict[tuple[bytes, int | None, float, bytes], int] = {}
+    clips: list[tuple[Decoded, int]] = []
+    label_pairs: list[tuple[int, int]] = []
+    for decoded in members:
+        rows = []
+        for index, (image, start_s) in enumerate(zip(*decoded.clips, strict=True)):
+            key = (
+                decoded.digest,
+                decoded.recording.sensor,
+                start_s,
+                hashlib.sha256(image.tobytes()).digest(),
+            )
+            rows.append(row_by_clip.setdefault(key, len(clips)))
+            if rows[-1] == len(clips):
+                clips.append((decoded, index))
+        label_pairs += [(row, labels[decoded.recording.species]) for row in rows]
+        label_pairs += [
+            (rows[i], labels[name]) for i, name in decoded.other_labels if name in labels
+        ]
+    flags = np.zeros((len(clips), len(labels)), np.uint8)
+    flags[tuple(np.transpose(label_pairs))] = 1
+    names = [decoded.recording.name for decoded, _ in clips]
     file_indices = {name: index for index, name in enumerate(dict.fromkeys(names))}
-    return {
-        f"{split}_images": np.concatenate([decoded.clips.images for decoded in members]),
-        f"{split}_labels": np.repeat([labels[d.recording.species] for d in members], clip_counts),
-        f"{split}_recordings": np.repeat([file_indices[name] for name in names], clip_counts),
-        f"{split}_files": np.array(list(file_indices)),
-        f"{split}_start_s": np.concatenate([decoded.clips.starts_s for decoded in members]),
+    arrays = {
+        "images": np.array([decoded.clips.images[index] for decoded, index in clips]),
+        "labels": flags,
+        "recordings": np.array([file_indices[name] for name in names]),
+        "files": np.array(list(file_indices)),
+        "start_s": np.array([decoded.clips.starts_s[index] for decoded, index in clips]),
     }
+    return arrays, [decoded.recording.sensor for decoded, _ in clips]
 
 
 def _write_outputs(
-    output: Path, arrays: dict[str, Any], partition_path: Path | None, train: list[Decoded]
+    output: Path, arrays: dict[str, Any], partition_path: Path | None, sensors: list[int | None]
 ) -> None:
     """Create the files exclusively, and remove them again if either cannot be completed."""
     try:
@@ -226,7 +287,6 @@ def _write_outputs(
                 with partition_path.open("x", encoding="utf-8") as stream:
                     cleanup.callback(partition_path.unlink)
                     stream.write("sensor,clip_index\n")
-                    sensors = (d.recording.sensor for d in train for _ in d.clips.starts_s)
                     stream.writelines(f"{sensor},{index}\n" for index, sensor in enumerate(sensors))
             cleanup.pop_all()
     except OSError as error:

@@ -1,12 +1,15 @@
-"""Lists the recordings of a directory tree or of a CSV index."""
+"""Lists the recordings of a directory tree, of its annotation files, or of a CSV index."""
 
 import os
 import re
+from collections import defaultdict
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
 
+from orbitsplit.data.annotated_files import RecordingFinder, read_annotations
+from orbitsplit.data.annotations import detect_format
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import check_column, parse_node_column
 from orbitsplit.tables.names import normalize_name, unify_spellings
@@ -15,12 +18,14 @@ from orbitsplit.tables.reader import read_table
 
 MAX_RECORDING_COUNT = 5_000_000
 
-_COMMON_SUFFIXES = (".wav", ".flac", ".mp3", ".ogg", ".opus", ".m4a", ".aif", ".aiff")
+AUDIO_SUFFIXES = (".wav", ".flac", ".mp3", ".ogg", ".opus", ".m4a", ".aif", ".aiff")
+_TEXT_SUFFIXES = (".txt", ".tsv", ".csv", ".aup3", ".json", ".xml")
 _SPLIT_NAMES = {
     **dict.fromkeys(("train", "training"), "train"),
     **dict.fromkeys(("validation", "valid", "val", "dev"), "validation"),
     **dict.fromkeys(("test", "testing"), "test"),
 }
+_NO_CALL_REASON = "its annotation file has no rows; --no-call-class would use it"
 _UNIT = "(time)?(s|secs?|seconds|ms|samples?)?$"
 _SYNONYMS = {
     "start_s": f"^(t|time|segment|clip|call)?(start|begin|onset|offset){_UNIT}|^(from|tmin)s?$",
@@ -33,7 +38,7 @@ _NUMERIC_LABEL = re.compile(r"(sensor[\s_-]*)?[-+\d.,\s]+(e[-+]\d+)?", re.IGNORE
 
 @dataclass(frozen=True)
 class Recording:
-    """`name` is the path relative to the source. `species` is empty outside a species directory.
+    """`name` is the path relative to the source. `species` is empty if it is unknown.
 
     `segment_s` is a start and an end; None is the whole file.
     """
@@ -44,24 +49,45 @@ class Recording:
     sensor: int | None = None
     segment_s: tuple[float, float] | None = None
     split: str | None = None
+    skip_reason: str = ""
+    is_unannotated_time: bool = False
 
     @property
     def label(self) -> str:
+        if self.is_unannotated_time:
+            return f"{self.name}, unannotated time"
         if self.segment_s is None:
             return self.name
         return f"{self.name} from {self.segment_s[0]:g} to {self.segment_s[1]:g} s"
 
 
-def find_recordings(source: Path) -> list[Recording]:
-    """Return every file that `source` holds or lists, whether or not it is usable audio."""
-    if source.suffix.lower() in _COMMON_SUFFIXES and not source.is_dir():
+def find_recordings(
+    source: Path,
+    *,
+    label_column: str | None = None,
+    no_call_class: str | None = None,
+    ignore_annotations: bool = False,
+) -> list[Recording]:
+    """Return every file or segment that `source` holds or lists, whether or not it is usable."""
+    if source.is_dir():
+        recordings = walk_directory(source)
+        if not ignore_annotations:
+            paths = [recording.path for recording in recordings]
+            recordings = _apply_annotations(source, recordings, paths, label_column)
+    elif source.suffix.lower() in AUDIO_SUFFIXES:
         raise InputError(
-            f"{source}: expected a directory with one subdirectory per species, or a CSV file "
-            "with the columns file and species"
+            f"{source}: expected a directory with annotation files or one subdirectory per "
+            "species, a Raven table, or a CSV file with the columns file and species"
         )
-    recordings = _walk_directory(source) if source.is_dir() else _read_index(source)
+    elif detect_format(source):
+        files = walk_directory(source.parent)
+        recordings = _apply_annotations(source.parent, files, [source], label_column, False)
+    else:
+        recordings = _read_index(source)
     if not recordings:
         raise InputError(f"{source}: no files found")
+    if no_call_class is not None:
+        recordings = _add_unannotated_time(source, recordings, no_call_class)
     species = unify_spellings(recording.species for recording in recordings)
     return [
         recording if recording.species == name else replace(recording, species=name)
@@ -69,7 +95,75 @@ def find_recordings(source: Path) -> list[Recording]:
     ]
 
 
-def _walk_directory(source: Path) -> list[Recording]:
+def _apply_annotations(
+    directory: Path,
+    files: list[Recording],
+    candidate_paths: list[Path],
+    label_column: str | None,
+    lists_other_files: bool = True,
+) -> list[Recording]:
+    """Replace `files` by the segments of the annotation files among `candidate_paths`, if any."""
+    finder = RecordingFinder([f.path for f in files if f.path.suffix.lower() not in _TEXT_SUFFIXES])
+    segments, used_paths = [], set()
+    for path in candidate_paths:
+        if not (file_format := detect_format(path)):
+            continue
+        for audio_path, annotation in read_annotations(path, file_format, finder, label_column):
+            if audio_path is None and annotation is None:
+                continue
+            target = audio_path or path
+            used_paths |= {path, target}
+            segment = Recording(target, os.path.relpath(target, directory), "")
+            if annotation is None:
+                segment = replace(segment, is_unannotated_time=True, skip_reason=_NO_CALL_REASON)
+            else:
+                reason = "" if annotation.label else f"{path.name} gives it no label"
+                if audio_path is None:
+                    reason = f"no recording named {annotation.file or 'like this file'} was found"
+                segment_s = annotation.start_s, annotation.end_s
+                segment = replace(
+                    segment, species=annotation.label, segment_s=segment_s, skip_reason=reason
+                )
+            segments.append(segment)
+    if not lists_other_files:
+        return segments
+    if not any(segment.segment_s for segment in segments):
+        return files
+    species = {normalize_name(segment.species) for segment in segments if segment.species}
+    return segments + [
+        file
+        if normalize_name(file.species) in species
+        else replace(file, skip_reason="neither an annotation file nor annotated by one")
+        for file in files
+        if file.path not in used_paths
+    ]
+
+
+def _add_unannotated_time(source: Path, recordings: list[Recording], name: str) -> list[Recording]:
+    """Add an entry for each annotated file whose rows agree on its split."""
+    if not name.strip():
+        raise InputError(f"no_call_class = {name!r} must be a name")
+    if not any(recording.segment_s for recording in recordings):
+        raise InputError(f"{source}: no_call_class needs annotated segments, but there are none")
+    by_path = defaultdict(list)
+    for recording in recordings:
+        if recording.is_unannotated_time or (
+            recording.segment_s and recording.path.suffix.lower() not in _TEXT_SUFFIXES
+        ):
+            by_path[recording.path].append(recording)
+    return [recording for recording in recordings if not recording.is_unannotated_time] + [
+        replace(
+            rows[0],
+            species=name,
+            segment_s=None,
+            is_unannotated_time=True,
+            skip_reason="" if len({row.split for row in rows}) == 1 else "its rows' splits differ",
+        )
+        for rows in by_path.values()
+    ]
+
+
+def walk_directory(source: Path) -> list[Recording]:
     """Hidden directories are ignored, and so are hidden files without a common audio suffix."""
 
     def raise_input_error(error: OSError) -> None:
@@ -88,9 +182,14 @@ def _walk_directory(source: Path) -> list[Recording]:
             if not name.startswith(".") and (directory / name).resolve() not in ancestors
         )
         recordings += [
-            Recording(directory / name, "/".join((*parts, name)), parts[0] if parts else "")
+            Recording(
+                directory / name,
+                "/".join((*parts, name)),
+                parts[0] if parts else "",
+                skip_reason="" if parts else "not in a species subdirectory",
+            )
             for name in sorted(file_names)
-            if not name.startswith(".") or name.lower().endswith(_COMMON_SUFFIXES)
+            if not name.startswith(".") or name.lower().endswith(AUDIO_SUFFIXES)
         ]
         if len(recordings) > MAX_RECORDING_COUNT:
             raise InputError(f"{source}: exceeds the limit of {MAX_RECORDING_COUNT} files")

@@ -6,6 +6,7 @@ comparable clips without resampling. A file is decoded in blocks, so its length 
 
 import itertools
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -53,53 +54,102 @@ class Spectrogram:
         return slice(first, max(stop, first + 1))
 
 
-def compute_spectrogram(path: Path, settings: ClipSettings) -> Spectrogram:
-    """Average the channels' power, since averaging their samples would cancel opposite phases.
+class FrameReader:
+    """Decodes a file once. Raises `InputError`, without the file's name, if it is not usable."""
 
-    Raise `InputError`, without the file's name, if the file is not usable.
-    """
-    timeline = Timeline()
-    blocks = decode_blocks(path, timeline)
-    sample_rate_hz, samples = next(blocks, (0, np.empty((1, 0))))
-    if sample_rate_hz / 2 <= settings.min_frequency_hz:
-        raise InputError(
-            f"sample rate {sample_rate_hz} Hz is too low for "
-            f"min_frequency_hz = {settings.min_frequency_hz:g}"
+    def __init__(self, path: Path, settings: ClipSettings) -> None:
+        if not path.is_file():
+            raise InputError("does not exist or is not a regular file")
+        if path.stat().st_size == 0:
+            raise InputError("empty file")
+        self.settings, self.timeline = settings, Timeline()
+        self._blocks = decode_blocks(path, self.timeline)
+        rate_hz, self._first_block = next(self._blocks, (0, np.empty((1, 0))))
+        if rate_hz / 2 <= settings.min_frequency_hz:
+            raise InputError(
+                f"sample rate {rate_hz} Hz is too low for "
+                f"min_frequency_hz = {settings.min_frequency_hz:g}"
+            )
+        self._hop = max(round(rate_hz * settings.clip_duration_s / settings.frame_count), 1)
+        self._transform_length = 2 ** math.ceil(math.log2(2 * self._hop))
+        self.sample_rate_hz, self.hop_s = rate_hz, self._hop / rate_hz
+        self.frequencies_hz = np.fft.rfftfreq(self._transform_length, 1 / rate_hz).astype(
+            np.float64
         )
-    hop = max(round(sample_rate_hz * settings.clip_duration_s / settings.frame_count), 1)
-    transform_length = 2 ** math.ceil(math.log2(2 * hop))
-    frequencies_hz = np.fft.rfftfreq(transform_length, 1 / sample_rate_hz).astype(np.float64)
-    filters, survey = (
-        _create_mel_filters(frequencies_hz, settings),
-        Survey(frequencies_hz, settings),
-    )
-    window = np.hanning(2 * hop + 1)[:-1]
+        self.filters = _create_mel_filters(self.frequencies_hz, settings)
+        self.duration_s = 0.0  # of what has been read
+
+    def read_spectra(self) -> Iterator[Floats]:
+        """Yield the power, as frames x bins, of each block.
+
+        The channels' power is averaged, since averaging their samples would cancel opposite phases.
+        """
+        hop, window = self._hop, np.hanning(2 * self._hop + 1)[:-1]
+        remainder, sample_count, total_frame_count = self._first_block[:, :0], 0, 0
+        for block in itertools.chain([self._first_block], (block for _, block in self._blocks)):
+            sample_count += block.shape[1]
+            self.duration_s = sample_count / self.sample_rate_hz
+            samples = np.hstack([remainder[np.arange(len(block)) % len(remainder)], block])
+            frame_count = max(samples.shape[1] // hop - 1, 0)
+            remainder = samples[:, frame_count * hop :]
+            total_frame_count += frame_count
+            if frame_count:
+                frames = sliding_window_view(samples, 2 * hop, axis=1)[:, ::hop]
+                with np.errstate(invalid="ignore", over="ignore"):
+                    # A recorder's constant offset is not a sound below the frequency range.
+                    frames = frames - (frames @ window / window.sum())[..., None]
+                    spectra = np.fft.rfft(frames * window, self._transform_length)
+                    bin_power = (spectra.real**2 + spectra.imag**2).mean(axis=0)
+                yield bin_power
+        if total_frame_count < self.settings.frame_count / 4:
+            raise InputError(
+                f"shorter than a quarter of a {self.settings.clip_duration_s:g} s clip"
+            )
+
+    def read_clips(self) -> Iterator[Clips]:
+        """Yield every clip that is not silent, block by block. The last one ends with the file."""
+        frame_count = self.settings.frame_count
+        power = np.empty((0, self.settings.band_count))
+        first = next_start = 0  # the frames at which `power` and the next clip start
+
+        def cut_clips(starts: NDArray[np.int64]) -> Iterator[Clips]:
+            windows = sliding_window_view(power, frame_count, axis=0)[starts - first]
+            if (has_sound := windows.any(axis=(1, 2))).any():
+                yield Clips(
+                    scale_clips(windows[has_sound]), starts[has_sound] * np.float64(self.hop_s)
+                )
+
+        for bin_power in self.read_spectra():
+            if not np.isfinite(bin_power).all():
+                raise InputError("holds non-finite samples")
+            first += max(len(power) - frame_count, 0)
+            power = np.vstack([power[-frame_count:], bin_power @ self.filters])
+            starts = np.arange(next_start, first + len(power) - frame_count + 1, frame_count // 2)
+            if starts.size:
+                yield from cut_clips(starts)
+                next_start = starts[-1] + frame_count // 2
+        power = np.pad(power, ((0, max(frame_count - len(power), 0)), (0, 0)))
+        if (last_start := first + len(power) - frame_count) > next_start - frame_count // 2:
+            yield from cut_clips(np.array([last_start]))
+
+
+def compute_spectrogram(path: Path, settings: ClipSettings) -> Spectrogram:
+    """Raise `InputError`, without the file's name, if the file is not usable."""
+    reader = FrameReader(path, settings)
+    survey = Survey(reader.frequencies_hz, settings)
     powers, densities = [], []
-    remainder, sample_count = samples[:, :0], 0
-    for block in itertools.chain([samples], (block for _, block in blocks)):
-        sample_count += block.shape[1]
-        samples = np.hstack([remainder[np.arange(len(block)) % len(remainder)], block])
-        frame_count = max(samples.shape[1] // hop - 1, 0)
-        remainder = samples[:, frame_count * hop :]
-        if frame_count:
-            frames = sliding_window_view(samples, 2 * hop, axis=1)[:, ::hop]
-            with np.errstate(invalid="ignore", over="ignore"):
-                # A recorder's constant offset is not a sound below the frequency range.
-                frames = frames - (frames @ window / window.sum())[..., None]
-                spectra = np.fft.rfft(frames * window, transform_length)
-                bin_power = (spectra.real**2 + spectra.imag**2).mean(axis=0)
-                powers.append(bin_power @ filters)
-                densities.append(survey.compute_density(bin_power))
-    if sum(map(len, powers)) < settings.frame_count / 4:
-        raise InputError(f"shorter than a quarter of a {settings.clip_duration_s:g} s clip")
+    for bin_power in reader.read_spectra():
+        with np.errstate(invalid="ignore", over="ignore"):
+            powers.append(bin_power @ reader.filters)
+            densities.append(survey.compute_density(bin_power))
     return Spectrogram(
         np.concatenate(powers),
         survey,
         np.concatenate(densities),
-        hop / sample_rate_hz,
-        sample_count / sample_rate_hz,
-        sample_rate_hz,
-        timeline,
+        reader.hop_s,
+        reader.duration_s,
+        reader.sample_rate_hz,
+        reader.timeline,
     )
 
 
@@ -127,11 +177,16 @@ def extract_clips(
         raise InputError("silent")
     strongest = np.argsort(-scores[candidates], kind="stable")[: settings.max_clips_per_recording]
     indices = np.sort(candidates[strongest])
-    clips = windows[indices]
-    ratios = np.maximum(clips / clips.max(axis=(1, 2), keepdims=True), 1e-30)
-    levels = np.maximum(1 + 10 * np.log10(ratios) / DYNAMIC_RANGE_DB, 0)
     starts_s: Floats = np.float64(spectrogram.hop_s) * (frames.start + indices * stride)
-    return Clips(np.rint(255 * levels).astype(np.uint8), starts_s)
+    return Clips(scale_clips(windows[indices]), starts_s)
+
+
+def scale_clips(windows: Floats) -> NDArray[np.uint8]:
+    """Return the `DYNAMIC_RANGE_DB` below each window's peak power as 0 to 255."""
+    ratios = np.maximum(windows / windows.max(axis=(1, 2), keepdims=True), 1e-30)
+    levels = np.maximum(1 + 10 * np.log10(ratios) / DYNAMIC_RANGE_DB, 0)
+    images: NDArray[np.uint8] = np.rint(255 * levels).astype(np.uint8)
+    return images
 
 
 def _create_mel_filters(frequencies_hz: Floats, settings: ClipSettings) -> Floats:

@@ -24,28 +24,40 @@ class Decoded:
     sample_rate_hz: int
     duration_s: float
     warnings: list[str]  # About the whole file.
+    other_labels: list[tuple[int, str]]  # A clip's index, and another species in it.
 
 
 def assign_splits(
-    results: list[Decoded | Skip], test_fraction: float, seed: int
+    results: list[Decoded | Skip], test_fraction: float, validation_fraction: float, seed: int
 ) -> tuple[dict[str, list[Decoded]], list[Skip]]:
     """Return the members of each split, and the skips.
 
     Copies are skipped, and so is a species without test clips, whose recall would be undefined.
     """
     skipped = [result for result in results if isinstance(result, Skip)]
-    originals: dict[tuple[bytes, tuple[float, float] | None], Decoded] = {}
+    first_by_segment: dict[tuple[bytes, tuple[float, float] | None, bool], Recording] = {}
+    originals: dict[tuple[object, ...], Decoded] = {}
     for result in results:
         if isinstance(result, Decoded):
-            original = originals.setdefault((result.digest, result.recording.segment_s), result)
-            if original is not result:
-                reason = f"a copy of {original.recording.label} ({original.recording.species})"
-                skipped.append(Skip(result.recording.label, reason))
+            recording = result.recording
+            key = result.digest, recording.segment_s, recording.is_unannotated_time
+            first = first_by_segment.setdefault(key, recording)
+            # One segment of one path may be listed once for each of its species.
+            is_same_path = first.path == recording.path
+            if (
+                not is_same_path
+                or originals.setdefault((*key, recording.species), result) is not result
+            ):
+                skipped.append(Skip(recording.label, f"a copy of {first.label} ({first.species})"))
     # A seeded hash of the content orders the members, so file names and order are irrelevant.
     by_species: dict[str, list[Decoded]] = defaultdict(list)
     for decoded in sorted(originals.values(), key=lambda member: _get_sort_key(member, seed)):
         by_species[decoded.recording.species].append(decoded)
     split_by_digest = _split_files(by_species, test_fraction)
+    if validation_fraction:
+        split_by_digest |= _choose_validation_files(
+            by_species, split_by_digest, validation_fraction
+        )
     splits: dict[str, list[Decoded]] = defaultdict(list)
     for members in by_species.values():
         names = [member.recording.split or split_by_digest[member.digest] for member in members]
@@ -77,11 +89,35 @@ def _split_files(by_species: dict[str, list[Decoded]], test_fraction: float) -> 
     return defaultdict(lambda: "train", split_by_digest)
 
 
+def _choose_validation_files(
+    by_species: dict[str, list[Decoded]], split_by_digest: dict[bytes, str], fraction: float
+) -> dict[bytes, str]:
+    """Choose training files, but no species' last one, and none unless most species get one."""
+    files = {name: list(dict.fromkeys(m.digest for m in rows)) for name, rows in by_species.items()}
+    train_species = defaultdict(list)
+    for name, digests in files.items():
+        for digest in digests:
+            if split_by_digest[digest] == "train":
+                train_species[digest].append(name)
+    train_counts = Counter(name for names in train_species.values() for name in names)
+    chosen_counts: Counter[str] = Counter()
+    chosen = {}
+    for name, digests in sorted(files.items(), key=lambda item: len(item[1])):
+        for digest in digests:
+            if chosen_counts[name] >= max(round(fraction * len(digests)), 1):
+                break
+            if min((train_counts[other] for other in train_species[digest]), default=0) > 1:
+                chosen[digest] = "validation"
+                train_counts.subtract(train_species[digest])
+                chosen_counts.update(train_species.pop(digest))
+    return chosen if len(chosen_counts) > sum(len(d) > 1 for d in files.values()) / 2 else {}
+
+
 def _describe_missing_split(members: list[Decoded], names: set[str]) -> str | None:
     species = members[0].recording.species
     if members[0].recording.split is not None:
         return None if "test" in names else f"no usable row of {species!r} has split = test"
-    if len(names) == 2:
+    if names >= {"train", "test"}:
         return None
     if len({member.digest for member in members}) == 1:
         return f"the only usable recording of {species!r}; training and test each need one"

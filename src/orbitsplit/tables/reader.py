@@ -1,7 +1,9 @@
 """Opens a user's CSV file and enforces its size limits."""
 
-from collections.abc import Mapping
+import contextlib
+from collections.abc import Iterator, Mapping
 from pathlib import Path
+from typing import TextIO
 
 import numpy as np
 
@@ -26,10 +28,17 @@ def read_table(
     column that resembles an absent optional one, in spelling or by its pattern in `synonyms`.
     """
     path = Path(path)
+    with open_text(path, max_row_count) as stream:
+        return TableParser(path, stream, required, optional, synonyms).parse_rows(max_row_count)
+
+
+@contextlib.contextmanager
+def open_text(path: Path, max_row_count: int) -> Iterator[TextIO]:
+    """Open a UTF-8 file within the size limits. Errors in reading it become InputError."""
     try:
         _check_size(path, max_row_count)
         with path.open(encoding="utf-8-sig") as stream:
-            return TableParser(path, stream, required, optional, synonyms).parse_rows(max_row_count)
+            yield stream
     except UnicodeDecodeError:
         raise InputError(
             f'{path}, line {_find_undecodable_line(path)}: not UTF-8; save the file as "CSV UTF-8"'

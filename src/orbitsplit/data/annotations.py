@@ -1,0 +1,127 @@
+"""Reads Raven selection tables and Audacity label files."""
+
+import re
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import numpy as np
+
+from orbitsplit.errors import InputError
+from orbitsplit.fleet.columns import check_column
+from orbitsplit.tables.names import normalize_column
+from orbitsplit.tables.parser import Table
+from orbitsplit.tables.reader import open_text, read_table
+
+MAX_TIME_S = 1e9
+MAX_ROW_COUNT = 5_000_000
+LABEL_COLUMNS = ("Species", "Common Name", "Species Code", "Annotation", "Label", "Class")
+
+_SUFFIXES = (".txt", ".tsv", ".csv")
+_HEAD_BYTE_COUNT = 2**16
+_BEGIN, _END, _OFFSET = "Begin Time (s)", "End Time (s)", "File Offset (s)"
+_FILE_COLUMNS = ("Begin Path", "Begin File")
+_TIME = r"\s*(\d+[.,]?\d*(?:[eE][-+]?\d+)?|[.,]\d+)\s*"
+_LABEL_LINE = re.compile(rf"{_TIME}\t{_TIME}(?:\t(.*))?")
+
+Format = Literal["raven", "audacity"]
+
+
+@dataclass(frozen=True)
+class Annotation:
+    """`file` is the recording as a Raven table names it. `label` may be empty."""
+
+    start_s: float
+    end_s: float
+    label: str
+    file: str | None = None
+
+
+def detect_format(path: Path) -> Format | None:
+    """Return the annotation format that the start of the file has, if any."""
+    if path.suffix.lower() not in _SUFFIXES or not path.is_file():
+        return None
+    try:
+        with path.open("rb") as stream:
+            head = stream.read(_HEAD_BYTE_COUNT)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+    # Only ASCII characters matter here. The reader reports an encoding other than UTF-8.
+    lines = head.decode("ascii", "ignore").replace("\0", "").replace('"', "").splitlines()
+    headers = [key for key in map(normalize_column, lines) if "begintime" in key]
+    if any(
+        key.startswith("selection") or "beginfile" in key or "beginpath" in key for key in headers
+    ):
+        return "raven"
+    if path.suffix.lower() == ".csv":
+        return None
+    if headers:
+        return "raven"
+    is_blank = not "".join(lines).strip()
+    return "audacity" if is_blank or any(map(_LABEL_LINE.fullmatch, lines)) else None
+
+
+def read_audacity_labels(path: Path) -> list[Annotation]:
+    """Read lines of start, end and text. A line that starts with a backslash has frequencies."""
+    annotations = []
+    with open_text(path, MAX_ROW_COUNT) as stream:
+        for line_number, line in enumerate(stream, 1):
+            line = "\t".join(cell.strip().strip('"') for cell in line.split("\t"))
+            if not line.strip() or line.startswith("\\"):
+                continue
+            if not (match := _LABEL_LINE.fullmatch(line)):
+                raise InputError(
+                    f"{path}, line {line_number}: {line[:200]!r} is not an Audacity label; "
+                    "expected the start and the end in seconds, then the text, separated by tabs"
+                )
+            start_s, end_s = (float(time.replace(",", ".")) for time in match.groups()[:2])
+            if not start_s <= end_s <= MAX_TIME_S:
+                raise InputError(
+                    f"{path}, line {line_number}: the end {end_s:g} must be from the start "
+                    f"{start_s:g} to {MAX_TIME_S:g}"
+                )
+            annotations.append(Annotation(start_s, end_s, (match[3] or "").split("\t")[0]))
+    return annotations
+
+
+def read_raven_table(path: Path, label_column: str | None) -> list[Annotation]:
+    """Read each selection once, although it has a row in every view and channel."""
+    label_columns = LABEL_COLUMNS if label_column is None else (label_column,)
+    optional = {_OFFSET: float, **dict.fromkeys((*_FILE_COLUMNS, *label_columns), str)}
+    table = read_table(path, {_BEGIN: float, _END: float}, optional, MAX_ROW_COUNT)
+    if table.row_count == 0:
+        return []
+    if not any(column in table for column in label_columns):
+        raise InputError(
+            f"{path}: no column {' or '.join(map(repr, label_columns))}; "
+            "name the column of the species with --label-column"
+        )
+    starts_s, ends_s = table[_BEGIN], table[_END]
+    check_column(table, _BEGIN, starts_s >= 0, "must be 0 or more")
+    is_valid = (ends_s >= starts_s) & (ends_s <= MAX_TIME_S)
+    check_column(table, _END, is_valid, f"must be from {_BEGIN} to {MAX_TIME_S:g}")
+    files: list[str | None] = [None] * table.row_count
+    if file_column := _find_filled_column(table, _FILE_COLUMNS):
+        check_column(table, file_column, table[file_column] != "", "is blank")
+        files = table[file_column].tolist()
+    if _OFFSET in table and not np.isnan(table[_OFFSET]).all():
+        offsets_s = table[_OFFSET]
+        is_valid = (offsets_s >= 0) & (offsets_s <= MAX_TIME_S)
+        check_column(table, _OFFSET, is_valid, f"must be from 0 to {MAX_TIME_S:g}")
+        is_shifted = np.abs(offsets_s - starts_s) > 0.01  # Raven rounds the offset.
+        if not file_column:
+            check_column(table, _OFFSET, ~is_shifted, f"differs from {_BEGIN}; add Begin File")
+        ends_s = np.where(is_shifted, np.round(ends_s - starts_s + offsets_s, 9), ends_s)
+        starts_s = np.where(is_shifted, offsets_s, starts_s)
+    elif len(set(files)) > 1:
+        raise InputError(
+            f"{path}: the table spans several recordings, so {_BEGIN} counts from the first; "
+            f"add the measurement {_OFFSET} in Raven"
+        )
+    column = _find_filled_column(table, label_columns)
+    labels = table[column].tolist() if column else [""] * table.row_count
+    return list(dict.fromkeys(map(Annotation, starts_s.tolist(), ends_s.tolist(), labels, files)))
+
+
+def _find_filled_column(table: Table, columns: tuple[str, ...]) -> str | None:
+    return next((name for name in columns if name in table and (table[name] != "").any()), None)
