@@ -14,6 +14,9 @@ if TYPE_CHECKING:
     from orbitsplit.experiment.report import write_report
     from orbitsplit.experiment.status import read_status
     from orbitsplit.experiment.sweep import SweepResult, run_sweep
+    from orbitsplit.inference.detection import predict_audio
+    from orbitsplit.inference.evaluation import evaluate_run
+    from orbitsplit.inference.export import export_run
     from orbitsplit.records.run import Run, load_run
     from orbitsplit.scenario import Scenario, load_scenario, load_sweep
     from orbitsplit.verify import verify_run
@@ -24,12 +27,15 @@ __all__ = [
     "Run",
     "Scenario",
     "SweepResult",
+    "evaluate_run",
+    "export_run",
     "import_audio",
     "load_run",
     "load_scenario",
     "load_sweep",
     "plan_job",
     "plan_sweep",
+    "predict_audio",
     "read_status",
     "run_job",
     "run_sweep",
@@ -43,12 +49,15 @@ _MODULE_NAMES = {
     "Run": "records.run",
     "Scenario": "scenario",
     "SweepResult": "experiment.sweep",
+    "evaluate_run": "inference.evaluation",
+    "export_run": "inference.export",
     "import_audio": "data.audio",
     "load_run": "records.run",
     "load_scenario": "scenario",
     "load_sweep": "scenario",
     "plan_job": "experiment.launcher",
     "plan_sweep": "experiment.preview.sweep",
+    "predict_audio": "inference.detection",
     "read_status": "experiment.status",
     "run_job": "experiment.launcher",
     "run_sweep": "experiment.sweep",

@@ -226,7 +226,10 @@ def test_split_column_is_followed(tmp_path):
     rows = ["0.wav,owl,Training", "1.wav,owl,TEST", "2.wav,wren,test", "3.wav,owl,val"]
     report = import_segments(tmp_path, "Split", [*rows, "4.wav,swift,train"])
     assert report.skipped == [("4.wav", "no usable row of 'swift' has split = test")]
-    assert report.warnings == ["the species ['wren'] have no training clips"]
+    assert report.warnings == [
+        "the species ['wren'] have no training clips",
+        "the species ['wren'] have no validation clips, so the target ignores them",
+    ]
     with np.load(tmp_path / "calls.npz") as arrays:
         files = [arrays[f"{split}_files"].tolist() for split in ("train", "validation", "test")]
     assert files == [["0.wav"], ["3.wav"], ["1.wav", "2.wav"]]

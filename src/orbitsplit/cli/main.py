@@ -16,6 +16,7 @@ import typer
 import orbitsplit
 from orbitsplit.cli.conversions import export_contacts, import_recordings
 from orbitsplit.cli.formatting import describe_outcome, format_status
+from orbitsplit.cli.inference import export_model, print_evaluation, write_detections
 from orbitsplit.cli.parameters import (
     Cluster,
     JsonFlag,
@@ -261,6 +262,9 @@ def write_report_files(path: RunOrSweepPath) -> None:
 
 
 app.command("import-audio")(import_recordings)
+app.command("evaluate")(print_evaluation)
+app.command("predict")(write_detections)
+app.command("export")(export_model)
 app.command("export-contacts")(export_contacts)
 
 

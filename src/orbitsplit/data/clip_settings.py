@@ -5,6 +5,7 @@ from typing import Literal
 
 from orbitsplit.errors import InputError
 
+DEFAULT_MIN_SCORE = 0.5
 DEFAULT_TEST_FRACTION = 0.2
 DEFAULT_VALIDATION_FRACTION = 0.1
 

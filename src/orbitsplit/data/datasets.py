@@ -105,15 +105,23 @@ def load_dataset(scenario: Scenario) -> Dataset:
     )
 
 
-def read_split(path: Path, name: str) -> tuple[Split, tuple[str, ...] | None, ClipOrigin | None]:
-    """Return one split as it is stored, and the file's class names and origin if it has them."""
+def read_split(
+    source: Path | SyntheticCalls, name: str
+) -> tuple[Split, tuple[str, ...] | None, ClipOrigin | None]:
+    """Return one split as it is stored, and the data set's class names and origin if it has them."""
+    if not isinstance(source, Path) and name == "validation":
+        raise InputError("the synthetic calls have no validation split")
     try:
-        arrays = _read_arrays(path, (f"{name}_images", f"{name}_labels"), _DESCRIPTIVE_ARRAYS)
+        arrays = (
+            _read_arrays(source, (f"{name}_images", f"{name}_labels"), _DESCRIPTIVE_ARRAYS)
+            if isinstance(source, Path)
+            else generate_calls(source)
+        )
         split = _convert_split(arrays, name)
         names = _get_class_names(arrays, [split.labels]) if "class_names" in arrays else None
         return split, names, _parse_origin(arrays)
     except InputError as error:
-        raise InputError(f"{path}: {error}") from error
+        raise InputError(f"{source}: {error}") from error
 
 
 def standardize_images(images: NDArray[np.float32], mean: float, deviation: float) -> None:

@@ -98,7 +98,7 @@ def _extract_unannotated_clips(
 ) -> Clips:
     """Return evenly spaced clips that touch no call, no damage and no other clip."""
     power, frame_count, hop_s = spectrogram.power, settings.frame_count, spectrogram.hop_s
-    is_free = np.isfinite(power).all(axis=1)
+    is_free = np.isfinite(power.sum(axis=1))
     for start_s, end_s in (*calls_s.tolist(), *spectrogram.timeline.lost_intervals_s):
         stop = int(min(end_s, spectrogram.duration_s) / hop_s) + 1
         is_free[max(int(start_s / hop_s) - 1, 0) : stop] = False

@@ -19,7 +19,7 @@ from orbitsplit.tables.reader import read_table
 MAX_RECORDING_COUNT = 5_000_000
 
 AUDIO_SUFFIXES = (".wav", ".flac", ".mp3", ".ogg", ".opus", ".m4a", ".aif", ".aiff")
-_TEXT_SUFFIXES = (".txt", ".tsv", ".csv", ".aup3", ".json", ".xml")
+TEXT_SUFFIXES = (".txt", ".tsv", ".csv", ".aup3", ".json", ".xml")
 _SPLIT_NAMES = {
     **dict.fromkeys(("train", "training"), "train"),
     **dict.fromkeys(("validation", "valid", "val", "dev"), "validation"),
@@ -103,7 +103,7 @@ def _apply_annotations(
     lists_other_files: bool = True,
 ) -> list[Recording]:
     """Replace `files` by the segments of the annotation files among `candidate_paths`, if any."""
-    finder = RecordingFinder([f.path for f in files if f.path.suffix.lower() not in _TEXT_SUFFIXES])
+    finder = RecordingFinder([f.path for f in files if f.path.suffix.lower() not in TEXT_SUFFIXES])
     segments, used_paths = [], set()
     for path in candidate_paths:
         if not (file_format := detect_format(path)):
@@ -148,7 +148,7 @@ def _add_unannotated_time(source: Path, recordings: list[Recording], name: str) 
     by_path = defaultdict(list)
     for recording in recordings:
         if recording.is_unannotated_time or (
-            recording.segment_s and recording.path.suffix.lower() not in _TEXT_SUFFIXES
+            recording.segment_s and recording.path.suffix.lower() not in TEXT_SUFFIXES
         ):
             by_path[recording.path].append(recording)
     return [recording for recording in recordings if not recording.is_unannotated_time] + [

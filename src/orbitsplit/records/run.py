@@ -46,6 +46,9 @@ from orbitsplit.units import to_seconds
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
+    from torch import nn
+
+    from orbitsplit.data.preprocessing import Preprocessing
 
 
 class Run:
@@ -205,6 +208,27 @@ class Run:
             return safetensors.numpy.load(path.read_bytes())
         except (OSError, safetensors.SafetensorError) as error:
             raise InputError(f"{path}: cannot load version {number}: {error}") from error
+
+    def read_manifest(self, number: int) -> dict[str, Any]:
+        return _read_json(self.get_version_path(number).with_suffix(".json"))
+
+    def load_model(
+        self, version: int | None = None, *, factory: str | None = None
+    ) -> "nn.Sequential":
+        """Return `version`, by default the final one, in evaluation mode.
+
+        It maps standardised N x C x H x W clips to logits. A `model.factory` is called, which runs
+        its code; `factory` replaces one that has moved.
+        """
+        from orbitsplit.inference.loading import load_model
+
+        return load_model(self, version, factory)
+
+    def load_preprocessing(self) -> "Preprocessing":
+        """Return the standardisation and the spectrogram settings of the model's input."""
+        from orbitsplit.inference.loading import load_preprocessing
+
+        return load_preprocessing(self)
 
     def _read_logs(self, pattern: str) -> Iterator[Row]:
         root, watermark = find_record_root(self.path, pattern), self.read_watermark()

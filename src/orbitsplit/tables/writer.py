@@ -16,12 +16,12 @@ def write_table(path: Path | str, rows: Sequence[Mapping[str, Any]]) -> None:
     columns = list(dict.fromkeys(itertools.chain.from_iterable(rows)))
     stream = io.StringIO()
     writer = csv.writer(stream)
-    writer.writerow(map(_format_cell, columns))
-    writer.writerows([_format_cell(row.get(column)) for column in columns] for row in rows)
+    writer.writerow(map(format_cell, columns))
+    writer.writerows([format_cell(row.get(column)) for column in columns] for row in rows)
     write_atomically(Path(path), stream.getvalue().encode())
 
 
-def _format_cell(value: object) -> object:
+def format_cell(value: object) -> object:
     if isinstance(value, bool | list | tuple | dict):
         return json.dumps(value, default=str, ensure_ascii=False)
     if isinstance(value, str) and value.lstrip().startswith(("=", "+", "-", "@")):

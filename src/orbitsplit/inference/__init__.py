@@ -1,0 +1,1 @@
+"""Uses a trained version: evaluation, detections in recordings, and ONNX export."""

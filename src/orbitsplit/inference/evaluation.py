@@ -1,0 +1,113 @@
+"""The metrics of a version on any data set."""
+
+import dataclasses
+import math
+import os
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitsplit.data.clip_settings import ClipOrigin
+from orbitsplit.data.datasets import Labels, check_scale, read_split
+from orbitsplit.errors import InputError
+from orbitsplit.inference.loading import Classifier, find_data_settings, load_classifier
+from orbitsplit.learning.metrics import compute_evaluation
+from orbitsplit.records.run import load_run
+from orbitsplit.scenario.sections.data import SyntheticCalls
+from orbitsplit.tables.names import normalize_name
+
+
+def evaluate_run(
+    run: str | os.PathLike[str],
+    data_path: Path | str | None = None,
+    *,
+    version: int | None = None,
+    split: str = "test",
+    factory: str | None = None,
+) -> dict[str, Any]:
+    """Return the metrics of `version` on `split` of `data_path`, by default the run's own data.
+
+    Classes are matched by name if the data set has names. An undefined metric is None.
+    """
+    run, path = load_run(run), None if data_path is None else Path(data_path)
+    classifier = load_classifier(run, version, factory, path)
+    source: Path | SyntheticCalls | None = path
+    if source is None:
+        settings = find_data_settings(run)
+        source = Path(settings.path) if settings.path else settings.synthetic
+    (images, labels), names, origin = read_split(source, split)
+    try:
+        _check_clips(
+            classifier, split, images, origin, run.settings["data"].get("standardize", True)
+        )
+        flags = _convert_labels(labels, names, classifier.class_names)
+    except InputError as error:
+        raise InputError(f"{source}: {error}") from error
+    logits = classifier.compute_logits(images)
+    evaluation = compute_evaluation(logits, flags, classifier.preprocessing.is_multilabel)
+    return {
+        "version": classifier.version,
+        "split": split,
+        "clip_count": len(images),
+        **{name: _replace_nan(value) for name, value in evaluation.get_summary_columns().items()},
+        "class_names": classifier.class_names,
+        "label_counts": flags.sum(axis=0).tolist(),
+        **{
+            name: list(map(_replace_nan, values))
+            for name, values in evaluation.get_class_metrics().items()
+        },
+    }
+
+
+def _replace_nan(value: float) -> float | None:
+    return value if math.isfinite(value) else None
+
+
+def _check_clips(
+    classifier: Classifier,
+    split: str,
+    images: NDArray[np.float32],
+    origin: ClipOrigin | None,
+    is_standardized: bool,
+) -> None:
+    preprocessing = classifier.preprocessing
+    if images.shape[1:] != classifier.input_shape:
+        raise InputError(
+            f"the clips of {split}_images have shape {images.shape[1:]}, but the model takes "
+            f"{classifier.input_shape}"
+        )
+    if origin and preprocessing.spectrogram:
+        for key, expected in dataclasses.asdict(preprocessing.spectrogram.settings).items():
+            if key != "max_clips_per_recording" and getattr(origin.settings, key) != expected:
+                raise InputError(
+                    f"it was imported with {key} = {getattr(origin.settings, key):g}, but the "
+                    f"run's data set with {expected:g}; import it with the same settings"
+                )
+    elif is_standardized:
+        check_scale(split, images, preprocessing.mean, preprocessing.standard_deviation)
+
+
+def _convert_labels(
+    labels: Labels, names: tuple[str, ...] | None, class_names: list[str]
+) -> Labels:
+    """Return N x classes flags, in the order of the model's `class_names`."""
+    clips, indices = labels.nonzero() if labels.ndim == 2 else (np.arange(len(labels)), labels)
+    columns = {normalize_name(name): column for column, name in enumerate(class_names)}
+    if names and class_names != [f"class {label}" for label in range(len(class_names))]:
+        if unknown := [
+            names[k] for k in np.unique(indices) if normalize_name(names[k]) not in columns
+        ]:
+            raise InputError(
+                f"the model does not know {len(unknown)} of its classes, such as {unknown[:5]}; "
+                f"the model's include {class_names[:5]}"
+            )
+        indices = np.array([columns.get(normalize_name(name), -1) for name in names])[indices]
+    elif indices.max() >= len(class_names):
+        raise InputError(
+            f"its labels reach {indices.max()}, but the model has {len(class_names)} classes"
+        )
+    flags = np.zeros((len(labels), len(class_names)), bool)
+    flags[clips, indices] = True
+    return flags

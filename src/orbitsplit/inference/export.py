@@ -1,0 +1,119 @@
+"""Writes a version as ONNX: whole, and as the sensors' front and the relays' back."""
+
+import json
+import logging
+import os
+import warnings
+from pathlib import Path
+
+import msgspec
+import torch
+from onnx_ir.passes import common
+from torch import nn
+
+from orbitsplit.data.spectrogram import DYNAMIC_RANGE_DB
+from orbitsplit.errors import InputError, format_user_error
+from orbitsplit.inference.loading import Classifier, load_classifier
+from orbitsplit.inference.outputs import stage_output
+from orbitsplit.records.run import load_run
+
+EXPORT_FORMAT_VERSION = 1
+OPSET_VERSION = 18
+_EXAMPLE_CLIP_COUNT = 7  # An axis of length 0 or 1 would be exported as constant.
+
+
+class _Standardization(nn.Module):
+    def __init__(self, mean: float, deviation: float) -> None:
+        super().__init__()
+        self.mean, self.deviation = mean, deviation
+
+    def forward(self, clips: torch.Tensor) -> torch.Tensor:
+        return (clips - self.mean) / self.deviation
+
+
+class _Scores(nn.Module):
+    def __init__(self, is_multilabel: bool) -> None:
+        super().__init__()
+        self.is_multilabel = is_multilabel
+
+    def forward(self, logits: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+        return (logits.sigmoid() if self.is_multilabel else logits.softmax(dim=1)), logits
+
+
+def export_run(
+    run: str | os.PathLike[str],
+    output_directory: Path | str,
+    *,
+    version: int | None = None,
+    factory: str | None = None,
+) -> list[Path]:
+    """Write the ONNX files and `preprocessing.json` to a new directory, and return their paths."""
+    run, output_directory = load_run(run), Path(output_directory)
+    classifier = load_classifier(run, version, factory)
+    preprocessing, children = classifier.preprocessing, list(classifier.model)
+    standardization = _Standardization(preprocessing.mean, preprocessing.standard_deviation)
+    front = nn.Sequential(standardization, *children[: classifier.cut])
+    back = nn.Sequential(*children[classifier.cut :], _Scores(preprocessing.is_multilabel))
+    clips = torch.full((_EXAMPLE_CLIP_COUNT, *classifier.input_shape), preprocessing.mean)
+    with torch.no_grad():
+        activations = front(clips).contiguous()
+    with stage_output(output_directory, is_directory=True) as directory:
+        for name, module, inputs, tensor_names in (
+            ("model", nn.Sequential(front, back), clips, ("clips", "scores", "logits")),
+            ("front", front, clips, ("clips", "activations")),
+            ("back", back, activations, ("activations", "scores", "logits")),
+        ):
+            _write_onnx(directory / f"{name}.onnx", module, inputs, *tensor_names)
+        description = _describe_classifier(classifier) | {
+            "digest": run.read_manifest(classifier.version)["digest"],
+            "activation_shape": activations.shape[1:],
+        }
+        text = json.dumps(description, indent=2, ensure_ascii=False)
+        (directory / "preprocessing.json").write_text(text + "\n", encoding="utf-8")
+    return sorted(output_directory.iterdir())
+
+
+def _describe_classifier(classifier: Classifier) -> dict[str, object]:
+    preprocessing, origin = classifier.preprocessing, classifier.preprocessing.spectrogram
+    return {
+        "format_version": EXPORT_FORMAT_VERSION,
+        "version": classifier.version,
+        "class_names": classifier.class_names,
+        "input_shape": classifier.input_shape,
+        "standardization_in_model": {
+            "mean": preprocessing.mean,
+            "standard_deviation": preprocessing.standard_deviation,
+        },
+        "score_function": "sigmoid" if preprocessing.is_multilabel else "softmax",
+        "no_call_class": origin and origin.no_call_class,
+        "spectrogram": origin
+        and msgspec.to_builtins(origin.settings) | {"dynamic_range_db": DYNAMIC_RANGE_DB},
+    }
+
+
+def _write_onnx(
+    path: Path, module: nn.Module, inputs: torch.Tensor, input_name: str, *output_names: str
+) -> None:
+    previous_level = logging.root.manager.disable
+    logging.disable(logging.WARNING)  # The exporter logs its own internals as warnings.
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            program = torch.onnx.export(
+                module.eval(),
+                (inputs,),
+                input_names=[input_name],
+                output_names=output_names,
+                opset_version=OPSET_VERSION,
+                dynamic_shapes=({0: torch.export.Dim("clip_count")},),
+                dynamo=True,
+                verbose=False,
+            )
+    except torch.onnx.OnnxExporterError as error:
+        cause = format_user_error(error.__cause__ or error)
+        raise InputError(f"PyTorch cannot export {path.name}: {cause}") from error
+    finally:
+        logging.disable(previous_level)
+    assert program is not None
+    # The nodes' metadata holds stack traces with the paths of this machine.
+    common.ClearMetadataAndDocStringPass()(program.model)
+    program.save(path)

@@ -1,0 +1,179 @@
+"""Rebuilds a version's PyTorch model and its preprocessing from a run directory."""
+
+import contextlib
+import hashlib
+import json
+import random
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import nn
+
+from orbitsplit.data.datasets import load_dataset, standardize_images
+from orbitsplit.data.preprocessing import Preprocessing, describe_preprocessing
+from orbitsplit.errors import InputError, format_user_error
+from orbitsplit.learning.models.architecture import list_children
+from orbitsplit.records.layout import INPUTS_FILE, RUN_FILE, SCENARIO_FILE
+from orbitsplit.records.run import Run
+from orbitsplit.scenario import Scenario, list_source_files
+from orbitsplit.scenario.sections.data import Data
+from orbitsplit.scenario.sections.learning import Model
+
+BATCH_SIZE = 64
+
+_Section = TypeVar("_Section", Data, Model)
+
+
+@dataclass(frozen=True)
+class Classifier:
+    """A version with all that its use needs. The first `cut` children of `model` are the front."""
+
+    model: nn.Sequential
+    version: int
+    cut: int
+    input_shape: tuple[int, ...]
+    class_names: list[str]
+    preprocessing: Preprocessing
+
+    def standardize_clips(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
+        images = clips.astype(np.float32).reshape(-1, *self.input_shape)
+        standardize_images(images, self.preprocessing.mean, self.preprocessing.standard_deviation)
+        return images
+
+    def compute_logits(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
+        """Return N x classes for `clips` as a data set stores them."""
+        batches = (clips[start : start + BATCH_SIZE] for start in range(0, len(clips), BATCH_SIZE))
+        with torch.no_grad():
+            outputs = [self.model(torch.from_numpy(self.standardize_clips(b))) for b in batches]
+        return torch.cat(outputs).numpy()
+
+
+def load_classifier(
+    run: Run, version: int | None, factory: str | None, data_path: Path | None = None
+) -> Classifier:
+    """`data_path` may be the moved data set of a run that stores no preprocessing."""
+    version = resolve_version(run, version)
+    return Classifier(
+        load_model(run, version, factory),
+        version,
+        run.settings["model"]["cut"],
+        tuple(run.info["model"]["input_shape"]),
+        run.info["class_names"],
+        load_preprocessing(run, data_path),
+    )
+
+
+def resolve_version(run: Run, version: int | None) -> int:
+    version = run.final_version if version is None else version
+    if version is None:
+        raise InputError(f"{run.path}: no version has been evaluated yet; name one with --version")
+    return version
+
+
+def load_model(run: Run, version: int | None, factory: str | None) -> nn.Sequential:
+    version = resolve_version(run, version)
+    tensors = {name: value.copy() for name, value in run.load_version(version).items()}
+    path = run.get_version_path(version)
+    if _hash_file(path) != run.read_manifest(version).get("digest"):
+        raise InputError(f"{path}: it differs from its manifest; `orbitsplit recover` rebuilds it")
+    settings = _convert_section(run, "model", Model)
+    input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
+    if factory is None and settings.factory is not None:
+        _check_factory_files(run, settings.factory)
+    with _preserve_global_state():
+        from orbitsplit.learning.models import torch_model  # It changes the thread count.
+
+        if not (factory := factory or settings.factory):
+            children = list_children(settings, input_shape, class_count)
+            return torch_model.create_builtin_module(children, tensors).eval()
+        seed = run.settings["seed"]
+        model = torch_model.create_user_module(factory, input_shape, class_count, seed)
+    try:
+        model.load_state_dict({name: torch.from_numpy(value) for name, value in tensors.items()})
+    except RuntimeError as error:
+        raise InputError(f"{path} does not fit {factory!r}: {format_user_error(error)}") from error
+    return model.eval()
+
+
+def load_preprocessing(run: Run, data_path: Path | None = None) -> Preprocessing:
+    """Return what the run stores, or else compute it again from the run's data set."""
+    if "preprocessing" not in run.info:
+        if not run.settings["data"].get("standardize", True):
+            return Preprocessing(0.0, 1.0, False, None)
+        return describe_preprocessing(
+            load_dataset(Scenario(data=find_data_settings(run, data_path)))
+        )
+    try:
+        return msgspec.convert(run.info["preprocessing"], Preprocessing)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{run.path / RUN_FILE}: preprocessing: {error}") from error
+
+
+def find_data_settings(run: Run, data_path: Path | None = None) -> Data:
+    """Return the run's `[data]`, whose path is its own or `data_path`: whichever has its clips."""
+    settings = _convert_section(run, "data", Data)
+    if settings.path is not None:
+        digest = run.info["provenance"]["input_sha256"].get("data.path")
+        paths = [Path(settings.path), *filter(None, [data_path])]
+        if not (path := next((path for path in paths if _hash_file(path) == digest), None)):
+            cause = (
+                "" if "preprocessing" in run.info else "does not store its standardisation, and "
+            )
+            raise InputError(
+                f"{run.path} {cause}needs its data set, but {settings.path} is absent or has "
+                "changed; restore the file, or give evaluate a copy of it as --data"
+            )
+        settings = msgspec.structs.replace(settings, path=str(path))
+    return settings
+
+
+def _convert_section(run: Run, name: str, section: type[_Section]) -> _Section:
+    try:
+        return msgspec.convert(run.settings.get(name, {}), section)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{run.path / SCENARIO_FILE}: [{name}]: {error}") from error
+
+
+def _check_factory_files(run: Run, factory: str) -> None:
+    """Other code can fit the same weights, and would silently give other scores."""
+    source = factory.rpartition(":")[0]
+    expected = {}
+    if digest := run.info["provenance"]["input_sha256"].get("model.factory"):
+        expected[Path(source)] = digest
+    with contextlib.suppress(OSError, ValueError):
+        recorded = json.loads((run.path / INPUTS_FILE).read_bytes())
+        for name, path in list_source_files(source).items():
+            if digest := recorded.get(f"sha256(model.factory:{name})"):
+                expected[path] = digest
+    for path, digest in expected.items():
+        if _hash_file(path) != digest:
+            raise InputError(
+                f"{run.path} was trained with model.factory = {factory!r}, but {path} is absent or "
+                "has changed; restore it, or name the same model with --factory FILE.py:FUNCTION"
+            )
+
+
+def _hash_file(path: Path) -> str | None:
+    with contextlib.suppress(OSError), path.open("rb") as stream:
+        return hashlib.file_digest(stream, "sha256").hexdigest()
+    return None
+
+
+@contextlib.contextmanager
+def _preserve_global_state() -> Iterator[None]:
+    """Building a model as a job does seeds the caller's generators and limits its threads."""
+    thread_count, python_state = torch.get_num_threads(), random.getstate()
+    numpy_state = np.random.get_state()
+    try:
+        with torch.random.fork_rng(devices=[]):
+            yield
+    finally:
+        torch.set_num_threads(thread_count)
+        random.setstate(python_state)
+        np.random.set_state(numpy_state)
