@@ -4,9 +4,9 @@ import shutil
 
 import numpy as np
 import pytest
-from tests.experiment.releases import read_file_states, resume_run, resume_sweep
+from tests.experiment.releases import read_file_states, resume_run, resume_sweep, unpack_directory
 
-from orbitsplit import InputError, verify_run
+from orbitsplit import InputError, load_run, verify_run
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.experiment.continuation.backup import (
     commit_backup,
@@ -64,6 +64,33 @@ def test_extension_beyond_the_disks_space_leaves_the_run_finished(directory):
 def test_extension_without_disks_or_a_checkpoint_is_refused(directory):
     shutil.rmtree(directory / "nodes")
     assert_refused(directory, {"stop.max_versions": 6}, "no checkpoint of this build")
+
+
+def test_extension_from_outdated_disks_is_refused(tmp_path):
+    directory = unpack_directory(1, "finished", tmp_path / "run")
+    shutil.rmtree(directory / "nodes")
+    (unpack_directory(1, "interrupted", tmp_path / "earlier") / "nodes").rename(directory / "nodes")
+    assert_refused(directory, {"stop.max_versions": 6}, "holds its last record")
+
+
+def test_resume_completes_an_interrupted_change_of_limits(directory):
+    path, overrides = directory / "scenario.toml", {"stop.max_commit_gap_s": 50_000}
+    former_text = path.read_text()
+    resume_run(directory, overrides)
+    path.write_text(former_text)
+    resume_run(directory, overrides)
+    assert load_run(directory).settings["stop"]["max_commit_gap_s"] == 50_000
+
+
+def test_fork_whose_copy_was_interrupted_is_still_compared_with_its_source(directory, tmp_path):
+    fork = tmp_path / "fork"
+    fork.mkdir()
+    for name in ("inputs.json", "scenario.toml"):
+        shutil.copy(directory / name, fork)
+    path = directory / "versions/000001.json"
+    path.write_text(path.read_text() + " ")  # No replay reproduces this manifest.
+    with pytest.raises(InputError, match="did not reproduce version 1"):
+        resume_run(fork, fork=directory, at_version=2)
 
 
 def test_extension_with_unreadable_inputs_is_refused(directory):

@@ -275,3 +275,13 @@ def test_no_sequence_loses_or_misreports_a_version(
             ],  # Checkpoints follow the wall time, so shrinking is unreliable.
         ),
     )
+
+
+@pytest.mark.parametrize("name", ["finished", "interrupted", "sweep"])
+def test_upgraded_build_continues_from_the_disks_of_format_2(name, tmp_path, upgrade_directory):
+    machine = DirectoryMachine(tmp_path, 2, name, upgrade_directory, {})
+    machine.module_paths = [upgrade_directory]
+    machine.extend_job(2)
+    machine.check_summary()
+    summary = orbitsplit.load_run(machine.job).summary
+    assert summary["replay_failure"] == "the replay did not reproduce version 1"

@@ -100,7 +100,7 @@ def run_job(
         open_output_directory(directory, marker_name, hint) as cache_directory,
     ):
         job = ScheduledJob(directory.name, scenario, directory)
-        if source and not (directory / INPUTS_FILE).exists():
+        if source:
             initialize_fork(directory, scenario, *source)
         scheduler = Scheduler(
             executor,

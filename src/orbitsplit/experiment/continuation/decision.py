@@ -89,7 +89,8 @@ def decide_continuation(
             or is_report_key(key, request.inputs)
             or f"sha256({key})" in request.inputs
         )
-        return Continuation("keep" if has_same_labels else "relabel")
+        is_current = has_same_labels and not stored.has_stale_scenario
+        return Continuation("keep" if is_current else "relabel")
     if not stored.has_begun or (stored.rewind and stored.rewind.version_count == 0):
         return Continuation("start")
     if inspection and (refusal := _check_inspection(stored, inspection)):
@@ -115,7 +116,7 @@ def _check_inspection(stored: StoredJob, inspection: Inspection) -> Refusal | No
     is_fork = stored.rewind is not None and stored.rewind.fork_source is not None
     if not (inspection.has_saved_state or stored.has_disks_on_cluster or is_fork):
         return Refusal(
-            "has no checkpoint of this build, and no satellite's disk in nodes/ holds a record",
+            "has no checkpoint of this build, and no disk in nodes/ holds its last record",
             "Restore nodes/",
         )
     return None

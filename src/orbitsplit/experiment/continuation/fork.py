@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.continuation.defaults import read_recorded_inputs
 from orbitsplit.experiment.continuation.rewind import Rewind, write_rewind
+from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
 from orbitsplit.experiment.output_directory import initialize_run_directory
 from orbitsplit.records import layout
@@ -73,7 +74,12 @@ def inherit_forks(scenario: Scenario, run_directory: Path) -> Scenario:
 
 
 def initialize_fork(directory: Path, scenario: Scenario, source_path: Path, version: int) -> None:
-    """Make `directory` look like the source, had it been interrupted at `version`."""
+    """Make `directory` look like the source, had it been interrupted at `version`.
+
+    It does nothing if a job has begun there. It repeats a copy that a kill interrupted.
+    """
+    if read_stored_job(directory).has_begun or (directory / layout.METRICS_FILE).exists():
+        return
     source = Run(source_path)
     initialize_run_directory(directory, scenario, describe_inputs(scenario))
     names = []

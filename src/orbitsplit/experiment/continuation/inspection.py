@@ -1,15 +1,19 @@
 """Compares a stored job with the world of the request, in a task's process. It writes nothing."""
 
+import itertools
 from pathlib import Path
 
 from orbitsplit.backends.recovery import list_satellite_disks
+from orbitsplit.errors import JobError
+from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.executor import Inspection
 from orbitsplit.experiment.job.checkpoints import CheckpointStore
 from orbitsplit.learning.layout import parse_tensors
-from orbitsplit.records.layout import NODE_DIRECTORY, find_record_root
+from orbitsplit.records.layout import NODE_DIRECTORY, READER_LOG, find_record_root
+from orbitsplit.records.log import read_rows
 from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.records.run import Run
-from orbitsplit.simulation.cold_start import find_highest_record
+from orbitsplit.simulation.cold_start import check_against_history, find_highest_record
 from orbitsplit.simulation.world import World
 
 
@@ -47,8 +51,17 @@ def find_model_difference(world: World, run_directory: Path) -> str:
 
 
 def _has_record(run_directory: Path) -> bool:
+    """A complete job's record must also allow a cold start, so that the job cannot become failed."""
     disks = list_satellite_disks(find_record_root(run_directory, NODE_DIRECTORY))
-    return find_highest_record(disks) is not None
+    write = find_highest_record(disks)
+    if write and read_stored_job(run_directory).summary:
+        run = Run(run_directory)
+        history = itertools.chain(run.read_relay_history(), read_rows(run_directory / READER_LOG))
+        try:
+            check_against_history(write.record, history)
+        except JobError:
+            return False
+    return write is not None
 
 
 def _has_checkpoint(run_directory: Path) -> bool:

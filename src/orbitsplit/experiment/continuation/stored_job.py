@@ -9,6 +9,7 @@ from typing import Any
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.continuation.defaults import read_recorded_inputs
 from orbitsplit.experiment.continuation.rewind import Rewind, find_stop, read_rewind
+from orbitsplit.experiment.inputs import LIMIT_KEYS, flatten_table
 from orbitsplit.records import layout
 from orbitsplit.records.run import Run
 
@@ -22,6 +23,7 @@ class StoredJob:
 
     inputs: Mapping[str, str] | None = None
     inputs_error: str = ""  # why inputs.json is unreadable
+    has_stale_scenario: bool = False  # scenario.toml has other limits than inputs.json
     has_begun: bool = False  # it has records from which a replay can start
     version_count: int = 0  # with version 0 and the drain
     summary: dict[str, Any] | None = None  # only that of a complete job
@@ -45,6 +47,7 @@ def read_stored_job(directory: Path) -> StoredJob:
     return StoredJob(
         inputs=inputs,
         inputs_error=inputs_error,
+        has_stale_scenario=_has_stale_scenario(run, inputs or {}),
         has_begun=any((directory / name).exists() for name in _START_NAMES),
         version_count=len(run.list_manifest_paths()),
         summary=summary,
@@ -63,6 +66,14 @@ def find_last_checkpoint(directory: Path) -> str:
     except FileNotFoundError:  # A running job has just deleted the directory.
         return ""
     return max(names, default="")
+
+
+def _has_stale_scenario(run: Run, inputs: Mapping[str, str]) -> bool:
+    """A kill can separate the writes of the two files."""
+    with contextlib.suppress(InputError):
+        settings = flatten_table(run.settings)
+        return any(key in LIMIT_KEYS and value != inputs.get(key) for key, value in settings)
+    return False
 
 
 def _read_complete_summary(run: Run) -> dict[str, Any] | None:
