@@ -6,7 +6,7 @@
 import itertools
 
 import pytest
-from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
+from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial, run_job
 from tests.seeded import contact_plans
 
 from orbitsplit.errors import InputError
@@ -47,6 +47,23 @@ def test_a_crash_of_the_aggregator_loses_no_queued_contribution(tmp_path):
     trial = run_job(create_ring_scenario(tmp_path, relay_count=7, overrides=settings), 600)
     assert any(getattr(row, "cause", "") == "takeover" for row in trial.events)
     assert {len(manifest) for manifest in list_manifests(trial)} == {2}
+
+
+def test_lost_copies_are_rebuilt_although_versions_commit_within_a_tick(tmp_path):
+    settings = {
+        "round.commit_rule": "buffer",
+        "round.buffer_size": 1,
+        "training.sensor_step_s": 0.1,
+        "training.relay_step_s": 0.1,
+        "faults": [{"at_s": 20, "targets": ["archive"], "disk": "empty"}],
+    }
+    trial = create_trial(create_ring_scenario(tmp_path, overrides=settings), 1)
+    with trial._directory:
+        trial._start_simulation(0)
+        while trial._simulation.now_us < 0.8 * WINDOW_S * SECOND_US:  # before the first handoff
+            trial._simulation.run_slot()
+    assert max(list_gaps_s(trial)[1:]) < trial.world.timing.tick_us / SECOND_US
+    assert trial.world.branch_counts["archive_holder_replaced"]
 
 
 def test_all_waits_for_a_relay_that_the_timer_omits(tmp_path):

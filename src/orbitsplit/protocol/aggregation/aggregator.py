@@ -338,7 +338,9 @@ class Aggregator:
         self._is_writing, self._write_started_us = True, context.now_us
         self._replicator.start_write(record, self._ledger.retain_blobs(record.list_blob_digests()))
         self._report_write(record)
-        context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
+        # Under a commit rule, writes can follow each other within a tick for ever.
+        set_timer = context.set_timer if self._commit_rule.has_timer() else context.advance_timer
+        set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
 
     def _confirm_write(self) -> None:
         context, record, responder = self._context, self._replicator.record, self.responder

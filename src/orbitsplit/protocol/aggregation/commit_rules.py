@@ -26,6 +26,9 @@ class CommitRule:
         self._has_one_per_relay = settings.commit_rule == "all"
         self._queue: dict[ContributionHeader, tuple[int, Submission]] = {}  # in arrival order
 
+    def has_timer(self) -> bool:
+        return self._required_count is None
+
     def is_round_complete(self) -> bool:
         count = self._required_count
         return count is not None and len(self._ledger.manifest) >= count
