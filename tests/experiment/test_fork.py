@@ -11,7 +11,7 @@ from tests.experiment.interruptions import (
 )
 
 from orbitsplit import InputError, load_run, run_job, write_report
-from orbitsplit.records.events import StepSent
+from orbitsplit.records.events import StepSent, TermStarted
 
 FORK_VERSION = 3
 
@@ -70,6 +70,39 @@ def test_fork_differs_after_its_version_and_its_scenario_repeats_it(source, tmp_
     assert_same_record(tmp_path / "repeat", run.path)
 
 
+def list_term_causes(run, is_after_fork):
+    fork_us = run.read_commit_times_s()[FORK_VERSION] * 1e6
+    terms = [row for row in run.read_events() if isinstance(row, TermStarted)]
+    return {row.cause for row in terms if (row.time_us > fork_us) == is_after_fork}
+
+
+def test_fork_turns_handoff_off_and_on_again(source, tmp_path):
+    run = fork_run(source, tmp_path / "off", {"round.handoff": False})
+    assert count_equal_versions(run, source) > FORK_VERSION
+    assert list_term_causes(run, False) == list_term_causes(source, False)
+    assert "handoff" in list_term_causes(source, True) - list_term_causes(run, True)
+    assert "rotation" in list_term_causes(run, True)
+    assert run.summary["forks"][0]["changes"] == {"round.handoff": {"before": True, "after": False}}
+    again = fork_run(run, tmp_path / "on", {"stop.max_versions": 8}, version=5)
+    assert count_equal_versions(again, run) == 6
+    assert {"handoff", "rotation"} <= list_term_causes(again, True)
+
+
+def test_fork_changes_admission_and_its_scenario_repeats_it(tmp_path):
+    (tmp_path / "policy.py").write_text(
+        "class HighestFirst:\n    def get_priority(self, option): return -option.relay\n"
+    )
+    options = {"scenario": SCENARIO_PATH.with_name("tiny.toml")}
+    settings = {"links.satellite_uplink_kbit_s": 0.1, "stop.max_versions": 6}
+    source = run_scenario(tmp_path / "source", settings, **options)
+    settings["admission.factory"] = f"{tmp_path / 'policy.py'}:HighestFirst"
+    run = fork_run(source, tmp_path / "fork", settings, **options)
+    assert count_equal_versions(run, source) > FORK_VERSION
+    assert run.summary["final_digest"] != source.summary["final_digest"]
+    run_scenario(tmp_path / "repeat", scenario=run.path / "scenario.toml")
+    assert_same_record(tmp_path / "repeat", run.path)
+
+
 def test_training_settings_follow_the_base_version(source, tmp_path):
     run = fork_run(source, tmp_path / "fork", {"training.steps_per_round": 5})
     last_steps = {}
@@ -123,6 +156,7 @@ def test_fork_is_extended_and_forked_again(source, tmp_path):
     ("overrides", "version", "message"),
     [
         ({"seed": 2}, 1, "seed was 1 and is now 2. A fork can change"),
+        ({"round.duration_s": 200}, 1, "round.duration_s was 480.0 and is now 200.0"),
         ({"training.update_bits": 8}, 1, "training.update_bits = 8: must stay 32"),
         ({}, 7, "--at-version 7: expected a version of .* from 0 to 6"),
         ({}, None, "must be given together"),

@@ -46,6 +46,7 @@ def draw_overrides(seed):
         "constellation.kind": choose(["walker_delta", "walker_delta", "walker_star"]),
         "constellation.satellite_count": satellite_count,
         "constellation.plane_count": plane_count,
+        "constellation.first_node_longitude_deg": 0,
         "constellation.altitude_km": choose([700, 1000, 1200, 1200, 2000]),
         "constellation.inclination_deg": inclination_deg,
         "constellation.min_elevation_deg": choose([10, 25, 40, 50, 60]),

@@ -11,19 +11,28 @@ from orbitsplit.scenario.templates import write_templates
 
 
 def test_templates_need_no_other_file(tmp_path):
-    scenario_path, sweep_path = write_templates(tmp_path / "new" / "study")
+    scenario_path, sweep_path, _ = write_templates(tmp_path / "new" / "study")
     assert list_input_files(load_scenario(scenario_path)) == {}
     assert len(load_sweep(sweep_path).jobs) == 4
 
 
 def test_commented_tables_of_the_templates_are_valid(tmp_path):
-    scenario_path, sweep_path = write_templates(tmp_path)
+    scenario_path, sweep_path, _ = write_templates(tmp_path)
     for path in (scenario_path, sweep_path):
         head, separator, tail = path.read_text().partition("\n# [")
         path.write_text(head + re.sub(r"(?m)^# ?", "", separator + tail))
     jobs = load_sweep(sweep_path).jobs
     assert len(jobs) == 8
     assert jobs[0].scenario.faults[0].trigger == "handoff_started"
+
+
+def test_the_study_template_trains_for_a_fixed_time_under_several_seeds(tmp_path):
+    jobs = load_sweep(write_templates(tmp_path)[2]).jobs
+    scenarios = [job.scenario for job in jobs if job.settings["variant"] != "central"]
+    assert {(item.stop.max_time_s, item.stop.target_macro_recall) for item in scenarios} == {
+        (3600, 0)
+    }
+    assert len({item.get_constellation().first_node_longitude_deg for item in scenarios}) == 3
 
 
 def test_templates_never_overwrite(write_file, tmp_path):

@@ -72,7 +72,7 @@ class OrbitSource:
     """Contacts from geometry. They start and end on whole seconds."""
 
     def __init__(self, scenario: Scenario, relays: Relays) -> None:
-        settings, links = scenario.constellation, scenario.links
+        settings, links = scenario.get_constellation(), scenario.links
         self._settings, self._links, self._relays = settings, links, relays
         self._pairs = None
         if links.crosslink_topology == "grid":

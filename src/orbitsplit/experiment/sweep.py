@@ -64,12 +64,12 @@ class SweepRecord(msgspec.Struct):
 
     jobs: dict[str, JobRecord]
     format_version: int = 1  # of the release that started the sweep, whose defaults it keeps
-    # False if that release had neither `strategy.revision` nor `mobility.max_distance_km`.
+    # False if that release predates the other fields of `FormerDefaults`.
     has_current_defaults: bool = False
 
     def get_former_defaults(self) -> FormerDefaults:
         is_former = not self.has_current_defaults
-        return FormerDefaults(self.format_version == 1, is_former, is_former)
+        return FormerDefaults(self.format_version == 1, is_former, is_former, is_former)
 
 
 @dataclass(frozen=True)

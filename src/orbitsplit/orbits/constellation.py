@@ -190,7 +190,7 @@ def _generate_walker_elements(settings: Constellation) -> list[Elements]:
     plane_size = settings.satellite_count // settings.plane_count
     span_deg = 180 if settings.kind == "walker_star" else 360
     sidereal_deg = math.degrees(gstime(sum(compute_julian_date(start_utc))))
-    first_node_deg = sidereal_deg + settings.first_node_longitude_deg
+    first_node_deg = sidereal_deg + (settings.first_node_longitude_deg or 0)
     radius_km = wgs72.radiusearthkm + settings.altitude_km
     revolutions_per_day = math.sqrt(wgs72.mu / radius_km**3) * DAY_S / math.tau
     phase_deg = 360 * (settings.phasing % settings.satellite_count) / settings.satellite_count

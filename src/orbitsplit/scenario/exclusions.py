@@ -21,7 +21,6 @@ from orbitsplit.scenario.keys import Key, create_value_error, format_key, format
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
 from orbitsplit.scenario.sections.world import DEFAULT_REGIONS
 
-_WALKER_KEYS = "phasing altitude_km inclination_deg first_node_longitude_deg"
 _RELAY_RATE_KEYS = ("sensor_kbit_s", "relay_uplink_kbit_s", "relay_downlink_kbit_s")
 
 
@@ -243,10 +242,13 @@ def _list_link_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     )
     if constellation.path is not None and not has_plane_target:
         yield Exclusion("constellation", "plane_count", "kind", True)
+    walker_keys = "phasing altitude_km inclination_deg"
+    if constellation.first_node_longitude_deg:  # Earlier releases' resolved scenarios have 0.
+        walker_keys += " first_node_longitude_deg"
     if constellation.kind == "tle":
-        yield Exclusion("constellation", f"satellite_count {_WALKER_KEYS}", "kind")
+        yield Exclusion("constellation", f"satellite_count {walker_keys}", "kind")
     if constellation.kind == "contact_plan":
-        yield Exclusion("constellation", f"min_elevation_deg min_pass_s {_WALKER_KEYS}", "kind")
+        yield Exclusion("constellation", f"min_elevation_deg min_pass_s {walker_keys}", "kind")
         yield Exclusion("links", "crosslink_range_km crosslink_topology", "constellation.kind")
         yield Exclusion("links", "crosslink_kbit_s", "constellation.kind", True)
         # The contacts that `always_connected` adds have these rates.

@@ -6,7 +6,7 @@ from typing import Any
 
 from orbitsplit.scenario.keys import format_key, walk_values
 
-FORKED_TABLES = ("training", "strategy", "faults")
+FORKED_TABLES = ("training", "strategy", "faults", "round", "admission")
 
 
 def list_forks(settings: Mapping[str, Any]) -> list[dict[str, Any]]:
@@ -18,7 +18,11 @@ def list_forks(settings: Mapping[str, Any]) -> list[dict[str, Any]]:
     forks = []
     for earlier, later in itertools.pairwise(phases):
         before, after = (
-            dict(walk_values({name: phase.get(name, []) for name in FORKED_TABLES}))
+            dict(
+                walk_values(
+                    {name: phase.get(name, settings.get(name, [])) for name in FORKED_TABLES}
+                )
+            )
             for phase in (earlier, later)
         )
         changes = {

@@ -36,7 +36,7 @@ def _format_table(schema: inspect.Type, names: tuple[str, ...], title: str) -> I
             cells = (f"`{field.name}`", describe_type(field.type), _format_default(field))
             yield f"| {' | '.join(cells)} | {description} |"
     if names == ("before_fork",):
-        yield "| `training`, `strategy`, `faults` | as at the top level | | The settings until then. |"
+        yield "| `training`, `strategy`, `faults`, `round`, `admission` | as at the top level | | The settings until then. |"
         return
     for field in table_type.fields:
         key = ".".join((*names, field.name))

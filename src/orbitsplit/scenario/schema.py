@@ -16,6 +16,8 @@ from orbitsplit.scenario.sections.sensors import Mobility, SensorTraits
 from orbitsplit.scenario.sections.world import Constellation, Fleet
 
 Seed = Annotated[int, Meta(ge=0)]
+# In turns, as a ratio of Fibonacci numbers, so that a seed of any size keeps its precision.
+GOLDEN_ANGLE_NUMERATOR, GOLDEN_ANGLE_DENOMINATOR = 514_229, 1_346_269
 _SCALAR_TYPES = frozenset((bool, int, float, str))
 
 
@@ -28,6 +30,9 @@ class BeforeFork(Section):
     training: Training = Training()
     strategy: Strategy = Strategy()
     faults: tuple[Fault, ...] = ()
+    # Absent in the forks of earlier releases, which could not change them.
+    round: Round | None = None
+    admission: Admission | None = None
 
 
 class Scenario(Section):
@@ -36,7 +41,9 @@ class Scenario(Section):
     seed: Annotated[Seed, Meta(description="Drives every random draw.")] = 1
     world_seed: Annotated[
         Seed | None,
-        Meta(description="Drives relay positions and the data partition. Absent: `seed`."),
+        Meta(
+            description="Drives relay positions, the data partition and the orbital phase. Absent: `seed`."
+        ),
     ] = None
     fleet: Fleet = Fleet()
     sensors: SensorTraits = SensorTraits()
@@ -64,6 +71,8 @@ class Scenario(Section):
                 training=entry.training,
                 strategy=entry.strategy,
                 faults=entry.faults,
+                round=entry.round or self.round,
+                admission=entry.admission or self.admission,
                 before_fork=self.before_fork[:index],
             )
             for index, entry in enumerate(self.before_fork)
@@ -78,6 +87,14 @@ class Scenario(Section):
 
     def get_world_seed(self) -> int:
         return self.seed if self.world_seed is None else self.world_seed
+
+    def get_constellation(self) -> Constellation:
+        """Return `constellation` with its orbital phase. Any run of seeds spreads over the circle."""
+        if self.constellation.first_node_longitude_deg is not None:
+            return self.constellation
+        turn_count = (self.get_world_seed() - 1) * GOLDEN_ANGLE_NUMERATOR
+        longitude_deg = 360 * (turn_count % GOLDEN_ANGLE_DENOMINATOR) / GOLDEN_ANGLE_DENOMINATOR
+        return msgspec.structs.replace(self.constellation, first_node_longitude_deg=longitude_deg)
 
 
 def convert_to_toml(value: object) -> Any:

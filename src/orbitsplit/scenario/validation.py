@@ -61,6 +61,11 @@ def _check_fork(scenario: Scenario, index: int) -> None:
                 f"must stay {earlier}, since a round can merge contributions from both sides of "
                 f"the fork at version {entry.version}",
             )
+    for name in set(scenario.round.__struct_fields__) - {"handoff"} if entry.round else ():
+        if (value := getattr(scenario.round, name)) != getattr(entry.round, name):
+            raise create_value_error(
+                ("round", name), value, f"differs from before_fork[{index}]; only handoff can"
+            )
     for fault_index, fault in enumerate(entry.faults):
         _check_fault(scenario, (*key, "faults", fault_index), fault)
 

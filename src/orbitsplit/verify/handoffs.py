@@ -84,6 +84,13 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
     )
 
 
+def _has_handoff(records: RunRecords, time_us: int) -> bool:
+    """Return `round.handoff` of the round that is open at `time_us`. A fork can change it."""
+    scenario = records.scenario
+    index = scenario.find_phase_index(records.find_latest_version(time_us))
+    return scenario.list_phases()[index].round.handoff
+
+
 def _check_offers(records: RunRecords, check: Check) -> int:
     """Require that each handoff starts its successor's term. Return how many did not."""
     offers, terms = records.get_rows(events.HandoffStarted), records.get_rows(events.TermStarted)
@@ -135,7 +142,7 @@ def _check_transmissions(records: RunRecords, check: Check) -> None:
         subject = (
             f"satellite-{term.satellite} took over by {term.cause} at {format_time(term.time_us)}"
         )
-        if term.cause == "rotation" and records.scenario.round.handoff:
+        if term.cause == "rotation" and _has_handoff(records, term.time_us):
             check.add_violation(f"{subject}, but round.handoff = true requires a handoff")
         earlier = [offer for offer in offers[term.satellite] if offer.time_us <= term.time_us]
         if not earlier:
@@ -219,7 +226,7 @@ def _find_exemption(
     contacts = records.contacts
     if held_until_us <= term.pass_end_us:
         return "the fleet was stopped for a cold start"
-    if not records.scenario.round.handoff:
+    if not _has_handoff(records, term.pass_end_us):
         return "round.handoff = false"
     if contacts is None:
         return "not judged without contacts.csv"

@@ -37,24 +37,23 @@ def create_fork_scenario(scenario: Scenario, source_path: Path, version: int) ->
     _check_version(source, version, scenario)
     original = _read_scenario(source)
     tables = {name: getattr(original, name) for name in (*FORKED_TABLES, *FREE_TABLES)}
+    tables["round"] = replace(scenario.round, handoff=original.round.handoff)
     require_same_inputs(
         read_recorded_inputs(source.path),
         describe_inputs(replace(scenario, **tables, before_fork=original.before_fork)),
         f"--fork {source.path}",
-        "A fork can change [training], [strategy], [[faults]], [stop], [record], [runtime] and "
-        "[energy], but no file that the run has read.",
+        "A fork can change [training], [strategy], [[faults]], [admission], round.handoff, "
+        "[stop], [record], [runtime] and [energy], but no file that the run has read.",
     )
     scenario = _keep_fixed_point_bits(scenario, original)
     forks = original.before_fork
     if not _has_same_settings(scenario, original):
         earlier = original.list_phases()[original.find_phase_index(version - 1)]
-        fork = BeforeFork(
-            version=version,
-            training=earlier.training,
-            strategy=earlier.strategy,
-            faults=earlier.faults,
+        versions = [*(entry.version for entry in earlier.before_fork), version]
+        forks = tuple(
+            BeforeFork(version=number, **{name: getattr(phase, name) for name in FORKED_TABLES})
+            for number, phase in zip(versions, earlier.list_phases(), strict=True)
         )
-        forks = (*earlier.before_fork, fork)
     scenario = replace(scenario, before_fork=forks)
     try:
         validate_scenario(scenario)

@@ -27,6 +27,7 @@ from orbitsplit.fleet.geodesy import MEAN_RADIUS_KM, FloatArray, IntArray, wrap_
 from orbitsplit.orbits.constellation import build_orbits
 from orbitsplit.orbits.elements import DAY_S
 from orbitsplit.records.run import Run
+from orbitsplit.scenario import SEED_KEYS, Scenario
 from orbitsplit.scenario.sections.world import Constellation
 
 MAX_TRACK_COUNT = 12
@@ -54,7 +55,10 @@ def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
     ]
     caption = "Equirectangular projection, with positions at time 0. "
     entries: list[tuple[Artist, str]] = []
-    settings = msgspec.convert(run.settings["constellation"], Constellation)
+    settings = msgspec.convert(
+        {key: run.settings[key] for key in (*SEED_KEYS, "constellation") if key in run.settings},
+        Scenario,
+    ).get_constellation()
     if settings.kind == "contact_plan":
         caption += "A contact plan has no orbits, so there are no ground tracks."
     else:

@@ -25,7 +25,7 @@ from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.network import Network
-from orbitsplit.protocol.policies import AdmissionRequest, rank_option
+from orbitsplit.protocol.policies import AdmissionRequest, Policies, rank_option
 from orbitsplit.units import compute_transmission_us, to_seconds
 
 CACHED_VERSION_COUNT = 2
@@ -61,6 +61,7 @@ class Gateway:
         self._loss_counts: dict[int, int] = {}  # by node
         self._prefetches: dict[int, WaitingRelay] = {}
         self._delivered_version = -1  # the latest whose last part was sent to a relay
+        self._known_version = -1  # the latest known to exist; a fork changes admission by version
 
     def handle_message(self, node: int, message: m.RelayMessage) -> None:
         context = self._context
@@ -130,6 +131,7 @@ class Gateway:
         )
         self._is_query_unanswered = False
         self._postpone_eviction()
+        self._observe_version(number)
         if reply.file is not None and number > self._latest_version:
             self._latest_version, self._current_until_us, self._next_query_us = number, 0, 0
             self._versions[number] = (reply.info, reply.file)
@@ -189,6 +191,34 @@ class Gateway:
             previous and previous.request == request and previous.pass_end_us == contact.end_us
         )
         arrived_us = previous.arrived_us if previous and is_repeat else context.now_us
+        if isinstance(request, m.UploadRequest):
+            self._observe_version(request.header.base_version)
+        rank = self._rank_request(node, request, arrived_us, contact.kbit_s)
+        waiting[node] = WaitingRelay(
+            rank, node, request, arrived_us, contact.kbit_s, contact.end_us
+        )
+        context.set_timer(self._serve_relays, context.now_us)
+
+    def _observe_version(self, number: int) -> None:
+        policies = self._get_policies()
+        self._known_version = max(self._known_version, number)
+        if self._get_policies() is not policies:
+            for relay in (*self._uplink.waiting.values(), *self._downlink.waiting.values()):
+                relay.rank = self._rank_request(
+                    relay.node, relay.request, relay.arrived_us, relay.kbit_s
+                )
+
+    def _get_policies(self) -> Policies:
+        return self._environment.get_phase(self._known_version).policies
+
+    def _rank_request(
+        self,
+        node: int,
+        request: m.DownloadRequest | m.UploadRequest,
+        arrived_us: int,
+        kbit_s: float,
+    ) -> tuple[float, int]:
+        environment, is_upload = self._environment, isinstance(request, m.UploadRequest)
         relay = node - environment.plan.satellite_count
         size = (
             environment.learner.update_byte_count
@@ -201,14 +231,10 @@ class Gateway:
             "upload" if is_upload else "download",
             to_seconds(arrived_us),
             to_seconds(request.last_served_us),
-            contact.kbit_s,
+            kbit_s,
             size - request.offset,
         )
-        rank = rank_option(environment.policies.admission, option)
-        waiting[node] = WaitingRelay(
-            rank, node, request, arrived_us, contact.kbit_s, contact.end_us
-        )
-        context.set_timer(self._serve_relays, context.now_us)
+        return rank_option(self._get_policies().admission, option)
 
     def _serve_relays(self) -> None:
         context = self._context
@@ -343,7 +369,7 @@ class Gateway:
             )
 
     def _is_uplink_oversubscribed(self) -> bool:
-        if not self._environment.policies.is_just_in_time:
+        if not self._get_policies().is_just_in_time:
             return False
         now_us, timing, expected = (
             self._context.now_us,

@@ -185,13 +185,12 @@ class Constellation(Section):
         Meta(description="Simulated time 0. A time without an offset is UTC."),
     ] = datetime.datetime(2027, 1, 1, tzinfo=datetime.UTC)
     first_node_longitude_deg: Annotated[
-        float,
+        Annotated[float, Meta(ge=-180, le=360)] | None,
         Meta(
-            ge=-180,
-            le=360,
-            description="Where satellite 0 crosses the equator northward at time 0.",
+            description="The orbital phase: where satellite 0 crosses the equator northward at "
+            "time 0. Absent: 0 for `world_seed` 1, and 137.5 more for each further seed."
         ),
-    ] = 0.0
+    ] = None
     min_elevation_deg: Annotated[
         float,
         Meta(

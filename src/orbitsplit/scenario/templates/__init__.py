@@ -6,11 +6,11 @@ from pathlib import Path
 
 from orbitsplit.errors import InputError
 
-TEMPLATE_NAMES = ("scenario.toml", "sweep.toml")
+TEMPLATE_NAMES = ("scenario.toml", "sweep.toml", "study.toml")
 
 
 def write_templates(directory: Path | str) -> list[Path]:
-    """Write a scenario and a sweep into `directory`, or nothing if either file exists."""
+    """Write a scenario, a sweep and a study into `directory`, or nothing if one of them exists."""
     paths = [Path(directory, name) for name in TEMPLATE_NAMES]
     for path in paths:
         if os.path.lexists(path):
