@@ -20,6 +20,7 @@ from pathlib import Path
 from orbitsplit import load_scenario
 from orbitsplit.experiment.job import durability
 from orbitsplit.experiment.job.coordinator import execute_job
+from orbitsplit.records.sync_queue import SyncQueue
 
 directory, synced_sizes, fsync, replace = Path(sys.argv[2]), {}, os.fsync, Path.replace
 
@@ -27,6 +28,15 @@ def trace_fsync(descriptor):
     status = os.fstat(descriptor)
     synced_sizes[status.st_ino] = status.st_size
     fsync(descriptor)
+
+def trace_start(queue, descriptor, start_sync=SyncQueue.start_sync):
+    status, sync = os.fstat(descriptor), start_sync(queue, descriptor)
+    sync.status = status
+    return sync
+
+def trace_wait(queue, syncs, wait_for_syncs=SyncQueue.wait_for_syncs):
+    wait_for_syncs(queue, syncs)
+    synced_sizes.update((sync.status.st_ino, sync.status.st_size) for sync in syncs)
 
 def trace_replace(source, target):
     if target.name in ("watermark.json", "summary.json"):
@@ -39,6 +49,7 @@ def trace_replace(source, target):
     return replace(source, target)
 
 os.fsync, Path.replace = trace_fsync, trace_replace
+SyncQueue.start_sync, SyncQueue.wait_for_syncs = trace_start, trace_wait
 durability.MIN_SYNC_INTERVAL_S = durability.SYNC_INTERVAL_FACTOR = 0
 execute_job(
     load_scenario(sys.argv[1], ["record.payloads=true"]), directory,

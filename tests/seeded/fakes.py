@@ -32,6 +32,9 @@ class MemoryFiles:
         if needs_sync:
             self._synced_states[node].append(self.disks[node])
 
+    def poll_syncs(self):
+        return True
+
     def close_disk(self, node, time_us, disk):
         states = self._synced_states[node]
         self.disks[node] = {

@@ -1,3 +1,4 @@
+import errno
 import os
 import random
 import shutil
@@ -11,6 +12,7 @@ from orbitsplit.backends.storage import Database, read_snapshot
 from orbitsplit.errors import JobError
 from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.records.disk_reader import DISK_FILE, SQLITE_DISK_FILE, open_disk
+from orbitsplit.records.sync_queue import Sync, SyncQueue
 from orbitsplit.simulation.storage import DiskLostError
 
 SECTOR_BYTES = 512
@@ -120,8 +122,31 @@ def test_failed_commit_is_rolled_back_and_erases_nothing(tmp_path, monkeypatch):
     assert read_disk(tmp_path) == {"record": b"1"}
 
 
+def test_disk_that_is_deleted_during_a_deferred_sync_is_lost(tmp_path):
+    database = Database(tmp_path / "node", defers_syncs=True)
+    database.commit({"record": b"1"}, needs_sync=True)
+    shutil.rmtree(tmp_path / "node")
+    with pytest.raises(DiskLostError):
+        database.finish_commit()
+
+
+def test_failed_deferred_sync_is_never_marked_and_stops_every_write(tmp_path, monkeypatch):
+    (failed := Sync()).error_number = errno.EIO
+    monkeypatch.setattr(SyncQueue, "start_sync", lambda *arguments, **options: failed)
+    database = Database(tmp_path, defers_syncs=True)
+    database.commit({"record": b"1"}, needs_sync=True)
+    content = (tmp_path / DISK_FILE).read_bytes()
+    for write in (database.finish_commit, database.compact, lambda: database.commit({}, False)):
+        with pytest.raises(JobError, match="Input/output error"):
+            write()
+    assert (tmp_path / DISK_FILE).read_bytes() == content
+
+
+@pytest.mark.parametrize("defers_syncs", [False, True])
 @pytest.mark.parametrize("seed", range(6))
-def test_power_loss_leaves_a_whole_commit_since_the_last_synced_one(tmp_path, monkeypatch, seed):
+def test_power_loss_leaves_a_whole_commit_since_the_last_synced_one(
+    tmp_path, monkeypatch, seed, defers_syncs
+):
     """Before each sync and after each commit, every sector reverts to any unsynced content."""
     generator, path = random.Random(seed), tmp_path / "node" / DISK_FILE
     images, states = [b""], [{}]
@@ -145,11 +170,12 @@ def test_power_loss_leaves_a_whole_commit_since_the_last_synced_one(tmp_path, mo
         del images[:-1]
 
     monkeypatch.setattr(os, "fdatasync", record_sync)
-    database = Database(path.parent)
+    monkeypatch.setattr(SyncQueue, "wait_for_syncs", lambda queue, syncs: record_sync(None))
+    database = Database(path.parent, defers_syncs)
     for _ in range(80):
         if generator.random() < 0.1:
             database.release_descriptors()
-            database = Database(path.parent)
+            database = Database(path.parent, defers_syncs)
         stores = {  # The long keys overflow the root.
             f"{generator.randrange(12):0500d}": generator.choice(
                 (None, generator.randbytes(generator.randrange(10000)))
@@ -159,6 +185,7 @@ def test_power_loss_leaves_a_whole_commit_since_the_last_synced_one(tmp_path, mo
         states.append({k: v for k, v in (states[-1] | stores).items() if v is not None})
         database.commit(stores, needs_sync := generator.random() < 0.5)
         if needs_sync:
+            database.finish_commit()
             del states[:-1]
         check_power_loss()
         assert read_disk(path.parent) == states[-1]

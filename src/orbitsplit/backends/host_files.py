@@ -2,7 +2,7 @@
 
 import contextlib
 import shutil
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from orbitsplit.backends.storage import Database, erase_disk, read_snapshot
@@ -54,8 +54,20 @@ class LogFiles:
 class RunFiles:
     """The files under a run directory."""
 
-    def __init__(self, world: World, run_directory: Path, descriptor_limit: int) -> None:
+    def __init__(
+        self,
+        world: World,
+        run_directory: Path,
+        descriptor_limit: int,
+        request_wakeup: Callable[[], None] | None = None,
+    ) -> None:
+        """With `request_wakeup`, commits only start their syncs, so that other jobs do not wait.
+
+        That function must have the process call `poll_syncs` again when a sync has completed.
+        """
         self._world = world
+        self._request_wakeup = request_wakeup
+        self._syncing_nodes: set[int] = set()
         self._run_directory = run_directory
         self._database_limit = max(descriptor_limit // (DESCRIPTORS_PER_DATABASE + 2), 1)
         self._databases: dict[int, Database] = {}
@@ -85,8 +97,20 @@ class RunFiles:
         if self._keeps_snapshots if is_satellite else self._has_old_relay_disks:
             self._take_snapshot(node, database, time_us // self._world.timing.round_us)
         database.commit(stores, needs_sync)
+        if needs_sync and self._request_wakeup:
+            self._syncing_nodes.add(node)
+
+    def poll_syncs(self) -> bool:
+        for node in list(self._syncing_nodes):
+            if self._request_wakeup and self._databases[node].is_syncing():
+                self._request_wakeup()
+                return False
+            self._finish_commit(node)
+        return True
 
     def close_disk(self, node: int, time_us: int, disk: str) -> None:
+        if node in self._syncing_nodes:
+            self._finish_commit(node)
         self._connected.pop(node, None)
         if database := self._databases.pop(node, None):
             database.release_descriptors()
@@ -117,6 +141,7 @@ class RunFiles:
             self.close_disk(node, 0, "empty")
             if content:
                 self._get_database(node).commit(content, needs_sync=period is None)
+                self._finish_commit(node)
             if period is not None:
                 directory.mkdir(parents=True, exist_ok=True)
                 self._get_database(node).copy_to(directory / str(period))
@@ -135,6 +160,7 @@ class RunFiles:
 
     def close(self) -> None:
         self._connected.clear()
+        self._syncing_nodes.clear()
         while self._databases:
             _, database = self._databases.popitem()
             with contextlib.suppress(DiskLostError, JobError):  # It would mask an earlier error.
@@ -142,13 +168,18 @@ class RunFiles:
             database.release_descriptors()
         self._logs.close()
 
+    def _finish_commit(self, node: int) -> None:
+        self._get_database(node).finish_commit()
+        self._syncing_nodes.discard(node)
+
     def _get_directory(self, parent: str, node: int) -> Path:
         return self._run_directory / parent / self._world.names.format(node)
 
     def _get_database(self, node: int) -> Database:
         database = self._connected.pop(node, None) or self._databases.get(node)
         if database is None:
-            database = self._databases[node] = Database(self._get_directory(NODE_DIRECTORY, node))
+            directory = self._get_directory(NODE_DIRECTORY, node)
+            database = self._databases[node] = Database(directory, self._request_wakeup is not None)
         self._connected[node] = database
         if len(self._connected) > self._database_limit:
             self._connected.pop(next(iter(self._connected))).release_descriptors()

@@ -63,6 +63,7 @@ class HostedJob:
         self.requests: deque[frames.Grant | frames.CommandBatch] = deque()
         self._received_tokens: set[int] = set()
         self._has_begun = False  # the first of `requests`
+        self._has_reported = False  # that request's slot, whose sends wait for a sync
         self.cpu_time_s = 0.0
         coordinator.send_frame(frames.Report(NEVER_US, [], []))
 
@@ -118,12 +119,16 @@ class HostedJob:
             received.difference_update(grant.tokens)
             runner.begin_slot(grant.time_us, grant.horizon_us)
             self._has_begun = True
-        if not runner.is_ready():
+        if not self._has_reported:
+            if not runner.is_ready():
+                return False
+            self._coordinator.send_frame(runner.run_slot())
+            # A committed version must reach the observer before anything that follows from it.
+            self._coordinator.flush_backlog()
+            self._has_reported = True
+        if not runner.flush_slot():
             return False
-        self._coordinator.send_frame(runner.run_slot())
-        # A committed version must reach the observer before anything that follows from it.
-        self._coordinator.flush_backlog()
-        runner.flush_slot()
+        self._has_reported = False
         self._bodies.flush_bodies()
         return True
 

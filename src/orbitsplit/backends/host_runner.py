@@ -59,6 +59,7 @@ class HostRunner:
             HeapLimit(byte_count // 2 + MIN_LARGE_VERSION_BYTE_COUNT) if is_large else None
         )
         self._slot = SlotResult([], [], [])
+        self._is_written = False  # `_slot`, which then waits for its syncs
         self._unsent: dict[int, list[AnyEnvelope]] = {}
         # Every satellite takes the busy roles in turn, and its process would keep that peak.
         has_satellite = index in placement.node_hosts[: world.names.satellite_count]
@@ -104,12 +105,22 @@ class HostRunner:
         ]
         return Report(self.host.get_wake_us(), batches, slot.observations)
 
-    def flush_slot(self) -> None:
-        """Write the slot's history and stores, and then send."""
-        for driver, effects in self._slot.effects:
-            driver.write_effects(effects)
-            if isinstance(driver, RelayDriver) and effects.training_job:
-                self.exchanges.schedule_cell(driver)
+    def flush_slot(self) -> bool:
+        """Write the slot's history and stores, and send once every store is synced.
+
+        Return False while a sync is running. No other slot may begin until a call returns True.
+        """
+        if not self._is_written:
+            self._is_written = True
+            for driver, effects in self._slot.effects:
+                driver.write_effects(effects)
+                if isinstance(driver, RelayDriver) and effects.training_job:
+                    self.exchanges.schedule_cell(driver)
+        if not self._storage.poll_syncs():
+            return False
+        self._is_written = False
+        for driver, _ in self._slot.effects:
+            driver.write_logs()
         token = create_token(self._index, self.host.now_us)
         for host, envelopes in self._unsent.items():
             self._peers.send_frame(host, EnvelopeBatch(token, envelopes), ())
@@ -119,6 +130,7 @@ class HostRunner:
         elif self.host.now_us >= self._trim_due_us:
             self._trim_due_us = self.host.now_us + self._round_us
             release_free_memory(self._initial_byte_count)
+        return True
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:
         for command in commands:

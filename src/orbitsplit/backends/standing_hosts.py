@@ -9,9 +9,10 @@ import contextlib
 import gc
 import itertools
 import os
+import select
 import socket
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -35,6 +36,7 @@ from orbitsplit.backends.workers.pool import PoolSettings, WorkerPool
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.errors import HostsLostError
 from orbitsplit.learning.memory import occupy_free_heap
+from orbitsplit.records.sync_queue import get_sync_queue
 from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.storage import Storage
@@ -72,8 +74,9 @@ def _serve_jobs(
         if next(job_numbers) % JOBS_PER_COLLECTION == 0:
             gc.collect()  # The objects of ended jobs form cycles, which hold memory and descriptors.
         assignment = reader.read_assignment(directory / start.assignment_path)
+        descriptor_limit = descriptor_count // MAX_JOB_COUNT
         storage = RunFiles(
-            assignment.world, assignment.run_directory, descriptor_count // MAX_JOB_COUNT
+            assignment.world, assignment.run_directory, descriptor_limit, request_wakeup
         )
         return assignment, storage, []
 
@@ -83,6 +86,7 @@ def _serve_jobs(
         if os.sched_getscheduler(0) == os.SCHED_OTHER:  # Any other policy is the user's choice.
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     poller = Poller()
+    request_wakeup = watch_syncs(poller)
     with open_short_path(directory) as short_directory:
         create_peers = partial(UnixPeers, short_directory, index, poller, descriptor_count)
         process = HostProcess(
@@ -97,6 +101,20 @@ def _serve_jobs(
             listener.fileno(), lambda _: process.add_coordinator(listener.accept()[0])
         )
         process.serve_jobs(is_standing=True)
+
+
+def watch_syncs(poller: Poller) -> Callable[[], None]:
+    """Return a function that makes the next completed sync wake `poller`.
+
+    Most syncs complete before anything depends on them, and those cost no wake-up.
+    """
+    descriptor = get_sync_queue().event_descriptor
+
+    def clear_event(mask: int) -> None:
+        os.eventfd_read(descriptor)
+
+    poller.add_descriptor(descriptor, clear_event, select.EPOLLONESHOT)
+    return partial(poller.epoll.modify, descriptor, select.EPOLLIN | select.EPOLLONESHOT)
 
 
 class StandingSpawner:

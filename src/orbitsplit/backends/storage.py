@@ -12,6 +12,7 @@ import sys
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -34,6 +35,7 @@ from orbitsplit.records.disk_format import (
 from orbitsplit.records.disk_reader import DISK_FILE, SQLITE_DISK_FILE, open_disk_file
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.packing import pack_words
+from orbitsplit.records.sync_queue import Sync, get_sync_queue
 from orbitsplit.simulation.storage import DiskLostError
 
 MIN_RECLAIMED_BYTES = 64 * 1024  # A smaller gain is not worth the syncs of a compaction.
@@ -66,14 +68,23 @@ class FreeBlocks:
         self._ranges = merged
 
 
+class PendingCommit(NamedTuple):
+    syncs: list[Sync]
+    marked_root: bytes  # It marks the commit as synced.
+    replaced_extents: list[Extent]  # of the previous synced commit, so not free yet
+
+
 class Database:
     """An open disk. Every access fails once another process has modified its file.
 
     A value that fails its checksum reads as None. A file without a valid root opens as empty.
+    With `defers_syncs`, a commit only starts its sync, and `finish_commit` waits for it.
     """
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, defers_syncs: bool = False) -> None:
         self._directory = directory
+        self._defers_syncs = defers_syncs
+        self._pending: PendingCommit | None = None
         self._path = directory / DISK_FILE
         self._descriptor: int | None = None
         self._fingerprint: tuple[int, int, int] | None = None  # inode, size, modification time
@@ -93,16 +104,24 @@ class Database:
         return sorted(self._extents)
 
     def commit(self, stores: Mapping[str, bytes | None], needs_sync: bool) -> None:
-        """Apply `stores` atomically. With `needs_sync`, they survive a power loss on return."""
-        self._check_fingerprint()
-        previous = self._fingerprint
-        try:
+        """Apply `stores` atomically. With `needs_sync`, a finished commit survives a power loss."""
+        self.finish_commit()
+        with self._guard_write():
+            self._write_commit(stores, needs_sync)
+            if not self._defers_syncs:
+                self._mark_commit_synced()
+
+    def is_syncing(self) -> bool:
+        """Return whether `finish_commit` would block."""
+        return self._pending is not None and not get_sync_queue().has_completed(self._pending.syncs)
+
+    def finish_commit(self) -> None:
+        """Wait for the last commit's sync. If that has failed, every later commit fails too."""
+        if self._pending:
             with self._translate_errors():
-                self._write_commit(stores, needs_sync)
-        finally:
-            self._fingerprint = self._read_fingerprint()
-        if self._fingerprint is None or (previous and previous[0] != self._fingerprint[0]):
-            raise DiskLostError(f"{self._directory} was replaced during a write")
+                get_sync_queue().wait_for_syncs(self._pending.syncs)
+            with self._guard_write():
+                self._mark_commit_synced()
 
     def copy_to(self, path: Path) -> None:
         """Write a snapshot to `path`, for `read_snapshot`."""
@@ -110,6 +129,7 @@ class Database:
 
     def compact(self) -> None:
         """Give the blocks of deleted values back to the file system."""
+        self.finish_commit()
         self._check_fingerprint()
         used_block_count = sum(item.end_block - item.block for item in self._extents.values())
         file_bytes = self._fingerprint[1] if self._fingerprint else 0
@@ -177,9 +197,9 @@ class Database:
         if needs_sync:
             pending_root = Root(sequence, self._synced_sequence, index, root.changes)
             self._write_blocks(1 - self._synced_root_block, encode_root(pending_root))
-            self._sync_file()
+            self._pending = PendingCommit(self._sync_file(), block, replaced + self._pinned_extents)
             self._synced_root_block, self._synced_sequence = 1 - self._synced_root_block, sequence
-            replaced, self._pinned_extents = replaced + self._pinned_extents, []
+            replaced, self._pinned_extents = [], []
         else:
             self._write_blocks(1 - self._synced_root_block, block)
             synced_sequence = self._synced_sequence
@@ -189,16 +209,29 @@ class Database:
         apply_changes(self._extents, added)
         if replaced:
             self._free_blocks.release_extents(replaced)
-        if needs_sync:
-            # This root marks the commit as synced. It needs no sync of its own, and the next commit
-            # overwrites the same block.
-            self._write_blocks(1 - self._synced_root_block, block)
 
-    def _sync_file(self) -> None:
-        os.fdatasync(self._get_descriptor())
-        if not self._is_directory_synced:
-            sync_directory(self._directory)
-            self._is_directory_synced = True
+    def _sync_file(self) -> list[Sync]:
+        """Return the syncs that are still running."""
+        syncs = []
+        if self._defers_syncs:
+            queue = get_sync_queue()
+            syncs.append(queue.start_sync(self._get_descriptor(), is_data_only=True))
+            if not self._is_directory_synced:
+                syncs.append(queue.start_path_sync(self._directory))
+        else:
+            os.fdatasync(self._get_descriptor())
+            if not self._is_directory_synced:
+                sync_directory(self._directory)
+        self._is_directory_synced = True
+        return syncs
+
+    def _mark_commit_synced(self) -> None:
+        """The mark needs no sync of its own, and the next commit overwrites the same block."""
+        if pending := self._pending:
+            self._pending = None
+            if pending.replaced_extents:
+                self._free_blocks.release_extents(pending.replaced_extents)
+            self._write_blocks(1 - self._synced_root_block, pending.marked_root)
 
     def _write_extent(self, data: bytes) -> Extent:
         block = self._free_blocks.allocate_blocks(count_blocks(len(data)))
@@ -228,6 +261,18 @@ class Database:
     def _check_fingerprint(self) -> None:
         if self._read_fingerprint() != self._fingerprint:
             raise DiskLostError(f"{self._directory} was changed from outside")
+
+    @contextlib.contextmanager
+    def _guard_write(self) -> Iterator[None]:
+        self._check_fingerprint()
+        previous = self._fingerprint
+        try:
+            with self._translate_errors():
+                yield
+        finally:
+            self._fingerprint = self._read_fingerprint()
+        if self._fingerprint is None or (previous and previous[0] != self._fingerprint[0]):
+            raise DiskLostError(f"{self._directory} was replaced during a write")
 
     @contextlib.contextmanager
     def _translate_errors(self) -> Iterator[None]:

@@ -1,17 +1,14 @@
 """The run directory's format version, file names and atomic writes."""
 
-import ctypes
 import os
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
+
+from orbitsplit.records.sync_queue import get_sync_queue
 
 FORMAT_VERSION = 2
 READABLE_FORMAT_VERSIONS = (1, 2)
 SECTOR_BYTES = 512
-
-_SYNC_FILE_RANGE_WRITE = 2
-_sync_file_range = ctypes.CDLL(None).sync_file_range
-_sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
 
 
 def format_version_stem(version: int) -> str:
@@ -52,14 +49,18 @@ def overwrite_sector(path: Path, data: bytes) -> None:
 
 def sync_directory(directory: Path) -> None:
     """Make the entries of `directory` survive a power loss."""
-    _apply_to_descriptor(os.fsync, directory)
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def sync_paths(paths: Sequence[Path]) -> None:
-    """Sync files and directories. All writes start first, so that they share journal commits."""
-    for function in (_start_writeback, os.fsync):
-        for path in paths:
-            _apply_to_descriptor(function, path)
+    """Sync files and directories. The syncs run concurrently, so that they share flushes."""
+    queue = get_sync_queue()
+    with queue.lock:
+        queue.wait_for_syncs([queue.start_path_sync(path) for path in paths])
 
 
 def sync_tree(directory: Path, skipped_paths: Collection[str] = ()) -> None:
@@ -76,15 +77,3 @@ def sync_tree(directory: Path, skipped_paths: Collection[str] = ()) -> None:
             elif entry.is_file(follow_symlinks=False):
                 paths.append(Path(entry.path))
     sync_paths(paths)
-
-
-def _start_writeback(descriptor: int) -> None:
-    _sync_file_range(descriptor, 0, 0, _SYNC_FILE_RANGE_WRITE)  # fsync reports any error
-
-
-def _apply_to_descriptor(function: Callable[[int], None], path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        function(descriptor)
-    finally:
-        os.close(descriptor)

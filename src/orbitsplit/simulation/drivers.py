@@ -101,14 +101,13 @@ class Driver:
         self.links.envelopes.clear()
 
     def write_effects(self, effects: Effects) -> None:
-        """Write the slot's history and stores. Its envelopes may leave the process afterwards."""
+        """Write the slot's history and stores. `write_logs` and its envelopes follow their sync."""
         # The history goes first: a kill in between then repeats an outcome instead of hiding it.
         if effects.history:
             self._storage.append_log(self._history_name, effects.history)
         if effects.stores:
             self._storage.commit(self.node, self.context.now_us, effects.stores, effects.needs_sync)
             self._log_disk_change(effects.stores)
-        self.write_logs()
 
     def _log_disk_change(self, stores: Mapping[str, bytes | None]) -> None:
         stored = parse_blob_keys(key for key, value in stores.items() if value is not None)

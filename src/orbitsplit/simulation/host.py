@@ -2,7 +2,7 @@
 
 It calls nothing but its `Storage`. Envelopes, exchanges and round plans are returned to the backend.
 `run_slot` handles the events and says what will be sent, which is all that the clock needs. The
-backend then calls `write_effects`, and only afterwards sends. Cells advance between slots.
+backend then calls `write_effects`, and sends only after their sync. Cells advance between slots.
 """
 
 import bisect

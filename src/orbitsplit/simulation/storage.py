@@ -21,7 +21,11 @@ class Storage(Protocol):
 
     def commit(
         self, node: int, time_us: int, stores: Mapping[str, bytes | None], needs_sync: bool
-    ) -> None: ...
+    ) -> None:
+        """With `needs_sync`, `stores` survive a power loss once `poll_syncs` has returned True."""
+
+    def poll_syncs(self) -> bool:
+        """Return whether the sync of every commit so far has completed. It does not block."""
 
     def close_disk(self, node: int, time_us: int, disk: str) -> None:
         """End the node's use of its disk, which is left `intact`, `empty` or `old`."""
