@@ -8,7 +8,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from orbitsplit.backends.storage import Database, read_snapshot
+from orbitsplit.backends.storage import Database, compact_disks, read_snapshot
 from orbitsplit.errors import JobError
 from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.records.disk_reader import DISK_FILE, SQLITE_DISK_FILE, open_disk
@@ -120,6 +120,20 @@ def test_failed_commit_is_rolled_back_and_erases_nothing(tmp_path, monkeypatch):
     database.compact()
     assert database.read("record") == b"1"
     assert read_disk(tmp_path) == {"record": b"1"}
+
+
+def test_closed_disks_are_compacted_unless_they_are_damaged(tmp_path):
+    for name in ("intact", "damaged"):
+        database = Database(tmp_path / name)
+        database.commit({"record": b"kept value", "payload": os.urandom(99999)}, needs_sync=True)
+        database.commit({"payload": None}, needs_sync=False)
+        database.release_descriptors()
+    path = tmp_path / "damaged" / DISK_FILE
+    path.write_bytes(content := path.read_bytes().replace(b"kept value", b"lost value"))
+    compact_disks(tmp_path)
+    assert (tmp_path / "intact" / DISK_FILE).stat().st_size == 4 * BLOCK_BYTES
+    assert read_disk(tmp_path / "intact") == {"record": b"kept value"}
+    assert path.read_bytes() == content
 
 
 def test_disk_that_is_deleted_during_a_deferred_sync_is_lost(tmp_path):

@@ -64,6 +64,7 @@ class RunFiles:
         """With `request_wakeup`, commits only start their syncs, so that other jobs do not wait.
 
         That function must have the process call `poll_syncs` again when a sync has completed.
+        `close` then leaves the disks to `compact_disks`, because freeing blocks waits for the device.
         """
         self._world = world
         self._request_wakeup = request_wakeup
@@ -164,7 +165,9 @@ class RunFiles:
         while self._databases:
             _, database = self._databases.popitem()
             with contextlib.suppress(DiskLostError, JobError):  # It would mask an earlier error.
-                database.compact()
+                database.finish_commit()
+                if not self._request_wakeup:
+                    database.compact()
             database.release_descriptors()
         self._logs.close()
 

@@ -290,6 +290,16 @@ def read_snapshot(path: Path) -> dict[str, bytes]:
         return reader.read_all()
 
 
+def compact_disks(nodes_directory: Path) -> None:
+    """Compact the disks that no process has open. A damaged one stays as it is, for `verify`."""
+    for path in nodes_directory.glob(f"*/{DISK_FILE}"):
+        with contextlib.suppress(DiskLostError, JobError, OSError):  # Only space is at stake.
+            with open_disk_file(path) as reader:
+                reader.read_all()
+            if not reader.is_damaged:
+                Database(path.parent).compact()
+
+
 def erase_disk(directory: Path) -> None:
     shutil.rmtree(directory, ignore_errors=True)
     _create_directory(directory)

@@ -21,6 +21,7 @@ from orbitsplit.backends.process_backend import ProcessBackend
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.backends.spawner import ForkSpawner
 from orbitsplit.backends.standing_hosts import StandingSpawner
+from orbitsplit.backends.storage import compact_disks
 from orbitsplit.errors import InputError, JobError, RestartError
 from orbitsplit.experiment.continuation.backup import release_rewound_records
 from orbitsplit.experiment.continuation.inspection import find_model_difference
@@ -172,6 +173,8 @@ class JobCoordinator:
                 self._backend.close()
         self._state, self._backend = "finishing", None
         self._write_status()
+        if hosts_directory:
+            compact_disks(self._directory / NODE_DIRECTORY)
         if self._simulation:
             end_us = self._simulation.now_us
             world.plan.write_contacts_csv(
