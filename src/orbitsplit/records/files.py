@@ -1,5 +1,6 @@
 """The run directory's format version, file names and atomic writes."""
 
+import ctypes
 import os
 from collections.abc import Collection, Sequence
 from pathlib import Path
@@ -9,6 +10,9 @@ from orbitsplit.records.sync_queue import get_sync_queue
 FORMAT_VERSION = 2
 READABLE_FORMAT_VERSIONS = (1, 2)
 SECTOR_BYTES = 512
+
+_AT_FDCWD, _RENAME_EXCHANGE = -100, 2
+_renameat2 = ctypes.CDLL(None).renameat2
 
 
 def format_version_stem(version: int) -> str:
@@ -21,7 +25,7 @@ def write_atomically(path: Path, data: bytes | memoryview, sync: bool = False) -
 
     With `sync`, the new content also survives a power loss.
     """
-    temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
+    temporary_path = _get_temporary_path(path)
     try:
         with temporary_path.open("wb") as stream:
             stream.write(data)
@@ -34,6 +38,20 @@ def write_atomically(path: Path, data: bytes | memoryview, sync: bool = False) -
         raise
     if sync:
         sync_directory(path.parent)
+
+
+def write_volatile(path: Path, data: bytes) -> None:
+    """Replace `path` atomically without waiting for the device. A power loss may leave it empty.
+
+    ext4 writes a file out when it is renamed over another, but not when the two are exchanged.
+    """
+    temporary_path = _get_temporary_path(path)
+    try:
+        temporary_path.write_bytes(data)
+        if _renameat2(_AT_FDCWD, bytes(temporary_path), _AT_FDCWD, bytes(path), _RENAME_EXCHANGE):
+            temporary_path.replace(path)  # `path` is new, or its file system cannot exchange.
+    finally:
+        temporary_path.unlink(missing_ok=True)
 
 
 def overwrite_sector(path: Path, data: bytes) -> None:
@@ -77,3 +95,7 @@ def sync_tree(directory: Path, skipped_paths: Collection[str] = ()) -> None:
             elif entry.is_file(follow_symlinks=False):
                 paths.append(Path(entry.path))
     sync_paths(paths)
+
+
+def _get_temporary_path(path: Path) -> Path:
+    return path.with_name(f".{path.name}.{os.getpid()}.tmp")

@@ -46,7 +46,12 @@ from orbitsplit.experiment.job.summary import (
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStopped
-from orbitsplit.records.files import overwrite_sector, sync_directory, write_atomically
+from orbitsplit.records.files import (
+    overwrite_sector,
+    sync_directory,
+    write_atomically,
+    write_volatile,
+)
 from orbitsplit.records.layout import (
     AUDIT_DIRECTORY,
     CLOCK_FILE,
@@ -322,7 +327,7 @@ class JobCoordinator:
         if self._replay:
             status["version"] = version = max(self._replay.version_count - 1, 0)
             status["waiting_for"] = f"the replay to pass version {version}"
-        write_atomically(self._directory / STATUS_FILE, msgspec.json.encode(status))
+        write_volatile(self._directory / STATUS_FILE, msgspec.json.encode(status))
 
 
 def _create_directories(world: World, run_directory: Path) -> None:
