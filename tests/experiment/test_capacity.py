@@ -2,6 +2,7 @@
 
 import math
 
+import msgspec
 import pytest
 
 from orbitsplit import InputError, plan_job, run_job, run_sweep
@@ -164,3 +165,13 @@ def test_fleet_that_must_share_processes_gets_few_by_default():
     machine = Resources(998, 32, 100 << 30)
     assert fit_process_count(size, None, machine) == capacity.PACKED_PROCESS_COUNT
     assert fit_process_count(size, 500, machine) == 500
+
+
+@pytest.mark.parametrize(
+    ("pending_count", "memory_gib", "is_expected_to_fit"),
+    [(3, 32, True), (4, 32, False), (0, 32, False), (1, 3, False)],
+)
+def test_last_jobs_overcommit_the_cores_only(pending_count, memory_gib, is_expected_to_fit):
+    task = msgspec.structs.replace(create_task(), hosts_key="key", pending_count=pending_count)
+    demand, machine = Resources(2, 1.0, GIB), Resources(998, 5, memory_gib * GIB)
+    assert capacity.can_fit_task(task, demand, [demand] * 5, machine) == is_expected_to_fit

@@ -123,3 +123,56 @@ def test_job_runs_again_if_an_input_was_changed_and_restored_meanwhile(tmp_path)
     job = ScheduledJob("job", scenario, tmp_path / "job")
     Scheduler(ScriptedExecutor(execute_task), [job], tmp_path, True, None, verify=False).run_jobs()
     assert job.summary["attempt"] == 2
+
+
+class SerialExecutor(ScriptedExecutor):
+    """Runs one job at a time, and any number of other tasks."""
+
+    def has_capacity(self, task):
+        return task.kind != "job" or not self._results
+
+    def prepare_report(self):
+        pass
+
+
+def create_grid_jobs(directory):
+    return [
+        ScheduledJob(name, load_scenario(None, settings), directory / name, settings)
+        for cut in (1, 2)
+        for seed in (1, 2, 3)
+        for name, settings in [(f"{cut}-{seed}", {"model.cut": cut, "seed": seed})]
+    ]
+
+
+def test_each_setting_starts_once_and_then_the_costliest_first(tmp_path):
+    def execute_task(task, directory, task_count):
+        summary = {"status": "finished", "cpu_time_s": int(directory.name[0])}
+        (directory / "summary.json").write_text(json.dumps(summary))
+        return "completed"
+
+    executor = SerialExecutor(execute_task)
+    Scheduler(executor, create_grid_jobs(tmp_path), tmp_path, True, None, verify=False).run_jobs()
+    names = [Path(task.directory).name for task in executor.tasks]
+    assert names == ["1-1", "2-1", "2-2", "2-3", "1-2", "1-3"]
+
+
+@pytest.mark.parametrize("figures_outcome", ["completed", "lost"])
+def test_figures_start_after_the_last_summary_and_beside_its_verification(
+    tmp_path, figures_outcome
+):
+    jobs = create_grid_jobs(tmp_path)
+
+    def execute_task(task, directory, task_count):
+        if task.kind == "job":
+            (directory / "run.json").write_text("{}")
+            (directory / "summary.json").write_text('{"status": "finished"}')
+        if task.kind == "figures":
+            assert [job.state for job in jobs] == ["ended"] * 5 + ["verifying"]
+        return {"figures": figures_outcome, "verify": "failed"}.get(task.kind, "completed")
+
+    executor = SerialExecutor(execute_task)
+    scheduler = Scheduler(executor, jobs, tmp_path, True, None, verify=True, report=True)
+    scheduler.run_jobs(tmp_path)
+    scheduler.write_report(tmp_path)
+    assert [task.kind for task in executor.tasks[-3:]] == ["verify", "figures", "report"]
+    assert executor.tasks[-1].has_current_figures == (figures_outcome == "completed")

@@ -4,7 +4,7 @@ from typing import Literal, Protocol
 
 import msgspec
 
-TaskKind = Literal["check", "plan", "job", "verify", "report", "unpack"]
+TaskKind = Literal["contacts", "check", "plan", "job", "verify", "figures", "report", "unpack"]
 TaskOutcome = Literal["completed", "invalid_input", "failed", "lost"]
 
 
@@ -36,10 +36,12 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
 
     | Kind | Reads in `directory` | Output |
     |---|---|---|
+    | `contacts` | scenario.toml | the start of the contact plan, in `cache_directory` |
     | `check` | scenario.toml | `TaskResult.size`, `.disk_byte_count` and `.inspection` |
     | `plan` | scenario.toml | plan.json |
     | `job` | scenario.toml | the run directory, with a live status.json |
     | `verify` | a run | verdict.json |
+    | `figures` | a sweep, but no verdict | figures/, and their list in `cache_directory` |
     | `report` | a run or a sweep | `TaskResult.report_path` |
     | `unpack` | the archive from a cluster's worker | the run directory |
     """
@@ -54,8 +56,8 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     process_limit: int | None = None
     encoded_agents: bytes = b""  # The `AgentGroup` of a job that spans machines.
     pending_count: int = 0  # The jobs that have yet to start, this one included.
-    precedes_report: bool = False  # For the last job.
     has_current_verdicts: bool = False  # For a report: every job's saved verdict was just checked.
+    has_current_figures: bool = False  # For a report: a `figures` task has seen every summary.
     size: JobSize | None = None
     hosts_key: str = ""  # Jobs with one key share standing hosts. Without one, a job forks its own.
     is_preemptible: bool = False  # The task is lost after `hang_timeout_s` without progress.
@@ -86,6 +88,9 @@ class Executor(Protocol):
 
     def start_task(self, task: Task) -> None:
         """Start `task` without waiting for it."""
+
+    def prepare_report(self) -> None:
+        """Load what a report needs, in the background."""
 
     def wait_for_results(self, timeout_s: float) -> list[TaskResult]:
         """Return the results of the tasks that have ended, waiting at most `timeout_s` for one."""

@@ -43,6 +43,10 @@ class StopHosts(msgspec.Struct, tag=True):
     hosts_key: str
 
 
+class PrepareReport(msgspec.Struct, tag=True):
+    pass
+
+
 class TaskStarted(msgspec.Struct, tag=True):
     task: Task
     pid: int
@@ -100,7 +104,12 @@ class ForkServer:
             remove_orphaned_socket_directories()
 
     def _handle_request(self, header: memoryview, payload: memoryview) -> None:
-        request = msgspec.msgpack.decode(header, type=StartTask | CancelTask | StopHosts)
+        request = msgspec.msgpack.decode(
+            header, type=StartTask | CancelTask | StopHosts | PrepareReport
+        )
+        if isinstance(request, PrepareReport):
+            self._tasks.preload_report()
+            return
         if isinstance(request, StopHosts):
             self._stop_hosts(request.hosts_key)
             return
@@ -125,8 +134,6 @@ class ForkServer:
             task, Connection(stream, self._poller, partial(self._receive_result, pid))
         )
         self._launcher.send_frame(TaskStarted(task, pid))
-        if task.precedes_report:
-            self._tasks.preload_report()
 
     def _start_hosts(self, task: Task) -> _StandingHosts:
         """Return the standing hosts of `task`, which start if necessary."""

@@ -19,7 +19,7 @@ from orbitsplit.backends.watchdog import Watchdog
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import (
     Resources,
-    can_fit,
+    can_fit_task,
     estimate_hosts_resources,
     estimate_shared_resources,
     measure_machine,
@@ -27,6 +27,7 @@ from orbitsplit.experiment.capacity import (
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.fork_server import (
     CancelTask,
+    PrepareReport,
     StartTask,
     StopHosts,
     TaskEnded,
@@ -85,6 +86,9 @@ class LocalExecutor:
         self._running[task] = _RunningTask()
         self._connection.send_frame(StartTask(task))
 
+    def prepare_report(self) -> None:
+        self._connection.send_frame(PrepareReport())
+
     def cancel_task(self, task: Task) -> None:
         """Kill `task` if it is running. It still yields one result."""
         self._connection.send_frame(CancelTask(task))
@@ -117,14 +121,15 @@ class LocalExecutor:
             hosts.setdefault(task.hosts_key, estimate_hosts_resources(task, self._machine))
             if sum(other.hosts_key == task.hosts_key for other in self._running) >= MAX_JOB_COUNT:
                 return False
-        demands = [*hosts.values(), estimate_shared_resources(task, self._machine)]
+        demands = list(hosts.values())
         for other, running in self._running.items():
             demand = estimate_shared_resources(other, self._machine, running.is_finishing)
             # Jobs and short tasks compete for cores only with their own kind, so that a
             # verification neither waits for a job to end nor delays the next one.
             is_same_class = (other.kind == "job") == (task.kind == "job")
             demands.append(demand if is_same_class else demand._replace(core_count=0))
-        return can_fit(demands, self._machine)
+        demand = estimate_shared_resources(task, self._machine)
+        return can_fit_task(task, demand, demands, self._machine)
 
     def _list_used_hosts(self, *tasks: Task) -> set[str]:
         return {task.hosts_key for task in (*self._running, *tasks)}

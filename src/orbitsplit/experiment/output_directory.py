@@ -154,8 +154,8 @@ def remove_temporary_files(directory: Path, *, is_recursive: bool = True) -> Non
         directory_names[:] = set(directory_names) - set(LAUNCHER_NAMES) if is_recursive else []
 
 
-def write_scenario(directory: Path, scenario: Scenario) -> None:
-    write_atomically(directory / SCENARIO_FILE, format_scenario(scenario).encode(), sync=True)
+def write_scenario(directory: Path, scenario: Scenario, sync: bool = True) -> None:
+    write_atomically(directory / SCENARIO_FILE, format_scenario(scenario).encode(), sync)
 
 
 def read_json(path: Path, content_type: type[Content]) -> Content:

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import tempfile
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -33,6 +34,7 @@ from orbitsplit.experiment.inputs import (
     format_differences,
     read_input_stamps,
 )
+from orbitsplit.experiment.job_order import JobOrder
 from orbitsplit.experiment.output_directory import (
     lock_directory,
     read_json,
@@ -143,6 +145,7 @@ class Scheduler:
     _active: dict[Task, ScheduledJob] = field(default_factory=dict)
     _locks: dict[str, contextlib.ExitStack] = field(default_factory=dict)
     _verification_counts: dict[str, int] = field(default_factory=dict)
+    _has_current_figures: bool = False
 
     def __post_init__(self) -> None:
         """Raise InputError if a job cannot continue from its directory. It writes nothing."""
@@ -155,12 +158,9 @@ class Scheduler:
     def inspect_jobs(self) -> None:
         """Raise InputError if a job that has versions cannot continue with its model, or here."""
         jobs: dict[Task, ScheduledJob] = {}
-        for index, job in enumerate(self.jobs):
+        for job in self.jobs:
             if job.continuation.is_replayed and job.stored.version_count:
-                directory = self.cache_directory / f"inspection-{index}"
-                directory.mkdir()
-                write_scenario(directory, job.scenario)
-                task = self.create_task("check", directory, job)
+                task = self.create_scenario_task("check", job)
                 jobs[msgspec.structs.replace(task, stored_directory=str(job.directory))] = job
         results = run_tasks(self.executor, jobs)
         for task, job in jobs.items():
@@ -169,18 +169,29 @@ class Scheduler:
                 check_memory(size, measure_machine())
             self._decide_continuation(job, results[task].inspection)
 
-    def run_jobs(self) -> None:
-        """Return when every job has ended. Jobs that are already complete are not run again."""
-        groups: dict[str, list[ScheduledJob]] = {}  # Jobs that share hosts follow each other.
-        for job in self.jobs:
-            groups.setdefault(self._get_hosts_key(job), []).append(job)
-        ordered_jobs = [job for group in groups.values() for job in group]
+    def run_jobs(self, sweep_directory: Path | None = None) -> None:
+        """Return when every job has ended. Jobs that are already complete are not run again.
+
+        The report's figures of `sweep_directory` are drawn while the last jobs are verified.
+        """
+        order = JobOrder({job.name: job.settings for job in self.jobs})
+        hosts_keys = {job.name: self._get_hosts_key(job) for job in self.jobs}
+        hosts_indices = {key: index for index, key in enumerate(dict.fromkeys(hosts_keys.values()))}
+
+        def rank_job(job: ScheduledJob) -> tuple[object, ...]:
+            """Jobs that share hosts follow each other. A restarted one precedes the others."""
+            hosts_index = hosts_indices[hosts_keys[job.name]]
+            return job.was_preempted, hosts_index, not job.restart_reasons, order.get_rank(job.name)
+
         for job in self.jobs:
             if job.state != "pending":
                 self._keep_job(job)
         try:
             while True:
-                self._start_tasks(sorted(ordered_jobs, key=lambda job: job.was_preempted))
+                waiting_jobs = [job for job in self.jobs if job.state in ("pending", "verifying")]
+                self._start_tasks(sorted(waiting_jobs, key=rank_job))
+                if sweep_directory and self._start_figures(sweep_directory):
+                    sweep_directory = None
                 if self.progress_callback is not None:
                     self.progress_callback(self.jobs)
                 if not self._active:
@@ -189,6 +200,10 @@ class Scheduler:
                     job = self._active.pop(result.task)
                     if result.task.kind == "job":
                         self._end_attempt(job, result)
+                        if cpu_time_s := (job.summary or {}).get("cpu_time_s"):
+                            order.record_cpu_time(job.name, cpu_time_s)
+                    elif result.task.kind == "figures":  # Otherwise the report draws them again.
+                        self._has_current_figures = result.outcome == "completed"
                     else:
                         self._end_verification(job, result)
         finally:
@@ -203,6 +218,12 @@ class Scheduler:
         except InputError as error:  # It must not be mistaken for invalid settings.
             raise JobError(f"the report task failed: {error}") from error
 
+    def create_scenario_task(self, kind: TaskKind, job: ScheduledJob) -> Task:
+        """Return a task that reads only the job's scenario, from a new directory in the cache."""
+        directory = Path(tempfile.mkdtemp(prefix=f"{kind}-", dir=self.cache_directory))
+        write_scenario(directory, job.scenario, sync=False)
+        return self.create_task(kind, directory, job)
+
     def create_task(self, kind: TaskKind, directory: Path, job: ScheduledJob) -> Task:
         is_job = kind == "job"
         pending_count = sum(other.state == "pending" for other in self.jobs) if is_job else 0
@@ -215,7 +236,7 @@ class Scheduler:
             is_in_sweep=self.is_sweep,
             process_limit=self.process_limit if is_job else None,
             pending_count=pending_count,
-            precedes_report=self.report and pending_count == 1,
+            has_current_figures=kind == "report" and self._has_current_figures,
             has_current_verdicts=kind == "report"
             and all(other.verdict and other.verdict.passed for other in self.jobs),
             size=job.size if is_job else None,
@@ -276,7 +297,7 @@ class Scheduler:
 
     def _start_tasks(self, jobs: Sequence[ScheduledJob]) -> None:
         for kind, state in (("verify", "verifying"), ("job", "pending")):
-            active_names = {job.name for job in self._active.values()}
+            active_names = {job.name for task, job in self._active.items() if task.kind == kind}
             for job in jobs:
                 if job.state != state or job.name in active_names:
                     continue
@@ -293,6 +314,19 @@ class Scheduler:
                         continue
                 self._active[task] = job
                 self.executor.start_task(task)
+                if self.report and task.pending_count == 1:
+                    self.executor.prepare_report()
+
+    def _start_figures(self, sweep_directory: Path) -> bool:
+        """Start the task and return True if only verifications are left, and it fits beside them."""
+        if {job.state for job in self.jobs} - {"ended"} != {"verifying"}:
+            return False
+        task = self.create_task("figures", sweep_directory, self.jobs[0])
+        if not self.executor.has_capacity(task):
+            return False
+        self._active[task] = self.jobs[0]
+        self.executor.start_task(task)
+        return True
 
     def _prepare_attempt(self, job: ScheduledJob) -> None:
         if self.is_sweep and job.name not in self._locks:

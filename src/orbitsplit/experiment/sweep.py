@@ -18,7 +18,7 @@ from orbitsplit.experiment.capacity import (
     measure_machine,
 )
 from orbitsplit.experiment.continuation.defaults import FormerDefaults, apply_former_defaults
-from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.executor import JobSize
 from orbitsplit.experiment.job_reuse import copy_job, find_duplicates, locate_stored_jobs
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
 from orbitsplit.experiment.output_directory import (
@@ -26,7 +26,6 @@ from orbitsplit.experiment.output_directory import (
     read_json,
     remove_temporary_files,
     write_json,
-    write_scenario,
 )
 from orbitsplit.experiment.result_table import ResultTable, format_rows
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
@@ -138,7 +137,7 @@ def run_sweep(
         scheduler.inspect_jobs()
         remove_temporary_files(directory, is_recursive=False)
         write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
-        scheduler.run_jobs()
+        scheduler.run_jobs(directory if report and not originals else None)
         if duplicates := [job for job in jobs if job.name in originals]:
             for job in duplicates:
                 copy_job(originals[job.name], job, cache_directory)
@@ -215,14 +214,18 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bo
     Raises InputError for the first invalid world, or if the jobs cannot fit the disk or, with
     `is_local`, the memory. The contact plans stay in the cache.
     """
-    checked_jobs: dict[Task, ScheduledJob] = {}
-    for index, job in enumerate(select_checked_jobs(jobs)):
-        directory = scheduler.cache_directory / f"check-{index}"
-        directory.mkdir()
-        write_scenario(directory, job.scenario)
-        checked_jobs[scheduler.create_task("check", directory, job)] = job
-    machine = measure_machine()
-    results = run_tasks(scheduler.executor, checked_jobs)
+    machine, sample = measure_machine(), select_checked_jobs(jobs)
+    # Contact plans need no data set, so they use the cores that are idle while that loads.
+    planned_jobs = {
+        (job.scenario.get_world_seed(), _encode_tables(job, NODE_TABLES)): job
+        for job in [*sample, *(jobs if is_local else ())]
+    }
+    contact_tasks = [
+        scheduler.create_scenario_task("contacts", job)
+        for job in list(planned_jobs.values())[: int(machine.core_count) - 1]
+    ]
+    checked_jobs = {scheduler.create_scenario_task("check", job): job for job in sample}
+    results = run_tasks(scheduler.executor, [*contact_tasks, *checked_jobs])
     sizes: dict[bytes, JobSize] = {}
     for task, job in checked_jobs.items():
         if results[task].outcome == "invalid_input":
@@ -256,7 +259,9 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bo
             except InputError as error:
                 raise InputError(f"job {job.name}: {error}") from error
     # Only a sample is known, so this is a lower bound. Each job checks its own need as it starts.
-    byte_count = len(jobs) * min((result.disk_byte_count for result in results.values()), default=0)
+    byte_count = len(jobs) * min(
+        (results[task].disk_byte_count for task in checked_jobs), default=0
+    )
     check_disk_space(scheduler.cache_directory.parent, byte_count, f"{len(jobs):,} jobs")
 
 

@@ -9,6 +9,7 @@ import msgspec
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.backends.standing_hosts import run_standing_hosts
+from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError, JobError, RestartError
 from orbitsplit.experiment.capacity import Resources
@@ -25,12 +26,14 @@ from orbitsplit.experiment.preview.costs import (
 )
 from orbitsplit.experiment.remote_result import unpack_result
 from orbitsplit.experiment.saved_verdict import load_saved_verdict, save_verdict
+from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
 from orbitsplit.records.layout import PLAN_FILE, SCENARIO_FILE
 from orbitsplit.scenario import Scenario, load_scenario
 from orbitsplit.simulation.placement import place_nodes
 
 MAX_REASON_LENGTH = 4000
+FIGURE_LIST_FILE = "figures.json"
 
 
 def preload_inputs(task: Task) -> None:
@@ -51,8 +54,9 @@ def preload_inputs(task: Task) -> None:
 def preload_report() -> None:
     """Import Matplotlib while the last job runs, so that the report need not wait for that."""
     with contextlib.suppress(Exception):  # The report raises the error again.
-        for name in ("orbitsplit.experiment.report", "matplotlib.backends.backend_pdf"):
-            importlib.import_module(name)
+        from orbitsplit.experiment.report.charts import load_renderers
+
+        load_renderers()
 
 
 def run_hosts(task: Task, host_count: int, directory: Path) -> None:
@@ -86,6 +90,9 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
     disk_byte_count = 0
     # Jobs do not need the checker or Matplotlib, so only their own tasks import them.
     match task.kind:
+        case "contacts":
+            scenario = _load_task_scenario(task)
+            build_contact_plan(scenario, build_relays(scenario), Path(task.cache_directory))
         case "check":
             world = build_isolated_world(_load_task_scenario(task), Path(task.cache_directory))
             check_training_duration(world)
@@ -107,11 +114,20 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
             save_verdict(directory)
         case "unpack":
             unpack_result(directory)
+        case "figures":
+            from orbitsplit.experiment.report import save_sweep_figures
+
+            save_sweep_figures(directory, Path(task.cache_directory, FIGURE_LIST_FILE))
         case "report":
             from orbitsplit.experiment.report import write_report
 
+            list_path = Path(task.cache_directory, FIGURE_LIST_FILE)
             report_path = str(
-                write_report(directory, has_current_verdicts=task.has_current_verdicts)
+                write_report(
+                    directory,
+                    has_current_verdicts=task.has_current_verdicts,
+                    figure_list_path=list_path if task.has_current_figures else None,
+                )
             )
     return TaskResult(
         task=task,

@@ -83,6 +83,9 @@ class ClusterExecutor:
         self._local_tasks[started] = task
         self._local.start_task(started)
 
+    def prepare_report(self) -> None:
+        self._local.prepare_report()
+
     def wait_for_results(self, timeout_s: float) -> list[TaskResult]:
         results = list(map(self._convert_local_result, self._local.wait_for_results(timeout_s)))
         if self._jobs:

@@ -3,29 +3,47 @@
 import os
 from pathlib import Path
 
+import msgspec
+
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.report.charts import use_report_style
+from orbitsplit.experiment.output_directory import read_json
+from orbitsplit.experiment.report.charts import SavedChart, use_report_style
 from orbitsplit.experiment.report.job_page import build_job_page
 from orbitsplit.experiment.report.page import write_page
-from orbitsplit.experiment.report.sweep_page import build_sweep_page
+from orbitsplit.experiment.report.sweep_jobs import load_jobs
+from orbitsplit.experiment.report.sweep_page import build_sweep_page, save_sweep_charts
 from orbitsplit.experiment.report.verdicts import obtain_verdict
 from orbitsplit.records.layout import SWEEP_FILE
 from orbitsplit.records.run import load_run
 
-__all__ = ["write_report"]
+__all__ = ["save_sweep_figures", "write_report"]
 
 
-def write_report(path: str | os.PathLike[str], *, has_current_verdicts: bool = False) -> Path:
+def save_sweep_figures(directory: Path, figure_list_path: Path) -> None:
+    """Write `figures/`, which needs no verdict, and what `write_report` needs to know of them."""
+    with use_report_style():
+        charts = save_sweep_charts(load_jobs(directory), directory)
+    figure_list_path.write_bytes(msgspec.json.encode(charts))
+
+
+def write_report(
+    path: str | os.PathLike[str],
+    *,
+    has_current_verdicts: bool = False,
+    figure_list_path: Path | None = None,
+) -> Path:
     """Write `report.html` and `figures/` into the run or sweep at `path`, and return the former.
 
     A run without a current `verdict.json` is verified here. With `has_current_verdicts`, the caller
-    has just checked that of every job of the sweep, so their records are not read again.
+    has just checked that of every job of the sweep, so their records are not read again. With
+    `figure_list_path`, it has just called `save_sweep_figures`.
     """
     directory = Path(os.path.abspath(path))
     try:
         with use_report_style():
             if (directory / SWEEP_FILE).is_file():
-                page = build_sweep_page(directory, has_current_verdicts)
+                charts = read_json(figure_list_path, list[SavedChart]) if figure_list_path else None
+                page = build_sweep_page(directory, has_current_verdicts, charts)
             else:
                 page = build_job_page(load_run(directory), obtain_verdict(directory))
         return write_page(page, directory)

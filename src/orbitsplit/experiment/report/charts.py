@@ -1,6 +1,7 @@
 """The style of all figures, and their output as PDF, PNG and CSV."""
 
 import base64
+import functools
 import importlib
 import io
 import os
@@ -150,14 +151,28 @@ def _save_in_parallel(charts: list[Chart], directory: Path) -> list[Chart]:
 
 
 def _save_chart(chart: Chart, directory: Path) -> None:
+    png, pdf = _render_figure(chart.figure)
+    write_atomically(directory / f"{chart.name}.png", png)
+    write_atomically(directory / f"{chart.name}.pdf", pdf)
+    write_table(directory / f"{chart.name}.csv", chart.rows)
+
+
+def _render_figure(figure: Figure) -> tuple[bytes, bytes]:
     png, pdf = io.BytesIO(), io.BytesIO()
     # Unlike `savefig`, this draws once. The PDF then reuses the layout.
-    FigureCanvasAgg(chart.figure).print_png(png)  # type: ignore[no-untyped-call]
-    chart.figure.set_layout_engine(None)
-    chart.figure.savefig(pdf, format="pdf", metadata={"CreationDate": None})
-    write_atomically(directory / f"{chart.name}.png", png.getvalue())
-    write_atomically(directory / f"{chart.name}.pdf", pdf.getvalue())
-    write_table(directory / f"{chart.name}.csv", chart.rows)
+    FigureCanvasAgg(figure).print_png(png)  # type: ignore[no-untyped-call]
+    figure.set_layout_engine(None)
+    figure.savefig(pdf, format="pdf", metadata={"CreationDate": None})
+    return png.getvalue(), pdf.getvalue()
+
+
+@functools.cache
+def load_renderers() -> None:
+    """Render a figure and discard it. Matplotlib and fontTools import much on their first use."""
+    with use_report_style():
+        figure = create_figure(1.0)
+        figure.subplots()
+        _render_figure(figure)
 
 
 def draw_forks(axes: Axes, positions: Mapping[int, float]) -> list[tuple[Artist, str]]:

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from orbitsplit.experiment.measures import list_class_recalls
-from orbitsplit.experiment.report.charts import HOUR_S, save_charts
+from orbitsplit.experiment.report.charts import HOUR_S, SavedChart, save_charts
 from orbitsplit.experiment.report.page import Cell, Page, Table, format_number
 from orbitsplit.experiment.report.states import format_state
 from orbitsplit.experiment.report.sweep_charts import (
@@ -41,19 +41,26 @@ TARGET_COLUMNS = (
 )
 
 
-def build_sweep_page(directory: Path, has_current_verdicts: bool) -> Page:
-    """Save the sweep's figures, and return its page. Only verification reads sensors' rows."""
+def save_sweep_charts(jobs: list[JobResult], directory: Path) -> list[SavedChart]:
+    groups = group_jobs(jobs)
+    charts = []
+    if any(job.metrics for job in jobs):
+        charts += [plot_bands_by_time(groups), plot_bands_by_bytes(groups)]
+    if any(job.target for job in jobs):
+        charts.insert(1, plot_time_to_target(groups))
+    return save_charts(charts, directory)
+
+
+def build_sweep_page(
+    directory: Path, has_current_verdicts: bool, saved_charts: list[SavedChart] | None
+) -> Page:
+    """Return the sweep's page. Without `saved_charts`, save its figures too."""
     jobs = load_jobs(directory)
     groups = group_jobs(jobs)
     verdicts = obtain_verdicts(
         [job.directory for job in jobs if job.summary and (job.directory / RUN_FILE).exists()],
         has_current_verdicts,
     )
-    charts = []
-    if any(job.metrics for job in jobs):
-        charts += [plot_bands_by_time(groups), plot_bands_by_bytes(groups)]
-    if any(job.target for job in jobs):
-        charts.insert(1, plot_time_to_target(groups))
 
     facts = {"Jobs": format_number(len(jobs)), "Settings": format_number(len(groups))}
     for state, count in Counter(job.state for job in jobs).items():
@@ -73,7 +80,7 @@ def build_sweep_page(directory: Path, has_current_verdicts: bool) -> Page:
         description=f"Swept keys: {', '.join(list_swept_keys(jobs)) or 'none'}.",
         facts=facts,
         blocks=[
-            *save_charts(charts, directory),
+            *(save_sweep_charts(jobs, directory) if saved_charts is None else saved_charts),
             *tables,
             build_sweep_verdict_table(verdicts, len(jobs)),
         ],
