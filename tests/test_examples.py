@@ -113,3 +113,9 @@ def test_tutorial(repository_directory, tmp_path):
     subprocess.run(["bash", "-ec", launcher + script], cwd=tmp_path, env=environment, check=True)
     assert (tmp_path / "study/runs/comparison/report.html").exists()
     assert len((tmp_path / "study/runs/comparison/results.csv").read_text().splitlines()) == 5
+    calls = [line.split() for line in (tmp_path / "study/new-truth.txt").read_text().splitlines()]
+    rows = [
+        line.split(",") for line in (tmp_path / "study/detections.csv").read_text().splitlines()
+    ]
+    for start_s, _, species in calls:
+        assert any(row[3] == species and abs(float(row[1]) - float(start_s)) < 0.5 for row in rows)

@@ -71,8 +71,7 @@ def test_unknown_audio_is_not_a_no_call_clip(tmp_path):
     report, arrays = import_arrays(source, tmp_path / "calls.npz", no_call_class="noise")
     reasons = dict(report.skipped)
     assert len(reasons) == 7 and "no label" in reasons["site.0.wav from 11 to 14 s"]
-    assert "no recording" in reasons["absent.txt from 1 to 2 s"]
-    assert "nor annotated" in reasons["unannotated.wav"]
+    assert all("neither annotated" in reasons[name] for name in ("absent.txt", "unannotated.wav"))
     late_files = {
         file
         for split in SPLITS
@@ -118,6 +117,7 @@ def test_annotation_is_read_as_it_is_saved(tmp_path, name, text):
     ("text", "message"),
     [
         ("1\t2\towl\n3 4 wren", "line 2: '3 4 wren' is not an Audacity label"),
+        ("1,5;2;owl", "line 1: .* separated by tabs"),
         ("2\t1\towl", "line 1: the end 1 must be from the start 2"),
         (f"{RAVEN_HEADER}\tTag\n1\tv\t1\t1\t2\t0\towl", "--label-column"),
         (f"{RAVEN_HEADER}\tSpecies\n1\tv\t1\t3\t2\t0\towl", r"line 2: End Time \(s\) = 2"),
@@ -132,6 +132,16 @@ def test_invalid_annotation_is_refused(tmp_path, text, message):
     (tmp_path / "a.txt").write_text(text)
     with pytest.raises(InputError, match=message):
         find_recordings(tmp_path)
+
+
+def test_other_text_files_leave_the_labels_to_the_subdirectories(tmp_path):
+    (tmp_path / "owl").mkdir()
+    (tmp_path / "owl/a.wav").touch()
+    (tmp_path / "owl/a.txt").touch()
+    (tmp_path / "owl/temperatures.txt").write_text("20\t11.5\n21\t10.5")
+    assert [(row.species, row.segment_s) for row in find_recordings(tmp_path)] == [
+        ("owl", None)
+    ] * 3
 
 
 def test_annotation_of_two_possible_recordings_is_refused(tmp_path):

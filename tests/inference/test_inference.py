@@ -101,7 +101,7 @@ def test_streamed_clips_equal_imported_ones(tmp_path, monkeypatch, block_sample_
     expected = extract_clips(compute_spectrogram(path, settings), settings)
     monkeypatch.setattr(decoding, "_BLOCK_SAMPLE_COUNT", block_sample_count)
     images, starts_s = map(
-        np.concatenate, zip(*FrameReader(path, settings).read_clips(), strict=True)
+        np.concatenate, zip(*FrameReader(path, settings).read_clips(3), strict=True)
     )
     assert len(images) == len(expected.images) + (duration_s > 9)
     np.testing.assert_array_equal(images[: len(expected.images)], expected.images)
@@ -111,7 +111,7 @@ def test_streamed_clips_equal_imported_ones(tmp_path, monkeypatch, block_sample_
 
 def test_memory_does_not_grow_with_the_recording(trained_run, tmp_path):
     peaks = []
-    for duration_s in (30, 31, 600):  # The first call also fills caches.
+    for duration_s in (30, 60, 600):  # The first call also fills caches.
         path = write_recording(tmp_path / f"{duration_s}.wav", [], 0, duration_s)
         tracemalloc.start()
         predict_audio(trained_run, path, path.with_suffix(".csv"), min_score=0)
@@ -188,6 +188,15 @@ def test_earlier_run_is_evaluated_but_has_no_spectrogram_settings(
     )
     with pytest.raises(InputError, match="has no spectrogram settings"):
         predict_audio(run, write_recording(tmp_path / "a.wav", []), tmp_path / "found.csv")
+
+
+def test_moved_study_is_evaluated(trained_run, tmp_path):
+    expected, study = evaluate_run(trained_run), trained_run.path.parent
+    study.rename(tmp_path / "moved")
+    try:
+        assert evaluate_run(tmp_path / "moved/run") == expected
+    finally:
+        (tmp_path / "moved").rename(study)
 
 
 def test_run_without_its_standardisation_needs_its_data_set(trained_run, tmp_path):

@@ -132,7 +132,7 @@ def import_recordings(
         print(f"Most calls are shorter than a clip; consider --clip-duration-s {duration_s:g}")
     if report.has_segments and no_call_class is None:
         print(
-            "If every call is annotated, add --no-call-class NAME: predict needs it to reject noise"
+            "If every call is annotated, add --no-call-class NAME: it teaches the model to reject other sounds"
         )
     if report.partition_path is not None:
         print(f"Wrote {report.partition_path}, for data.partition_path")

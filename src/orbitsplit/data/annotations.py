@@ -23,6 +23,8 @@ _BEGIN, _END, _OFFSET = "Begin Time (s)", "End Time (s)", "File Offset (s)"
 _FILE_COLUMNS = ("Begin Path", "Begin File")
 _TIME = r"\s*(\d+[.,]?\d*(?:[eE][-+]?\d+)?|[.,]\d+)\s*"
 _LABEL_LINE = re.compile(rf"{_TIME}\t{_TIME}(?:\t(.*))?")
+# Audacity accepts only tabs, so the reader refuses these lines with that reason.
+_RESAVED_LABEL_LINE = re.compile(rf"{_TIME}([;,]){_TIME}\2\s*[A-Za-z].*")
 
 Format = Literal["raven", "audacity"]
 
@@ -58,7 +60,8 @@ def detect_format(path: Path) -> Format | None:
     if headers:
         return "raven"
     is_blank = not "".join(lines).strip()
-    return "audacity" if is_blank or any(map(_LABEL_LINE.fullmatch, lines)) else None
+    has_label = any(_LABEL_LINE.fullmatch(s) or _RESAVED_LABEL_LINE.fullmatch(s) for s in lines)
+    return "audacity" if is_blank or has_label else None
 
 
 def read_audacity_labels(path: Path) -> list[Annotation]:
@@ -66,7 +69,7 @@ def read_audacity_labels(path: Path) -> list[Annotation]:
     annotations = []
     with open_text(path, MAX_ROW_COUNT) as stream:
         for line_number, line in enumerate(stream, 1):
-            line = "\t".join(cell.strip().strip('"') for cell in line.split("\t"))
+            line = "\t".join(cell.strip().strip('"\0') for cell in line.split("\t"))
             if not line.strip() or line.startswith("\\"):
                 continue
             if not (match := _LABEL_LINE.fullmatch(line)):

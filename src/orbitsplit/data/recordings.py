@@ -108,6 +108,8 @@ def _apply_annotations(
     for path in candidate_paths:
         if not (file_format := detect_format(path)):
             continue
+        if file_format == "audacity" and finder.find_annotated(path) is None:
+            continue  # It may be any other table of numbers.
         for audio_path, annotation in read_annotations(path, file_format, finder, label_column):
             if audio_path is None and annotation is None:
                 continue
@@ -133,7 +135,7 @@ def _apply_annotations(
     return segments + [
         file
         if normalize_name(file.species) in species
-        else replace(file, skip_reason="neither an annotation file nor annotated by one")
+        else replace(file, skip_reason="neither annotated nor the annotation file of a recording")
         for file in files
         if file.path not in used_paths
     ]

@@ -106,11 +106,14 @@ class FrameReader:
                 f"shorter than a quarter of a {self.settings.clip_duration_s:g} s clip"
             )
 
-    def read_clips(self) -> Iterator[Clips]:
-        """Yield every clip that is not silent, block by block. The last one ends with the file."""
+    def read_clips(self, batch_size: int) -> Iterator[Clips]:
+        """Yield every clip that is not silent, about `batch_size` at once. The last ends the file."""
         frame_count = self.settings.frame_count
         power = np.empty((0, self.settings.band_count))
         first = next_start = 0  # the frames at which `power` and the next clip start
+
+        def list_starts() -> NDArray[np.int64]:
+            return np.arange(next_start, first + len(power) - frame_count + 1, frame_count // 2)
 
         def cut_clips(starts: NDArray[np.int64]) -> Iterator[Clips]:
             windows = sliding_window_view(power, frame_count, axis=0)[starts - first]
@@ -122,15 +125,14 @@ class FrameReader:
         for bin_power in self.read_spectra():
             if not np.isfinite(bin_power).all():
                 raise InputError("holds non-finite samples")
-            first += max(len(power) - frame_count, 0)
-            power = np.vstack([power[-frame_count:], bin_power @ self.filters])
-            starts = np.arange(next_start, first + len(power) - frame_count + 1, frame_count // 2)
-            if starts.size:
+            power = np.vstack([power, bin_power @ self.filters])
+            if len(starts := list_starts()) >= batch_size:
                 yield from cut_clips(starts)
                 next_start = starts[-1] + frame_count // 2
+                power, first = power[starts[-1] - first :], starts[-1]
         power = np.pad(power, ((0, max(frame_count - len(power), 0)), (0, 0)))
-        if (last_start := first + len(power) - frame_count) > next_start - frame_count // 2:
-            yield from cut_clips(np.array([last_start]))
+        starts = np.union1d(list_starts(), [first + len(power) - frame_count])
+        yield from cut_clips(starts[starts > next_start - frame_count // 2])
 
 
 def compute_spectrogram(path: Path, settings: ClipSettings) -> Spectrogram:

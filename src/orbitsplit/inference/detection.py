@@ -17,7 +17,7 @@ from orbitsplit.data.recordings import TEXT_SUFFIXES, walk_directory
 from orbitsplit.data.spectrogram import FrameReader
 from orbitsplit.data.splits import Skip
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.inference.loading import Classifier, load_classifier
+from orbitsplit.inference.loading import BATCH_SIZE, Classifier, load_classifier
 from orbitsplit.inference.outputs import stage_output
 from orbitsplit.learning.metrics import compute_log_scores
 from orbitsplit.records.run import load_run
@@ -76,8 +76,13 @@ def predict_audio(
     classifier = load_classifier(run, version, factory)
     origin, report = classifier.preprocessing.spectrogram, PredictionReport(classifier.version)
     assert origin is not None
+    if run.info["model"].get("has_probability_output"):
+        report.warnings.append(
+            "the model ends in Softmax or Sigmoid, but its outputs are taken as logits, so the "
+            "scores are compressed; remove that layer and train again"
+        )
     with contextlib.ExitStack() as stack:
-        stack.enter_context(threadpool_limits(1))  # A block is too small to share.
+        stack.enter_context(threadpool_limits(1, "blas"))  # A block is too small to share.
         streams: list[TextIO] = []
         for path in filter(None, (output_path, raven_path)):
             staged_path = stack.enter_context(stage_output(Path(path)))
@@ -121,7 +126,7 @@ def _list_files(audio_paths: Path | str | Iterable[Path | str]) -> list[Path]:
 def _detect_species(
     path: Path, reader: FrameReader, classifier: Classifier, origin: ClipOrigin, min_score: float
 ) -> Iterator[Detection]:
-    for images, starts_s in reader.read_clips():
+    for images, starts_s in reader.read_clips(BATCH_SIZE // 2):
         logits = classifier.compute_logits(images)
         if not np.isfinite(logits).all():
             raise JobError(f"version {classifier.version} gives non-finite scores for {path}")

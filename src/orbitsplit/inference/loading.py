@@ -22,6 +22,7 @@ from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.records.layout import INPUTS_FILE, RUN_FILE, SCENARIO_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario, list_source_files
+from orbitsplit.scenario.relocation import find_moved_file
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.scenario.sections.learning import Model
 
@@ -85,11 +86,11 @@ def load_model(run: Run, version: int | None, factory: str | None) -> nn.Sequent
     settings = _convert_section(run, "model", Model)
     input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
     if factory is None and settings.factory is not None:
-        _check_factory_files(run, settings.factory)
+        factory = _find_factory(run, settings.factory)
     with _preserve_global_state():
         from orbitsplit.learning.models import torch_model  # It changes the thread count.
 
-        if not (factory := factory or settings.factory):
+        if factory is None:
             children = list_children(settings, input_shape, class_count)
             return torch_model.create_builtin_module(children, tensors).eval()
         seed = run.settings["seed"]
@@ -120,7 +121,10 @@ def find_data_settings(run: Run, data_path: Path | None = None) -> Data:
     settings = _convert_section(run, "data", Data)
     if settings.path is not None:
         digest = run.info["provenance"]["input_sha256"].get("data.path")
-        paths = [Path(settings.path), *filter(None, [data_path])]
+        paths = [
+            find_moved_file(Path(settings.path), "data.path", run.path),
+            *filter(None, [data_path]),
+        ]
         if not (path := next((path for path in paths if _hash_file(path) == digest), None)):
             cause = (
                 "" if "preprocessing" in run.info else "does not store its standardisation, and "
@@ -140,9 +144,14 @@ def _convert_section(run: Run, name: str, section: type[_Section]) -> _Section:
         raise InputError(f"{run.path / SCENARIO_FILE}: [{name}]: {error}") from error
 
 
-def _check_factory_files(run: Run, factory: str) -> None:
-    """Other code can fit the same weights, and would silently give other scores."""
-    source = factory.rpartition(":")[0]
+def _find_factory(run: Run, factory: str) -> str:
+    """Return `factory` at its current path, if its files are those with which the run trained.
+
+    Other code can fit the same weights, and would silently give other scores.
+    """
+    source, _, function_name = factory.rpartition(":")
+    if source.endswith(".py"):
+        source = str(find_moved_file(Path(source), "model.factory", run.path))
     expected = {}
     if digest := run.info["provenance"]["input_sha256"].get("model.factory"):
         expected[Path(source)] = digest
@@ -157,6 +166,7 @@ def _check_factory_files(run: Run, factory: str) -> None:
                 f"{run.path} was trained with model.factory = {factory!r}, but {path} is absent or "
                 "has changed; restore it, or name the same model with --factory FILE.py:FUNCTION"
             )
+    return f"{source}:{function_name}"
 
 
 def _hash_file(path: Path) -> str | None:
