@@ -30,7 +30,7 @@ import orbitsplit
 EXAMPLE_COUNT = int(os.environ.get("CONTINUATION_EXAMPLE_COUNT", "0"))
 STEP_COUNT = 6
 FIRST_LIMIT = 4
-MAX_LIMIT = FIRST_LIMIT + 2 * STEP_COUNT
+MAX_LIMIT = FIRST_LIMIT + 2 * (STEP_COUNT + 2)
 
 # Every process of a command imports this. It kills the job before its KILL_INDEX-th change.
 KILL_HOOK = """
@@ -107,6 +107,9 @@ class DirectoryMachine(RuleBasedStateMachine):
             self.record_state()
 
     def teardown(self):
+        if sys.exception() is None:  # Whatever has happened, the job can still complete.
+            self.extend_job(1)
+            self.check_summary()
         shutil.rmtree(self.root)
 
     def run_command(self, limit, *options, output=None, kill_index=None):
@@ -173,8 +176,8 @@ class DirectoryMachine(RuleBasedStateMachine):
 
     @initialize(increment=st.integers(0, 2), kill_index=st.integers(0, 40))
     def interrupt_first_command(self, increment, kill_index):
-        if not self.is_complete:
-            self.kill_job(increment, kill_index)
+        """A complete job is always extended, so that even a short sequence has a replay."""
+        self.kill_job(max(increment, int(self.is_complete)), kill_index)
 
     @rule()
     def run_job(self):
