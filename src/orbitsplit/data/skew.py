@@ -21,11 +21,7 @@ def summarize_skew(
     A clip counts once for each of its labels.
     """
     class_count = dataset.class_count
-    clip_sensors = np.repeat(np.arange(sensors.count), partition.clip_counts)
-    labels = dataset.train_labels[partition.clip_indices]
-    if dataset.is_multilabel:
-        held_clips, labels = labels.nonzero()
-        clip_sensors = clip_sensors[held_clips]
+    clip_sensors, labels = _list_held_labels(dataset, partition)
     class_totals = np.bincount(labels, minlength=class_count)
     summary: dict[str, Any] = {
         "held_clip_count": len(partition.clip_indices),
@@ -49,6 +45,37 @@ def summarize_skew(
         summary[f"{tier}s_by_class"] = np.bincount(classes, minlength=class_count).tolist()
         summary[f"{tier}_distance"] = float(np.maximum(counts - expected, 0).sum() / len(labels))
     return summary
+
+
+def list_class_holders(
+    dataset: Dataset, partition: Partition, relays: Relays, sensors: Sensors
+) -> list[dict[str, Any]]:
+    """Return, by class, its clips in each region, and its relays as ranges such as `0-3 7`."""
+    clip_sensors, labels = _list_held_labels(dataset, partition)
+    keys = labels.astype(np.int64) * relays.count + sensors.home_relay[clip_sensors]
+    counts = np.bincount(keys, minlength=dataset.class_count * relays.count)
+    holders = []
+    for relay_counts in counts.reshape(-1, relays.count):
+        edges = np.flatnonzero(np.diff(relay_counts > 0, prepend=False, append=False))
+        ranges = (
+            f"{first}-{end - 1}" if end - first > 1 else str(first)
+            for first, end in edges.reshape(-1, 2).tolist()
+        )
+        region_counts = np.bincount(relays.region_index, relay_counts, len(relays.region_names))
+        holders.append(
+            {"region_clip_counts": region_counts.astype(int).tolist(), "relays": " ".join(ranges)}
+        )
+    return holders
+
+
+def _list_held_labels(dataset: Dataset, partition: Partition) -> tuple[Integers, Integers]:
+    """Return the sensor and the class of each label of each held clip."""
+    clip_sensors = np.repeat(np.arange(len(partition.clip_counts)), partition.clip_counts)
+    labels = dataset.train_labels[partition.clip_indices]
+    if dataset.is_multilabel:
+        held_clips, labels = labels.nonzero()
+        clip_sensors = clip_sensors[held_clips]
+    return clip_sensors, labels
 
 
 def _summarize_counts(counts: Integers) -> dict[str, float]:

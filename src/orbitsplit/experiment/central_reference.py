@@ -18,8 +18,7 @@ class CentralReference:
         self._recalls: dict[object, list[list[float | None]]] = {}
         for inputs, summary in jobs:
             recalls = summary.get("final_class_recalls")
-            is_central = inputs.get("training.scheme") == '"central"'
-            if is_central and recalls and summary["status"] != "failed":
+            if is_central(inputs) and recalls and summary["status"] != "failed":
                 for key in _list_keys(inputs):
                     self._recalls.setdefault(key, []).append(recalls)
 
@@ -29,6 +28,10 @@ class CentralReference:
             if key in self._recalls:
                 return average_recalls(self._recalls[key])
         return []
+
+
+def is_central(inputs: Inputs) -> bool:
+    return inputs.get("training.scheme") == '"central"'
 
 
 def average_recalls(job_recalls: Sequence[Sequence[float | None]]) -> list[float | None]:
@@ -43,22 +46,31 @@ def compare_species(
     names: Sequence[str], recalls: Sequence[float | None], central_recalls: Sequence[float | None]
 ) -> dict[str, Any]:
     """Return the worst species, and the one that is furthest below central training."""
-    tested = {index: recall for index, recall in enumerate(recalls) if recall is not None}
-    if not tested or len(names) != len(recalls):
+    worst, furthest = find_weakest_classes(recalls, central_recalls)
+    if worst is None:
         return {}
-    worst = min(tested, key=tested.__getitem__)
     columns: dict[str, Any] = {"worst_species": names[worst]}
+    if furthest is not None:
+        columns["worst_species_central_recall"] = central_recalls[worst]
+        columns["max_deficit_species"] = names[furthest]
+        columns["max_recall_deficit"] = (central_recalls[furthest] or 0) - (recalls[furthest] or 0)
+    return columns
+
+
+def find_weakest_classes(
+    recalls: Sequence[float | None], central_recalls: Sequence[float | None]
+) -> tuple[int | None, int | None]:
+    """Return the class with the lowest recall, and the one furthest below central training."""
+    tested = {index: recall for index, recall in enumerate(recalls) if recall is not None}
     deficits = {
         index: central - tested[index]
         for index, central in enumerate(central_recalls)
         if central is not None and index in tested
     }
-    if worst in deficits:
-        furthest = max(deficits, key=deficits.__getitem__)
-        columns["worst_species_central_recall"] = central_recalls[worst]
-        columns["max_deficit_species"] = names[furthest]
-        columns["max_recall_deficit"] = deficits[furthest]
-    return columns
+    return (
+        min(tested, key=tested.__getitem__, default=None),
+        max(deficits, key=deficits.__getitem__, default=None),
+    )
 
 
 def _list_keys(inputs: Inputs) -> list[object]:

@@ -76,7 +76,7 @@ def test_central_run_has_only_learning_figures(copy_job):
 
 def test_change_after_the_saved_verdict_is_shown_as_a_violation(copy_job):
     directory = copy_job("central")
-    assert "all kept" in write_report(directory).read_text()
+    assert "1 kept, 7 did not fully apply" in write_report(directory).read_text()
     with (directory / "versions/000001.safetensors").open("ab") as stream:
         stream.write(b" ")
     assert "violated: P1" in write_report(directory).read_text()

@@ -14,6 +14,7 @@ from orbitsplit.backends.build_identity import BUILD_DIGEST
 from orbitsplit.backends.descriptions import format_ranges
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.data.preprocessing import describe_preprocessing
+from orbitsplit.data.skew import list_class_holders
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.records import events
@@ -61,6 +62,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "relay_longitudes_deg": relays.longitude_deg.tolist(),
         "max_move_distance_km": world.scenario.mobility.max_distance_km,
         "class_names": list(world.dataset.class_names),
+        "class_holders": list_class_holders(world.dataset, world.partition, relays, world.sensors),
         "preprocessing": msgspec.to_builtins(describe_preprocessing(world.dataset)),
         "stop_split": "validation" if world.dataset.validation else "test",
         "pass_window_s": to_seconds(world.timing.pass_window_us),

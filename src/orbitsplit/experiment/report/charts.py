@@ -2,6 +2,7 @@
 
 import base64
 import functools
+import gzip
 import importlib
 import io
 import os
@@ -28,6 +29,8 @@ from orbitsplit.tables.writer import write_table
 
 WIDTH_INCHES = 7.0  # the text width of a two-column paper
 HOUR_S = 3600.0
+LEGEND_FONT_SIZE = 7.5
+MAX_PLAIN_CSV_BYTE_COUNT = 2**20
 
 # Okabe and Ito's palette, which readers with a colour vision deficiency can tell apart.
 COLORS = ("#0072B2", "#E69F00", "#009E73", "#CC79A7", "#56B4E9", "#D55E00", "#8C7A00", "#222222")
@@ -37,6 +40,8 @@ LINE_STYLES: tuple[LineStyleType, ...] = ("-", "--", ":", "-.")
 
 _STYLE: dict[str, Any] = {
     "text.parse_math": False,  # `$` in a user's label is text
+    "text.hinting": "no_hinting",  # so that text is as wide in the PNG's layout as in the PDF
+    "figure.constrained_layout.w_pad": 0.07,
     "font.size": 8,
     "axes.titlesize": 8.5,
     "axes.titlelocation": "left",
@@ -53,7 +58,7 @@ _STYLE: dict[str, Any] = {
     "ytick.labelsize": 7.5,
     "lines.linewidth": 1.4,
     "legend.frameon": False,
-    "legend.fontsize": 7.5,
+    "legend.fontsize": LEGEND_FONT_SIZE,
     "pdf.fonttype": 42,  # publishers reject Type 3 fonts
     "figure.dpi": 200,
 }
@@ -75,7 +80,7 @@ class SavedChart:
     name: str
     title: str
     caption: str
-    png_base64: str
+    files: dict[str, str]  # Base64 by suffix. The page embeds them, so that a copy of it works.
 
 
 @contextmanager
@@ -103,13 +108,6 @@ def shorten_label(text: str, max_length: int = 32) -> str:
     return line if len(line) <= max_length else line[: max_length - 1] + "…"
 
 
-def add_legend(figure: Figure, entries: list[tuple[Artist, str]], column_count: int) -> None:
-    """Put a legend above the axes. Explicit labels are shown even if they start with `_`."""
-    if entries:
-        handles, labels = zip(*entries, strict=True)
-        figure.legend(handles, labels, loc="outside upper center", ncols=column_count)
-
-
 def save_charts(charts: list[Chart], output_directory: Path) -> list[SavedChart]:
     """Write each chart's three files to `figures/` under `output_directory`."""
     directory = output_directory / FIGURE_DIRECTORY
@@ -117,14 +115,19 @@ def save_charts(charts: list[Chart], output_directory: Path) -> list[SavedChart]
     for chart in _save_in_parallel(charts, directory):
         _save_chart(chart, directory)
     return [
-        SavedChart(
-            chart.name,
-            chart.title,
-            chart.caption,
-            base64.b64encode((directory / f"{chart.name}.png").read_bytes()).decode("ascii"),
-        )
+        SavedChart(chart.name, chart.title, chart.caption, _embed_files(directory, chart.name))
         for chart in charts
     ]
+
+
+def _embed_files(directory: Path, stem: str) -> dict[str, str]:
+    files = {}
+    for suffix in ("pdf", "png", "csv"):
+        data = (directory / f"{stem}.{suffix}").read_bytes()
+        is_compressed = suffix == "csv" and len(data) > MAX_PLAIN_CSV_BYTE_COUNT
+        data = gzip.compress(data, compresslevel=3, mtime=0) if is_compressed else data
+        files[suffix + ".gz" * is_compressed] = base64.b64encode(data).decode("ascii")
+    return files
 
 
 def _save_in_parallel(charts: list[Chart], directory: Path) -> list[Chart]:

@@ -14,6 +14,12 @@ from orbitsplit.experiment.measures import (
 )
 from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.report.charts import HOUR_S, Chart, save_charts
+from orbitsplit.experiment.report.event_tables import build_event_tables
+from orbitsplit.experiment.report.job_overview import (
+    find_central_recalls,
+    find_sweep_link,
+    list_result_facts,
+)
 from orbitsplit.experiment.report.learning_charts import (
     plot_recall_by_bytes,
     plot_recall_by_species,
@@ -21,10 +27,11 @@ from orbitsplit.experiment.report.learning_charts import (
 )
 from orbitsplit.experiment.report.page import Cell, Page, Table, format_number
 from orbitsplit.experiment.report.relay_charts import plot_inclusion, plot_outcomes
-from orbitsplit.experiment.report.states import format_state, read_state
+from orbitsplit.experiment.report.species_table import build_species_table
+from orbitsplit.experiment.report.states import read_state
 from orbitsplit.experiment.report.timeline import plot_timeline
 from orbitsplit.experiment.report.timeline_entries import list_timeline_entries
-from orbitsplit.experiment.report.verdicts import Verdict, build_job_verdict_table, format_verdict
+from orbitsplit.experiment.report.verdicts import Verdict, build_job_verdict_table
 from orbitsplit.experiment.report.world_map import plot_map
 from orbitsplit.records.layout import MEASURES_FILE, SCENARIO_FILE
 from orbitsplit.records.run import Run, get_recall_target
@@ -40,16 +47,9 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
     write_json(run.path / MEASURES_FILE, measures)
     last_metrics = metrics[-1] if metrics else {}
     end_s, has_stopped = get_end_time_s(run), run.read_stop_time_s() is not None
-    time_s = last_metrics.get("time_s") if has_stopped else end_s
-    facts = {
-        "State": format_state(state),
-        "Promises": format_verdict(verdict),
-        "Time to target": format_number(measures["target_time_s"], "{:,.2f} h", HOUR_S),
-        "Final macro recall": format_number(last_metrics.get("macro_recall"), "{:.3f}"),
-        "Versions": format_number(last_metrics.get("version")),
-        "Simulated time": format_number(time_s, "{:,.2f} h", HOUR_S),
-        "Wall time": format_number(summary.get("wall_time_s"), "{:,.1f} s"),
-    }
+    facts = list_result_facts(state, summary, last_metrics, verdict)
+    if not has_stopped:
+        facts["Simulated time"] = format_number(end_s, "{:,.2f} h", HOUR_S)
     description = (
         f"Central training, without a fleet. Server optimiser: {_describe_optimizer(run)}."
     )
@@ -92,12 +92,15 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
         blocks=[
             *save_charts(_plot_charts(run, metrics, measures), run.path),
             build_job_verdict_table(verdict),
+            build_species_table(run.info, last_metrics, verdict, find_central_recalls(run)),
+            *build_event_tables(run, sorted(run.read_commit_times_s().values())),
             *tables,
         ],
         listings={
             "Resolved scenario": (run.path / SCENARIO_FILE).read_text(encoding="utf-8"),
             "Provenance": json.dumps(run.info.get("provenance"), indent=2, ensure_ascii=False),
         },
+        parent=find_sweep_link(run),
     )
 
 

@@ -15,15 +15,17 @@ from orbitsplit.experiment.report.charts import (
     ORANGE,
     RED,
     Chart,
-    add_legend,
     create_figure,
     draw_forks,
     get_color,
-    shorten_label,
+)
+from orbitsplit.experiment.report.legends import (
+    add_legend,
+    fit_label,
 )
 from orbitsplit.records.run import get_recall_target
 
-MAX_LABELED_SPECIES_COUNT = 60
+MAX_SHOWN_SPECIES_COUNT = 60
 
 Metrics = list[dict[str, Any]]
 
@@ -83,7 +85,7 @@ def plot_recall_by_time(
     )
     axes.set(xlabel=time_label, ylabel="Score on the test set", xlim=(0, None), ylim=(0, None))
     axes.grid(axis="y")
-    add_legend(figure, entries, len(entries) if len(entries) <= 5 else 3)
+    add_legend(figure, entries)
     caption = "Each version is evaluated on the whole test set."
     if target:
         caption += " The target must hold at two successive versions."
@@ -111,7 +113,7 @@ def plot_recall_by_bytes(bytes_by_version: Metrics, target: float) -> Chart:
     axes.xaxis.set_minor_formatter("")
     axes.set(xlabel="Cumulative traffic (MB)", ylabel="Macro recall", ylim=(0, None))
     axes.grid()
-    add_legend(figure, entries, 3)
+    add_legend(figure, entries)
     caption = "Traffic of the whole fleet on each tier, up to each version's commit."
     return Chart("recall_by_bytes", "Recall against bytes", caption, figure, bytes_by_version)
 
@@ -119,9 +121,9 @@ def plot_recall_by_bytes(bytes_by_version: Metrics, target: float) -> Chart:
 def plot_recall_by_species(metrics: Metrics, class_names: list[str]) -> Chart:
     recalls = [list_class_recalls(row) for row in metrics]
     order = sorted(recalls[-1], key=lambda index: -recalls[-1][index])
+    species_count, order = len(order), order[-MAX_SHOWN_SPECIES_COUNT:]
     matrix = np.array([[row.get(index, np.nan) for row in recalls] for index in order])
-    is_labeled = len(order) <= MAX_LABELED_SPECIES_COUNT
-    figure = create_figure(max(1.0 + 0.115 * len(order), 2.2) if is_labeled else 5.0)
+    figure = create_figure(max(1.0 + 0.115 * len(order), 2.2))
     history_axes, final_axes = figure.subplots(1, 2, width_ratios=(3, 1))
     first_version, last_version = metrics[0]["version"], metrics[-1]["version"]
     limits = (len(order) - 0.5, -0.5)
@@ -129,26 +131,21 @@ def plot_recall_by_species(metrics: Metrics, class_names: list[str]) -> Chart:
         matrix,
         aspect="auto",
         interpolation="none",
+        cmap="Blues",  # It stays readable when a dark page inverts it.
         vmin=0,
         vmax=1,
         extent=(first_version - 0.5, last_version + 0.5, *limits),
     )
-    history_axes.set(xlabel="Version", yticks=[], ylabel="" if is_labeled else "Species")
+    history_axes.set(xlabel="Version")
     history_axes.xaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
     fork_positions = {version: version + 0.5 for version in list_fork_versions(metrics)}
-    if entries := draw_forks(history_axes, fork_positions):
-        add_legend(figure, entries, 3)
+    add_legend(figure, draw_forks(history_axes, fork_positions))
     history_axes.spines[:].set_visible(False)
-    if is_labeled:
-        labels = [shorten_label(class_names[index]) for index in order]
-        history_axes.set_yticks(range(len(order)), labels, fontsize=6.5)
-        history_axes.tick_params(axis="y", length=0)
+    labels = [fit_label(class_names[index], 2.2) for index in order]
+    history_axes.set_yticks(range(len(order)), labels, fontsize=6.5)
+    history_axes.tick_params(axis="y", length=0)
     final_recalls = matrix[:, -1]
-    if is_labeled:
-        final_axes.barh(range(len(order)), final_recalls, 0.8, color=image.cmap(final_recalls))
-    else:
-        edges = np.arange(len(order) + 1) - 0.5
-        final_axes.stairs(final_recalls, edges, orientation="horizontal", fill=True, color=BLUE)
+    final_axes.barh(range(len(order)), final_recalls, 0.8, color=BLUE)
     final_axes.set(xlabel=f"Recall of version {last_version}", xlim=(0, 1), ylim=limits, yticks=[])
     final_axes.grid(axis="x")
     figure.colorbar(image, ax=final_axes, label="Recall", aspect=30).outline.set_visible(False)
@@ -164,4 +161,6 @@ def plot_recall_by_species(metrics: Metrics, class_names: list[str]) -> Chart:
         for index, recall in version_recalls.items()
     ]
     caption = "Species with test clips, ordered by their recall in the last version."
+    if species_count > len(order):
+        caption += f" The worst {len(order)} of {species_count} are drawn; the table has all."
     return Chart("recall_by_species", "Recall by species", caption, figure, rows)

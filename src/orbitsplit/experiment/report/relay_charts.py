@@ -3,22 +3,21 @@
 from typing import Any
 
 import numpy as np
-from matplotlib.artist import Artist
 from matplotlib.collections import PolyCollection
-from matplotlib.patches import Patch
 from matplotlib.ticker import MaxNLocator, PercentFormatter
 
 from orbitsplit.experiment.report.charts import (
     BLUE,
-    COLORS,
     GRAY,
     GREEN,
     RED,
     Chart,
-    add_legend,
     create_figure,
-    get_color,
-    shorten_label,
+)
+from orbitsplit.experiment.report.legends import (
+    add_legend,
+    list_region_colors,
+    list_region_entries,
 )
 
 MAX_SEPARATED_BAR_COUNT = 80  # The gaps between more bars alias into stripes.
@@ -27,7 +26,7 @@ MAX_SEPARATED_BAR_COUNT = 80  # The gaps between more bars alias into stripes.
 def plot_inclusion(relays: list[dict[str, Any]], region_names: list[str]) -> Chart:
     figure = create_figure(4.2)
     all_axes = figure.subplots(3, 1, sharex=True)
-    region_colors = {name: get_color(index) for index, name in enumerate(region_names)}
+    region_colors = dict(zip(region_names, list_region_colors(len(region_names)), strict=True))
     colors = [region_colors[relay["region"]] for relay in relays]
     is_separated = len(relays) <= MAX_SEPARATED_BAR_COUNT
     half_width = 0.4 if is_separated else 0.5
@@ -58,11 +57,7 @@ def plot_inclusion(relays: list[dict[str, Any]], region_names: list[str]) -> Cha
     all_axes[2].set_xlabel("Relay")
     all_axes[2].xaxis.set_major_locator(MaxNLocator(integer=True))
     figure.align_ylabels()
-    if len(region_names) <= len(COLORS):
-        entries: list[tuple[Artist, str]] = [
-            (Patch(color=color), shorten_label(name, 18)) for name, color in region_colors.items()
-        ]
-        add_legend(figure, entries, min(len(entries), 5))
+    add_legend(figure, list_region_entries(region_names))
     caption = (
         "Colours are regions, and the dashed line is an equal share. "
         "A relay that is included in every version has a wait of 1."

@@ -1,6 +1,5 @@
 """A sweep's curves with bands over seeds, and its time to target by setting."""
 
-import math
 from collections import Counter
 from typing import Any
 
@@ -18,17 +17,17 @@ from orbitsplit.experiment.report.charts import (
     ORANGE,
     RED,
     Chart,
-    add_legend,
     create_figure,
     get_color,
-    shorten_label,
 )
 from orbitsplit.experiment.report.learning_charts import draw_target
+from orbitsplit.experiment.report.legends import add_legend, fit_label
 from orbitsplit.experiment.report.sweep_jobs import JobGroup, JobResult
 
 MAX_CURVE_COUNT = len(COLORS) * len(LINE_STYLES)
 MAX_PLOTTED_GROUP_COUNT = 100
-MAX_LABEL_LENGTH = 64
+MAX_LINE_COUNT = 5
+MAX_TICK_LABEL_INCHES = 3.6
 STATE_MARKERS: dict[str, dict[str, Any]] = {
     "reached": {"marker": "o", "color": BLUE, "markeredgecolor": "white", "markeredgewidth": 0.4},
     "target not reached": {"marker": ">", "color": ORANGE},
@@ -84,10 +83,7 @@ def choose_styles(groups: list[JobGroup]) -> list[tuple[int, int]]:
 def _plot_bands(
     groups: list[JobGroup], name: str, title: str, column: str, label: str, scale: float
 ) -> Chart:
-    label_length = max(len(shorten_label(group.label, MAX_LABEL_LENGTH)) for group in groups)
-    column_count = min(max(130 // (label_length + 8), 2), 5)
-    shown_count = min(len(groups), MAX_CURVE_COUNT)
-    figure = create_figure(3.0 + 0.15 * math.ceil((shown_count + 2) / column_count))
+    figure = create_figure(3.2)
     axes = figure.subplots()
     entries: list[tuple[Artist, str]] = []
     partial_states: set[str] = set()
@@ -102,7 +98,7 @@ def _plot_bands(
             rows.append({"setting": group.label} | dict(zip(band, values, strict=True)))
         if index >= MAX_CURVE_COUNT:
             continue
-        text = f"{shorten_label(group.label, MAX_LABEL_LENGTH)} (n = {len(complete_jobs)})"
+        text = f"{group.number}. {group.label} (n = {len(complete_jobs)})"
         entries.append((Line2D([], [], color=color, linestyle=style), text))
         if band and band[column][-1] > 0:
             positions = band[column] / scale
@@ -121,7 +117,7 @@ def _plot_bands(
     entries += [_create_marker_entry(state) for state in STATE_MARKERS if state in partial_states]
     axes.set(xlabel=label, ylabel="Macro recall", xlim=(0, None), ylim=(0, None))
     axes.grid(axis="y")
-    add_legend(figure, entries, column_count)
+    add_legend(figure, entries)
     caption = (
         "Mean and range over the n complete jobs of each setting; a job that has ended keeps its "
         "last value. Thin lines are failed or unfinished jobs, which are in no band."
@@ -133,7 +129,7 @@ def _plot_bands(
 
 def plot_time_to_target(groups: list[JobGroup]) -> Chart:
     shown_groups = groups[:MAX_PLOTTED_GROUP_COUNT]
-    figure = create_figure(1.0 + 0.24 * len(shown_groups))
+    figure = create_figure(1.0)
     axes = figure.subplots()
     points: dict[str, list[tuple[float, float]]] = {state: [] for state in STATE_MARKERS}
     medians = []
@@ -155,7 +151,10 @@ def plot_time_to_target(groups: list[JobGroup]) -> Chart:
         entries.append((line, "Median"))
     row_indices = range(len(shown_groups))
     axes.set(xlabel="Simulated time (h)", xlim=(0, None), ylim=(len(shown_groups) - 0.5, -0.5))
-    labels = [shorten_label(group.label, MAX_LABEL_LENGTH) for group in shown_groups]
+    labels = [_wrap_label(group) for group in shown_groups]
+    figure.set_figheight(
+        1.0 + len(labels) * max(0.13 + 0.11 * len(text.split("\n")) for text in labels)
+    )
     axes.set_yticks(row_indices, labels, fontsize=7)
     axes.tick_params(axis="y", length=0)
     axes.grid()
@@ -164,7 +163,7 @@ def plot_time_to_target(groups: list[JobGroup]) -> Chart:
         text = f"{counts['reached']}/{len(group.jobs)} reached"
         transform = axes.get_yaxis_transform()
         axes.text(1.02, row, text, transform=transform, va="center", fontsize=7, color=GRAY)
-    add_legend(figure, entries, len(entries))
+    add_legend(figure, entries)
     rows = [
         {
             "setting": group.label,
@@ -183,6 +182,15 @@ def plot_time_to_target(groups: list[JobGroup]) -> Chart:
     if len(groups) > len(shown_groups):
         caption += f" The first {len(shown_groups)} of {len(groups)} settings are drawn."
     return Chart("time_to_target", "Time to target by setting", caption, figure, rows)
+
+
+def _wrap_label(group: JobGroup) -> str:
+    """Return the label on one line if it fits, or else with a line for each swept key."""
+    line = f"{group.number}. {group.label}"
+    if fit_label(line, MAX_TICK_LABEL_INCHES) == line:
+        return line
+    lines = [f"{group.number}. {group.parts[0]}", *group.parts[1:]] if group.parts else [line]
+    return "\n".join(fit_label(text, MAX_TICK_LABEL_INCHES) for text in lines[:MAX_LINE_COUNT])
 
 
 def _draw_marker(axes: Axes, state: str, x_values: list[float], y_values: list[float]) -> None:

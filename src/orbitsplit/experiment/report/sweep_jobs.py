@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.measures import count_uploaded_bytes
+from orbitsplit.experiment.measures import count_uploaded_bytes, list_class_recalls
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.states import COMPLETE_STATES, read_state
 from orbitsplit.records.layout import JOB_DIRECTORY, RUN_FILE, SWEEP_FILE
@@ -28,7 +28,15 @@ class JobResult:
     reason: str = ""
     summary: dict[str, Any] = field(default_factory=dict)
     metrics: list[dict[str, Any]] = field(default_factory=list)
-    target: float = 0.0
+    target: float = 0.0  # of macro recall
+    has_target: bool = False  # of any metric
+    inputs: dict[str, str] = field(default_factory=dict)
+    run: Run | None = None  # of a job that has begun
+    commit_times_s: list[float] = field(default_factory=list)  # with the drain
+
+    @property
+    def seeds(self) -> tuple[object, ...]:
+        return tuple(self.settings.get(key) for key in SEED_KEYS)
 
     @property
     def is_complete(self) -> bool:
@@ -49,6 +57,11 @@ class JobResult:
     def get_final_metric(self, column: str) -> Any:
         return self.metrics[-1][column] if self.metrics else None
 
+    def list_final_recalls(self) -> list[float | None]:
+        recalls = list_class_recalls(self.metrics[-1]) if self.metrics else {}
+        class_count = len(self.run.info["class_names"]) if self.run else 0
+        return [recalls.get(label) for label in range(class_count)]
+
     def get_curve(self, column: str) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return each version's `time_s` or `uploaded_byte_count`, and its macro recall."""
         recalls = np.array([row["macro_recall"] for row in self.metrics], dtype=float)
@@ -62,6 +75,8 @@ class JobGroup:
     label: str
     jobs: list[JobResult]
     values: tuple[str, ...] = ()  # of the keys that differ between groups
+    number: int = 1  # names it where `label` is too long
+    parts: tuple[str, ...] = ()  # of `label`, one for each key
 
     def compute_median_target_time_s(self) -> float | None:
         """Return the median over the complete jobs, or None unless most reached the target."""
@@ -80,7 +95,7 @@ def load_jobs(sweep_directory: Path) -> list[JobResult]:
     for name, entry in read_json(sweep_directory / SWEEP_FILE, dict[str, Any])["jobs"].items():
         directory = sweep_directory / JOB_DIRECTORY / name
         try:
-            jobs.append(_load_job(name, directory, entry["settings"]))
+            jobs.append(_load_job(name, directory, entry["settings"], entry["inputs"]))
         except InputError as error:
             jobs.append(JobResult(name, directory, entry["settings"], "failed", str(error)))
     return jobs
@@ -100,9 +115,11 @@ def group_jobs(jobs: list[JobResult]) -> list[JobGroup]:
     groups: dict[tuple[str, ...], JobGroup] = {}
     for job in jobs:
         values = tuple(repr(job.settings.get(key)) for key in keys)
-        parts = (prefixes[key] + format_setting(job.settings.get(key)) for key in keys)
-        group = groups.setdefault(values, JobGroup(", ".join(parts) or "all jobs", [], values))
-        group.jobs.append(job)
+        if values not in groups:
+            parts = tuple(prefixes[key] + format_setting(job.settings.get(key)) for key in keys)
+            label = ", ".join(parts) or "all jobs"
+            groups[values] = JobGroup(label, [], values, len(groups) + 1, parts)
+        groups[values].jobs.append(job)
     return list(groups.values())
 
 
@@ -114,7 +131,9 @@ def format_setting(value: object) -> str:
     return value if isinstance(value, str) else format_value(value)
 
 
-def _load_job(name: str, directory: Path, settings: dict[str, Any]) -> JobResult:
+def _load_job(
+    name: str, directory: Path, settings: dict[str, Any], inputs: dict[str, str]
+) -> JobResult:
     if not directory.is_dir():
         return JobResult(name, directory, settings, "pending")
     run = Run(directory)
@@ -122,7 +141,8 @@ def _load_job(name: str, directory: Path, settings: dict[str, Any]) -> JobResult
     reason = summary.get("reason") or "" if state == "failed" else ""
     if not (directory / RUN_FILE).exists():
         return JobResult(name, directory, settings, state, reason, summary)
-    metrics = run.training_metrics
+    all_metrics, stop = run.metrics, run.settings["stop"]
+    metrics = [row for row in all_metrics if not row["is_drain"]]
     byte_counts = summary.get("uploaded_byte_counts") or count_uploaded_bytes(
         run, [row["time_s"] for row in metrics]
     )
@@ -136,5 +156,9 @@ def _load_job(name: str, directory: Path, settings: dict[str, Any]) -> JobResult
         reason,
         summary,
         metrics,
-        target=get_recall_target(run.settings["stop"]),
+        target=get_recall_target(stop),
+        has_target=bool(get_recall_target(stop)) or "target_metric" in stop,
+        inputs=inputs,
+        run=run,
+        commit_times_s=[row["time_s"] for row in all_metrics],
     )

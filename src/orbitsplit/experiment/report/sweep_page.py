@@ -1,13 +1,32 @@
 """The content of a sweep's report."""
 
-import statistics
+import contextlib
 from collections import Counter
 from collections.abc import Mapping
 from pathlib import Path
+from urllib.parse import quote
 
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.central_reference import CentralReference, is_central
 from orbitsplit.experiment.measures import list_class_recalls
-from orbitsplit.experiment.report.charts import HOUR_S, SavedChart, save_charts
-from orbitsplit.experiment.report.page import Cell, Page, Table, format_number
+from orbitsplit.experiment.report.charts import SavedChart, save_charts
+from orbitsplit.experiment.report.comparisons import is_time_a_round_count
+from orbitsplit.experiment.report.job_overview import build_overview_page
+from orbitsplit.experiment.report.page import (
+    Cell,
+    Page,
+    Table,
+    format_number,
+    format_recall,
+    write_page,
+)
+from orbitsplit.experiment.report.setting_tables import (
+    build_cost_table,
+    build_difference_table,
+    build_result_table,
+    build_weakest_species_table,
+    format_hours,
+)
 from orbitsplit.experiment.report.states import format_state
 from orbitsplit.experiment.report.sweep_charts import (
     plot_bands_by_bytes,
@@ -28,16 +47,13 @@ from orbitsplit.experiment.report.verdicts import (
     format_verdict,
     obtain_verdicts,
 )
-from orbitsplit.records.layout import RUN_FILE
+from orbitsplit.records.layout import JOB_DIRECTORY, MEASURES_FILE, REPORT_FILE, RUN_FILE
 
-# These columns are omitted if no job has a target.
-TARGET_COLUMNS = (
-    "Reached",
-    "Not reached",
-    "Median time to target (h)",
-    "Min (h)",
-    "Max (h)",
-    "Time to target (h)",
+ROUND_COUNT_NOTICE = (
+    "Time to target only counts rounds here: in {count} of the {total} jobs that reached it, it is "
+    "the number of versions times the round's fixed duration, which slower links do not lengthen. "
+    'To compare systems, use round.commit_rule = "buffer" or "all", or a fixed stop.max_time_s, as '
+    "the study.toml of orbitsplit init does."
 )
 
 
@@ -46,7 +62,7 @@ def save_sweep_charts(jobs: list[JobResult], directory: Path) -> list[SavedChart
     charts = []
     if any(job.metrics for job in jobs):
         charts += [plot_bands_by_time(groups), plot_bands_by_bytes(groups)]
-    if any(job.target for job in jobs):
+    if any(job.has_target for job in jobs):
         charts.insert(1, plot_time_to_target(groups))
     return save_charts(charts, directory)
 
@@ -70,76 +86,79 @@ def build_sweep_page(
     if verdicts:
         style = "good" if kept_count == len(verdicts) else "bad"
         facts["Checked, no violation"] = Cell(f"{kept_count} of {len(verdicts)}", style=style)
-    tables = [_build_group_table(groups), _build_job_table(jobs, verdicts)]
-    if not any(job.target or job.target_time_s is not None for job in jobs):
-        for row in (row for table in tables for row in table.rows):
-            for column in TARGET_COLUMNS:
-                row.pop(column, None)
+    has_target = any(job.has_target for job in jobs)
+    reference = CentralReference((job.inputs, job.summary) for job in jobs)
+    linked_names = _write_job_pages(jobs, verdicts, reference)
+    tables = [
+        build_result_table(groups, has_target),
+        *([build_difference_table(groups, has_target)] if len(groups) > 1 else []),
+        build_cost_table(groups, verdicts),
+        build_weakest_species_table(groups, reference),
+        _build_job_table(jobs, verdicts, linked_names, has_target),
+    ]
     return Page(
         title=f"Sweep {directory.name}",
         description=f"Swept keys: {', '.join(list_swept_keys(jobs)) or 'none'}.",
         facts=facts,
         blocks=[
             *(save_sweep_charts(jobs, directory) if saved_charts is None else saved_charts),
-            *tables,
+            *(table for table in tables if table.rows),
             build_sweep_verdict_table(verdicts, len(jobs)),
         ],
         listings={},
+        notices=_list_notices(jobs, groups),
     )
 
 
-def _build_group_table(groups: list[JobGroup]) -> Table:
-    rows = []
-    for group in groups:
-        counts = Counter(job.state for job in group.jobs)
-        complete_jobs = [job for job in group.jobs if job.is_complete]
-        recalls = [job.get_final_metric("macro_recall") for job in complete_jobs if job.metrics]
-        times_s = [job.target_time_s for job in group.jobs if job.target_time_s is not None]
-        median_s = group.compute_median_target_time_s()
-        rows.append(
-            {
-                "Setting": Cell(group.label),
-                "Jobs": format_number(len(group.jobs)),
-                "Reached": format_number(counts["reached"]),
-                "Not reached": format_number(counts["target not reached"]),
-                "Failed": format_number(counts["failed"]),
-                "Unfinished": format_number(
-                    len(group.jobs) - len(complete_jobs) - counts["failed"]
-                ),
-                "Median time to target (h)": _format_hours(median_s),
-                "Min (h)": _format_hours(min(times_s, default=None)),
-                "Max (h)": _format_hours(max(times_s, default=None)),
-                "Final macro recall": _format_recall(statistics.mean(recalls) if recalls else None),
-                "SD": _format_recall(statistics.stdev(recalls) if len(recalls) > 1 else None),
-            }
-        )
-    caption = (
-        "Statistics are over complete jobs, and any minimum and maximum over those that reached "
-        "the target. Select a header to sort by that column."
-    )
-    return Table("settings", "Results by setting", caption, rows)
+def _list_notices(jobs: list[JobResult], groups: list[JobGroup]) -> list[str]:
+    reached_jobs = [job for job in jobs if job.target_time_s and not is_central(job.inputs)]
+    count = sum(map(is_time_a_round_count, reached_jobs))
+    if len(groups) < 2 or 2 * count <= len(reached_jobs):
+        return []
+    return [ROUND_COUNT_NOTICE.format(count=count, total=len(reached_jobs))]
 
 
-def _build_job_table(jobs: list[JobResult], verdicts: Mapping[str, Verdict]) -> Table:
+def _write_job_pages(
+    jobs: list[JobResult], verdicts: Mapping[str, Verdict], reference: CentralReference
+) -> set[str]:
+    """Write a page for each ended job without a full report. Return the jobs that have either."""
+    names = set()
+    for job in jobs:
+        has_report = all((job.directory / name).exists() for name in (REPORT_FILE, MEASURES_FILE))
+        if job.run and job.summary and not has_report:
+            recalls = reference.get_recalls(job.inputs)
+            with contextlib.suppress(InputError):  # Its verdict names the damaged record.
+                page = build_overview_page(job, job.run, verdicts.get(job.name), recalls)
+                write_page(page, job.directory)
+                has_report = True
+        if has_report:
+            names.add(job.name)
+    return names
+
+
+def _build_job_table(
+    jobs: list[JobResult], verdicts: Mapping[str, Verdict], linked_names: set[str], has_target: bool
+) -> Table:
     keys = list_swept_keys(jobs)
     has_reasons = any(job.reason for job in jobs)
     rows = []
     for job in jobs:
-        row = {key: _format_setting_cell(job.settings.get(key)) for key in keys}
+        link = quote(f"{JOB_DIRECTORY}/{job.name}/{REPORT_FILE}") * (job.name in linked_names)
+        row = {"Job": Cell(job.name, link=link)}
+        row |= {key: _format_setting_cell(job.settings.get(key)) for key in keys}
         recalls = list_class_recalls(job.metrics[-1]).values() if job.metrics else ()
         row |= {
             "State": format_state(job.state),
-            "Time to target (h)": _format_hours(job.target_time_s),
+            **({"Time to target (h)": format_hours(job.target_time_s)} if has_target else {}),
             "Versions": format_number(job.get_final_metric("version")),
-            "Final macro recall": _format_recall(job.get_final_metric("macro_recall")),
-            "Worst species": _format_recall(min(recalls, default=None)),
+            "Final macro recall": format_recall(job.get_final_metric("macro_recall")),
+            "Worst species": format_recall(min(recalls, default=None)),
             "Longest commit gap (s)": format_number(job.summary.get("max_commit_gap_s"), "{:,.0f}"),
             "Wall time (s)": format_number(job.summary.get("wall_time_s"), "{:,.1f}"),
             "Promises": format_verdict(verdicts.get(job.name)),
-            "Directory": Cell(job.name),
         }
         rows.append(row | ({"Reason": Cell(job.reason)} if has_reasons else {}))
-    caption = "For one job's own report, run orbitsplit report on its directory under jobs/."
+    caption = "Each name links to the job's page, in its directory under jobs/."
     return Table("jobs", "Jobs", caption, rows)
 
 
@@ -147,11 +166,3 @@ def _format_setting_cell(value: object) -> Cell:
     if isinstance(value, int | float) and not isinstance(value, bool):
         return format_number(value, "{}")
     return Cell(format_setting(value))
-
-
-def _format_hours(time_s: float | None) -> Cell:
-    return format_number(time_s, "{:,.2f}", HOUR_S)
-
-
-def _format_recall(recall: float | None) -> Cell:
-    return format_number(recall, "{:.3f}")

@@ -18,10 +18,12 @@ from orbitsplit.experiment.report.charts import (
     PURPLE,
     RED,
     Chart,
-    add_legend,
     create_figure,
     draw_forks,
     shorten_label,
+)
+from orbitsplit.experiment.report.legends import (
+    add_legend,
 )
 from orbitsplit.experiment.report.timeline_entries import TimelineEntry
 
@@ -107,7 +109,7 @@ def plot_timeline(entries: list[TimelineEntry], region_names: list[str], end_s: 
     axes.tick_params(axis="y", length=0)
     axes.spines["left"].set_visible(False)
     axes.grid(axis="x")
-    add_legend(figure, legend, len(legend) if len(legend) <= 7 else math.ceil(len(legend) / 2))
+    add_legend(figure, legend)
     caption = (
         "A grey bar is one satellite's pass over a region, and blue while that satellite "
         "aggregates with the region as its anchor. A round shows the version that it commits."

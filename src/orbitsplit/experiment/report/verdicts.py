@@ -48,7 +48,12 @@ def format_verdict(verdict: Verdict | None) -> Cell:
     if verdict["passed"] and any(check["omissions"] for check in verdict["checks"]):
         return Cell("kept where checked", style="warning")
     if verdict["passed"]:
-        return Cell("all kept", style="good")
+        results = [_format_result([check]).text for check in verdict["checks"]]
+        if (kept_count := results.count("kept")) == len(results):
+            return Cell("all kept", style="good")
+        return Cell(
+            f"{kept_count} kept, {len(results) - kept_count} did not fully apply", style="good"
+        )
     violated = dict.fromkeys(check["promise"] for check in verdict["checks"] if not check["passed"])
     return Cell(f"violated: {', '.join(violated)}" if violated else "not checkable", style="bad")
 
@@ -99,6 +104,15 @@ def _format_result(checks: list[dict[str, Any]]) -> Cell:
         return Cell("violated", style="bad")
     if any(check["omissions"] for check in checks):
         return Cell("partly checked", style="warning")
-    if all(check.get("result") == "not_applicable" for check in checks):
+    applied = [check for check in checks if check.get("result") != "not_applicable"]
+    if not applied:
         return Cell("not applicable")
+    # P4's own words are rules 1 and 2. Its other rules apply whatever the coverage.
+    deadline_count = sum(
+        check["measures"].get("rule_results", {}).get("2") != "not_applicable" for check in applied
+    )
+    if not deadline_count:
+        return Cell("not applicable, except rules 3 and 4")
+    if deadline_count < len(checks):
+        return Cell(f"kept in the {deadline_count} jobs where it applied", style="good")
     return Cell("kept", style="good")

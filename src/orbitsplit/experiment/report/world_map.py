@@ -18,10 +18,13 @@ from orbitsplit.experiment.report.charts import (
     ORANGE,
     RED,
     Chart,
-    add_legend,
     create_figure,
-    get_color,
     shorten_label,
+)
+from orbitsplit.experiment.report.legends import (
+    add_legend,
+    list_region_colors,
+    list_region_entries,
 )
 from orbitsplit.fleet.geodesy import MEAN_RADIUS_KM, FloatArray, IntArray, wrap_longitude
 from orbitsplit.orbits.constellation import build_orbits
@@ -53,7 +56,9 @@ def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
         | {"inclusion_count": inclusion_counts[relay]}
         for relay, region in enumerate(regions.tolist())
     ]
-    caption = "Equirectangular projection, with positions at time 0. "
+    caption = (
+        "Relays are coloured by region. Equirectangular projection, with positions at time 0. "
+    )
     entries: list[tuple[Artist, str]] = []
     settings = msgspec.convert(
         {key: run.settings[key] for key in (*SEED_KEYS, "constellation") if key in run.settings},
@@ -67,9 +72,10 @@ def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
             caption += f"Tracks are the first orbit of one satellite in each of up to {MAX_TRACK_COUNT} planes."
         except InputError as error:
             caption += f"There are no ground tracks: {error}"
-    colors = [get_color(region) for region in regions.tolist()]
-    relay_markers = axes.scatter(longitudes, latitudes, 14, colors, linewidths=0, zorder=3)
-    entries.append((relay_markers, "Relays, coloured by region"))
+    region_colors = list_region_colors(len(names))
+    colors = [region_colors[region] for region in regions.tolist()]
+    axes.scatter(longitudes, latitudes, 14, colors, linewidths=0, zorder=3)
+    entries += list_region_entries(names)
     for region, name in enumerate(names[:MAX_LABELED_REGION_COUNT]):
         if (members := np.flatnonzero(regions == region)).size:
             top = members[latitudes[members].argmax()]
@@ -83,7 +89,7 @@ def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
                 fontsize=7,
                 bbox={"facecolor": "white", "alpha": 0.8, "linewidth": 0, "pad": 0.8},
             ).set_in_layout(False)
-    add_legend(figure, entries, len(entries))
+    add_legend(figure, entries)
     _draw_details(detail_figure, names, regions, latitudes, longitudes, np.array(inclusion_counts))
     caption += f" Below: up to {MAX_DETAIL_COUNT} regions, in km east and north of their centres."
     return Chart("map", "Relays and ground tracks", caption, figure, rows)

@@ -1,0 +1,106 @@
+"""A job's faults and aggregators, by name."""
+
+import bisect
+from collections.abc import Sequence
+from operator import attrgetter
+
+from orbitsplit.experiment.report.page import MISSING_TEXT, Cell, Table, format_number, join_names
+from orbitsplit.records import events
+from orbitsplit.records.run import Run
+from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
+
+MAX_ROW_COUNT = 500
+MAX_NAMED_VICTIM_COUNT = 8
+
+
+def build_event_tables(run: Run, commit_times_s: Sequence[float]) -> list[Table]:
+    """Return the tables of faults and of aggregators, unless they would be empty."""
+    rows = sorted(run.read_events(), key=attrgetter("time_us"))
+    terms = [row for row in rows if isinstance(row, events.TermStarted)]
+    faults = [row for row in rows if isinstance(row, events.FaultFired)]
+    fault_caption = (
+        "The successor replaced an aggregator that the fault removed, and the stall is the time "
+        "until it had. The commit gap is between the versions before and after the fault."
+    )
+    tables = [
+        Table(
+            "faults",
+            "Faults",
+            fault_caption + _describe_limit(len(faults)),
+            [_format_fault(run, fault, terms, commit_times_s) for fault in faults[:MAX_ROW_COUNT]],
+        ),
+        Table(
+            "aggregators",
+            "Aggregators",
+            "A term begins with its first quorum write." + _describe_limit(len(terms)),
+            [_format_term(run, term) for term in terms[:MAX_ROW_COUNT]],
+        ),
+    ]
+    return [table for table in tables if table.rows]
+
+
+def find_successor(
+    fault: events.FaultFired, terms: Sequence[events.TermStarted], window_us: int
+) -> events.TermStarted | None:
+    """Return the term that replaced the aggregator because of `fault`, if one did."""
+    index = bisect.bisect_right(terms, fault.time_us, key=attrgetter("time_us"))
+    if not 0 < index < len(terms):
+        return None
+    term, is_victim = terms[index], terms[index - 1].satellite in fault.nodes
+    if is_victim and fault.kind == "crash":
+        return term
+    # The aggregator can outlast any other fault.
+    is_affected = is_victim or fault.kind == "partition"
+    is_replaced = term.cause == "takeover" and term.time_us - window_us < fault.end_us
+    return term if is_affected and is_replaced else None
+
+
+def _format_fault(
+    run: Run,
+    fault: events.FaultFired,
+    terms: Sequence[events.TermStarted],
+    commit_times_s: Sequence[float],
+) -> dict[str, Cell]:
+    time_s = to_seconds(fault.time_us)
+    successor = find_successor(fault, terms, to_microseconds(run.info["pass_window_s"]))
+    index = bisect.bisect_right(commit_times_s, time_s)
+    has_gap = 0 < index < len(commit_times_s)
+    details = [fault.kind.replace("_", " ")]
+    details += [f"{fault.disk} disk"] * (fault.kind == "crash")
+    details += [f"rate x {fault.rate_factor:g}"] * (fault.rate_factor > 0)
+    details += ["unplanned"] * (fault.fault_index < 0)
+    names = [run.names.format(node) for node in fault.nodes[:MAX_NAMED_VICTIM_COUNT]]
+    has_end = fault.end_us != NEVER_US
+    return {
+        "Time (s)": _format_seconds(time_s),
+        "Fault": Cell(", ".join(details)),
+        "Victims": Cell(join_names(names, MAX_NAMED_VICTIM_COUNT, len(fault.nodes))),
+        "Duration (s)": _format_seconds(to_seconds(fault.end_us) - time_s)
+        if has_end
+        else Cell("no end"),
+        "Successor": Cell(run.names.format(successor.satellite) if successor else MISSING_TEXT),
+        "Stall (s)": _format_seconds(to_seconds(successor.time_us) - time_s if successor else None),
+        "Commit gap (s)": _format_seconds(
+            commit_times_s[index] - commit_times_s[index - 1] if has_gap else None
+        ),
+    }
+
+
+def _format_term(run: Run, term: events.TermStarted) -> dict[str, Cell]:
+    has_region = term.anchor_region >= 0
+    return {
+        "Time (s)": _format_seconds(to_seconds(term.time_us)),
+        "Satellite": Cell(run.names.format(term.satellite)),
+        "Cause": Cell(term.cause),
+        "Over": Cell(run.info["region_names"][term.anchor_region] if has_region else MISSING_TEXT),
+    }
+
+
+def _format_seconds(time_s: float | None) -> Cell:
+    return format_number(time_s, "{:,.1f}")
+
+
+def _describe_limit(row_count: int) -> str:
+    if row_count <= MAX_ROW_COUNT:
+        return ""
+    return f" The first {MAX_ROW_COUNT} of {row_count:,} are listed."

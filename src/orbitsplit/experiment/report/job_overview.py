@@ -1,0 +1,116 @@
+"""What every job's page has. Alone, it is the page that a sweep writes for each job.
+
+That page reads no history and draws no figure with Matplotlib, so it takes milliseconds.
+"""
+
+import contextlib
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.central_reference import CentralReference, is_central
+from orbitsplit.experiment.measures import TIER_LABELS, list_class_recalls
+from orbitsplit.experiment.output_directory import read_json
+from orbitsplit.experiment.report.charts import HOUR_S
+from orbitsplit.experiment.report.event_tables import build_event_tables
+from orbitsplit.experiment.report.page import Cell, Curves, Page, format_number, format_recall
+from orbitsplit.experiment.report.species_table import build_species_table
+from orbitsplit.experiment.report.states import format_state
+from orbitsplit.experiment.report.sweep_jobs import JobResult, format_setting
+from orbitsplit.experiment.report.verdicts import Verdict, build_job_verdict_table, format_verdict
+from orbitsplit.records.layout import JOB_DIRECTORY, REPORT_FILE, SCENARIO_FILE, SWEEP_FILE
+from orbitsplit.records.run import Run
+
+# By column of results.csv: a header, a number format and a divisor.
+QUANTITY_COLUMNS = {
+    **{
+        f"{tier}_byte_count": (f"{label} (MB)", "{:,.1f}", 1e6)
+        for tier, label in TIER_LABELS.items()
+    },
+    "sensor_energy_j": ("Sensor energy (J)", "{:,.0f}", 1),
+    "mean_contribution_count": ("Contributions a version", "{:,.1f}", 1),
+    "mean_staleness": ("Mean staleness", "{:.2f}", 1),
+    "longest_wait_s": ("Longest wait (s)", "{:,.0f}", 1),
+    "starved_relay_count": ("Relays never included", "{:,.3g}", 1),
+}
+
+
+def list_result_facts(
+    state: str, summary: Mapping[str, Any], metric_row: Mapping[str, Any], verdict: Verdict | None
+) -> dict[str, Cell]:
+    return {
+        "State": format_state(state),
+        "Promises": format_verdict(verdict),
+        "Time to target": format_number(summary.get("target_time_s"), "{:,.2f} h", HOUR_S),
+        "Final macro recall": format_recall(metric_row.get("macro_recall")),
+        "Versions": format_number(metric_row.get("version")),
+        "Simulated time": format_number(metric_row.get("time_s"), "{:,.2f} h", HOUR_S),
+        "Wall time": format_number(summary.get("wall_time_s"), "{:,.1f} s"),
+    }
+
+
+def format_quantities(quantities: Mapping[str, float | None]) -> dict[str, Cell]:
+    return {
+        header: format_number(quantities.get(column), template, scale)
+        for column, (header, template, scale) in QUANTITY_COLUMNS.items()
+    }
+
+
+def find_sweep_link(run: Run) -> Cell | None:
+    sweep_directory = run.path.parent.parent
+    if run.path.parent.name != JOB_DIRECTORY or not (sweep_directory / SWEEP_FILE).is_file():
+        return None
+    return Cell(f"Sweep {sweep_directory.name}", link=f"../../{REPORT_FILE}")
+
+
+def find_central_recalls(run: Run) -> list[float | None]:
+    """Return what the central jobs of the run's sweep reach for each class, if there are any."""
+    if find_sweep_link(run) is None:
+        return []
+    with contextlib.suppress(InputError, KeyError):  # A job's report does not need its sweep.
+        jobs = read_json(run.path.parent.parent / SWEEP_FILE, dict[str, Any])["jobs"]
+        reference = CentralReference(
+            (job["inputs"], Run(run.path.with_name(name)).summary or {})
+            for name, job in jobs.items()
+            if is_central(job["inputs"])
+        )
+        return reference.get_recalls(jobs[run.path.name]["inputs"])
+    return []
+
+
+def build_overview_page(
+    job: JobResult, run: Run, verdict: Verdict | None, central_recalls: Sequence[float | None]
+) -> Page:
+    metric_row = job.metrics[-1] if job.metrics else {}
+    facts = list_result_facts(job.state, job.summary, metric_row, verdict)
+    if verdict and verdict.get("quantities"):
+        facts |= format_quantities(verdict["quantities"])
+    settings = ", ".join(f"{key} = {format_setting(value)}" for key, value in job.settings.items())
+    description = f"{settings}. " if settings else ""
+    description += f"The job failed: {job.reason} " if job.reason else ""
+    description += (
+        f"For its timeline, map and other figures, run orbitsplit report {JOB_DIRECTORY}/{job.name} "
+        "in the sweep's directory."
+    )
+    return Page(
+        title=f"Job {job.name}",
+        description=description,
+        facts=facts,
+        blocks=[
+            *([_build_curves(job.metrics)] if metric_row.get("time_s") else []),
+            *([build_job_verdict_table(verdict)] if verdict else []),
+            build_species_table(run.info, metric_row, verdict, central_recalls),
+            *build_event_tables(run, job.commit_times_s),
+        ],
+        listings={"Resolved scenario": (run.path / SCENARIO_FILE).read_text(encoding="utf-8")},
+        parent=find_sweep_link(run),
+    )
+
+
+def _build_curves(metrics: list[dict[str, Any]]) -> Curves:
+    series = {
+        "Macro recall": [row["macro_recall"] or 0 for row in metrics],
+        "Worst species": [min(list_class_recalls(row).values(), default=0) for row in metrics],
+    }
+    hours = [row["time_s"] / HOUR_S for row in metrics]
+    return Curves("recall_by_time", "Recall against simulated time", hours, series)

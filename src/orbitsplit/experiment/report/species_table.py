@@ -1,0 +1,70 @@
+"""Each species' recall in a job, beside the regions and relays that hold its clips."""
+
+import statistics
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from orbitsplit.experiment.measures import list_class_recalls
+from orbitsplit.experiment.report.page import Cell, Table, format_number, format_recall, join_names
+from orbitsplit.experiment.report.verdicts import Verdict
+
+
+def build_species_table(
+    info: Mapping[str, Any],
+    metric_row: Mapping[str, Any],
+    verdict: Verdict | None,
+    central_recalls: Sequence[float | None] = (),
+) -> Table:
+    """`info` is the content of `run.json`, and `metric_row` describes the final version."""
+    recalls, holders = list_class_recalls(metric_row), info.get("class_holders")
+    waits = _get_waits(verdict)
+    rows = []
+    for label in sorted(recalls, key=recalls.__getitem__):
+        row = {"Species": Cell(info["class_names"][label]), "Recall": format_recall(recalls[label])}
+        if central_recalls:
+            row["Central training"] = format_recall(central_recalls[label])
+        if holders:
+            ranges = holders[label]["relays"].split()
+            row["Clips held"] = format_number(sum(holders[label]["region_clip_counts"]))
+            row["Regions"] = Cell(describe_regions(info, label))
+            row["Relays"] = Cell(join_names(ranges, 12) or "none")
+            if waits:
+                holder_waits = [waits[relay] for text in ranges for relay in _parse_range(text)]
+                starved_count = sum(wait > metric_row["version"] for wait in holder_waits)
+                median = statistics.median(holder_waits) if holder_waits else None
+                row["Never included"] = Cell(
+                    f"{starved_count} of {len(holder_waits)}", starved_count
+                )
+                row["Median longest wait (versions)"] = format_number(median, "{:g}")
+        rows.append(row)
+    caption = "The final version, worst first. "
+    if holders:
+        caption += (
+            "A sensor's clips count at its home relay. The last columns describe those relays; "
+            "run.json lists all of them under class_holders."
+        )
+    else:
+        caption += "This run does not record which relays hold a species."
+    return Table("species", "Species and their holders", caption, rows)
+
+
+def describe_regions(info: Mapping[str, Any], label: int) -> str:
+    """Return the regions that hold class `label`, each with its share of the clips."""
+    if "class_holders" not in info:
+        return "not recorded"
+    counts = info["class_holders"][label]["region_clip_counts"]
+    pairs = sorted(zip(counts, info["region_names"], strict=True), key=lambda pair: -pair[0])
+    shares = [f"{name} {count / sum(counts):.0%}" for count, name in pairs if count]
+    return join_names(shares, 5) or "none"
+
+
+def _get_waits(verdict: Verdict | None) -> list[int]:
+    for check in verdict["checks"] if verdict else ():
+        if waits := check["measures"].get("max_wait_versions_by_relay"):
+            return list(waits)
+    return []
+
+
+def _parse_range(text: str) -> range:
+    first, _, last = text.partition("-")
+    return range(int(first), int(last or first) + 1)
