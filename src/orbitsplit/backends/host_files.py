@@ -11,8 +11,10 @@ from orbitsplit.records.disk_format import encode_disk
 from orbitsplit.records.disk_reader import DISK_FILE
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import write_atomically
-from orbitsplit.records.layout import NODE_DIRECTORY, SNAPSHOT_DIRECTORY
+from orbitsplit.records.layout import HISTORY_DIRECTORY, NODE_DIRECTORY, SNAPSHOT_DIRECTORY
 from orbitsplit.records.log import LogWriter, decode_rows
+from orbitsplit.simulation.drivers import format_history_name
+from orbitsplit.simulation.sensor_group import format_group_name
 from orbitsplit.simulation.storage import DiskLostError
 from orbitsplit.simulation.world import World
 
@@ -199,3 +201,13 @@ class RunFiles:
                 path.unlink()
         if not (directory / str(period)).exists():
             database.copy_to(directory / str(period))
+
+
+def create_history_logs(world: World, group_count: int, run_directory: Path) -> None:
+    """Create them for hosts that jobs share, which would all queue for the directory's lock."""
+    first_relay = world.names.satellite_count
+    relays = range(first_relay, first_relay + world.names.relay_count)
+    names = [format_history_name(world, node) for node in relays]
+    names += [f"{HISTORY_DIRECTORY}/{format_group_name(index)}.log" for index in range(group_count)]
+    for name in names:
+        LogWriter(run_directory / name, is_intact=True).close()

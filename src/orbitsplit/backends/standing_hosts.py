@@ -27,7 +27,7 @@ from orbitsplit.backends.assignment import (
 from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.forking import fork_children
 from orbitsplit.backends.frames import StartJob
-from orbitsplit.backends.host_files import RunFiles
+from orbitsplit.backends.host_files import RunFiles, create_history_logs
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
 from orbitsplit.backends.peers import UnixPeers, connect_when_listening, create_unix_listener
 from orbitsplit.backends.socket_directory import open_short_path
@@ -127,6 +127,8 @@ class StandingSpawner:
         self.start_request = StartJob(job_id, format_assignment_name(job_id))
         with _require_directory():
             write_assignment(directory / self.start_request.assignment_path, assignment)
+        world, placement, run_directory = assignment
+        create_history_logs(world, len(placement.group_hosts), run_directory)
         self.poller = Poller()
         self._streams: list[socket.socket] = []
         self._descriptions: list[dict[str, Any]] = []
