@@ -56,7 +56,7 @@ That cut a version's slots from 484 to 407 and its wake-ups from 2,707 to 2,554.
 - Huge pages for the heaps left the interpreter's share as it was, and doubled the kernel's time.
 - Starting jobs with identical timelines together, so that a host's wake-ups coincide: no gain.
 - Filling pymalloc's pools before the fork did not reduce the 5.5 MB that each process copies.
-- A sync still blocks its host process, and so that node in the other jobs. Syncing in a thread was not built.
+- A sync still blocked its host process, and so that node in the other jobs, until [syncs were deferred](syncs.md).
 
 ## Result
 
