@@ -91,6 +91,22 @@ def test_a_dead_relay_delays_a_version_by_less_than_three_windows(tmp_path, sett
     assert all(WINDOW_S < gap_s < 3 * WINDOW_S for gap_s in list_gaps_s(trial))
 
 
+def test_a_relay_that_is_late_for_all_fetches_the_version_and_trains_on_the_next(tmp_path):
+    """Only relay-2 can receive version 1 in time, and its late work is already in round 2."""
+    faults = [
+        {"kind": "link_outage", "targets": ["relay-2"], "at_s": 5, "duration_s": 345},
+        {"kind": "link_outage", "targets": ["relay-0", "relay-1"], "at_s": 200, "duration_s": 300},
+    ]
+    settings = {"round.commit_rule": "all", "faults": faults}
+    trial = run_job(create_ring_scenario(tmp_path, overrides=settings), 700)
+    rows = [row for row in trial.read_history() if getattr(row, "relay", None) == 2]
+    assert [row.version for row in rows if isinstance(row, events.RelayAdopted)][:3] == [0, 1, 2]
+    assert [row.base_version for row in rows if isinstance(row, events.TrainingStarted)][:2] == [
+        0,
+        2,
+    ]
+
+
 def test_a_buffer_that_cannot_fill_is_refused(tmp_path):
     scenario = create_ring_scenario(tmp_path, overrides={"round.commit_rule": "buffer"})
     with pytest.raises(InputError, match=r"round\.buffer_size = 10 exceeds the fleet's 3 relays"):

@@ -45,6 +45,9 @@ class Relay:
         # The nonce. Once it is answered, no version above the minimum existed before this time.
         self._confirmed_us = context.now_us
         self._minimum_version = 0
+        # Under the commit rule `all`, the version that holds its last contribution. It fetches an
+        # earlier one, as P4's rule 4 requires, but has nothing to add to that one's round.
+        self._first_trainable_version = 0
         self._last_served_us = -SECOND_US
         self._gateway: int | None = None  # holds this relay's request
         self._selector = GatewaySelector(context, self._relay)
@@ -151,7 +154,11 @@ class Relay:
         contact, retry_us = self._selector.choose_gateway()
         if contact is None:
             held = None if self._is_busy() else self._held
-            if held and retry_us > context.now_us + context.timing.training_us:
+            if (
+                held
+                and self._is_trainable(held)
+                and retry_us > context.now_us + context.timing.training_us
+            ):
                 self._is_confirmed, self._confirmed_us = True, held.confirmed_us
                 self._start_job(held)
             else:
@@ -230,6 +237,9 @@ class Relay:
             return closed_us
         return closed_us + round_count * self._context.timing.round_us
 
+    def _is_trainable(self, job: TrainingJob) -> bool:
+        return job.info.number >= self._first_trainable_version
+
     def _is_busy(self) -> bool:
         return bool(self._job or self.contribution or self.is_stopped)
 
@@ -282,7 +292,7 @@ class Relay:
             self._next_version_us = part.next_version_us
         if self._is_busy():
             self._schedule_prefetch()
-        elif file and self._held:
+        elif file and self._held and self._is_trainable(self._held):
             self._start_job(self._held)
         else:
             self._schedule_request(0)
@@ -290,7 +300,12 @@ class Relay:
     def _continue_work(self, request_us: int) -> None:
         """Train on the held version if it is recent enough. Otherwise send the next request."""
         held = self._held
-        if held and held.info.number >= self._minimum_version and not self._is_busy():
+        if (
+            held
+            and held.info.number >= self._minimum_version
+            and self._is_trainable(held)
+            and not self._is_busy()
+        ):
             self._start_job(held._replace(confirmed_us=max(held.confirmed_us, self._confirmed_us)))
             return
         if held and held.info.number < self._minimum_version:
@@ -387,6 +402,8 @@ class Relay:
         if outcome.version is not None:
             context.append_history(events.ContributionAcknowledged(*key, outcome.version))
             self._last_served_us = context.now_us
+            if context.environment.scenario.round.commit_rule == "all":
+                self._first_trainable_version = outcome.version
             if context.environment.is_close_scheduled(header.base_version):
                 next_request_us = reply.next_version_us
         elif outcome.reason == SUPERSEDED:

@@ -156,10 +156,7 @@ class Responder:
         if is_in_open_round and self._context.timing.has_long_rounds():
             outcome = replace(outcome, version=None, reason=PENDING)
             return OutcomeReply(outcome, minimum_version, self._schedule.get_close_us(latest))
-        if is_in_open_round and (
-            self._context.environment.scenario.round.commit_rule == "all"
-            or self._schedule.is_close_imminent(latest, self._context.now_us)
-        ):
+        if is_in_open_round and self._schedule.is_close_imminent(latest, self._context.now_us):
             minimum_version += 1  # a relay that trains cannot receive the version that is due
         return OutcomeReply(outcome, minimum_version, next_version_us)
 
