@@ -144,6 +144,21 @@ def test_other_text_files_leave_the_labels_to_the_subdirectories(tmp_path):
     ] * 3
 
 
+def test_index_that_starts_with_times_is_not_an_audacity_file(tmp_path):
+    (tmp_path / "index.tsv").write_text("start_s\tend_s\tfile\tspecies\n1\t2\ta.wav\towl")
+    assert [row.species for row in find_recordings(tmp_path / "index.tsv")] == ["owl"]
+
+
+def test_existing_begin_path_outranks_a_file_of_the_same_name(tmp_path):
+    for name in ("2025", "2026"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "a.wav").touch()
+    (tmp_path / "2026/table.txt").write_text(
+        f"{RAVEN_HEADER}\tSpecies\tBegin Path\n1\tv\t1\t1\t2\t0\towl\t{tmp_path}/2025/a.wav"
+    )
+    assert [row.name for row in find_recordings(tmp_path / "2026/table.txt")] == ["../2025/a.wav"]
+
+
 def test_annotation_of_two_possible_recordings_is_refused(tmp_path):
     for name in ("a.wav", "a.flac"):
         (tmp_path / name).touch()

@@ -15,7 +15,7 @@ class Residual(nn.Module):
         self.conv = nn.Conv2d(6, 6, 3, padding=1)
 
     def forward(self, inputs):
-        return inputs + self.conv(inputs).relu()
+        return inputs + self.conv(inputs).relu().view(len(inputs), 6, 8, 8)
 
 def create(input_shape, class_count):
     return nn.Sequential(

@@ -149,6 +149,19 @@ def test_onnx_runtime_gives_the_same_scores(trained_run, tmp_path, monkeypatch):
         export_run(trained_run, tmp_path)
 
 
+def test_model_that_branches_on_a_value_is_not_exported(trained_run, tmp_path):
+    (tmp_path / "branch.py").write_text(
+        "import orbitsplit\n"
+        "def create(*_):\n"
+        f"    model = orbitsplit.load_run({str(trained_run.path)!r}).load_model()\n"
+        "    model[0].register_forward_hook(lambda m, i, out: out if out.sum() > 0 else -out)\n"
+        "    return model\n"
+    )
+    with pytest.raises(InputError, match=r"cannot export model\.onnx: .*data-dependent"):
+        export_run(trained_run, tmp_path / "onnx", factory=f"{tmp_path}/branch.py:create")
+    assert [path.name for path in tmp_path.iterdir()] == ["branch.py"]
+
+
 def test_loading_keeps_the_callers_random_state(trained_run):
     torch.manual_seed(5)
     expected = torch.get_rng_state()

@@ -1,5 +1,6 @@
 """Finds the recording of each annotation."""
 
+import os
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path, PureWindowsPath
@@ -28,10 +29,10 @@ class RecordingFinder:
     def find_named(self, file: str, annotation_path: Path) -> Path | None:
         """Return the recording of a table's `file`, which may be a path on another machine."""
         parts = PureWindowsPath(file.casefold()).parts or ("",)
-        if match := self._select_path(self._by_name.get(parts[-1], []), annotation_path, parts):
-            return match
-        path = annotation_path.parent / file.replace("\\", "/")
-        return path if path.is_file() else None
+        namesakes = self._by_name.get(parts[-1], [])
+        if os.path.isfile(path := annotation_path.parent / file.replace("\\", "/")):
+            return next((other for other in namesakes if other.resolve() == path.resolve()), path)
+        return self._select_path(namesakes, annotation_path, parts)
 
     def _select_path(
         self, paths: list[Path], annotation_path: Path, parts: Sequence[str]

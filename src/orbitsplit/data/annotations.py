@@ -46,8 +46,8 @@ def detect_format(path: Path) -> Format | None:
     try:
         with path.open("rb") as stream:
             head = stream.read(_HEAD_BYTE_COUNT)
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from None
+    except OSError:  # It is then reported like any other file that cannot be read.
+        return None
     # Only ASCII characters matter here. The reader reports an encoding other than UTF-8.
     lines = head.decode("ascii", "ignore").replace("\0", "").replace('"', "").splitlines()
     headers = [key for key in map(normalize_column, lines) if "begintime" in key]

@@ -79,9 +79,11 @@ def find_recordings(
             f"{source}: expected a directory with annotation files or one subdirectory per "
             "species, a Raven table, or a CSV file with the columns file and species"
         )
-    elif detect_format(source):
+    elif file_format := detect_format(source):
         files = walk_directory(source.parent)
         recordings = _apply_annotations(source.parent, files, [source], label_column, False)
+        if not recordings and file_format == "audacity":  # An index can also start with two times.
+            recordings = _read_index(source)
     else:
         recordings = _read_index(source)
     if not recordings:

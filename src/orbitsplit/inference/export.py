@@ -1,10 +1,15 @@
 """Writes a version as ONNX: whole, and as the sensors' front and the relays' back."""
 
+import contextlib
+import functools
+import io
 import json
 import logging
 import os
 import warnings
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import torch
@@ -94,26 +99,46 @@ def _describe_classifier(classifier: Classifier) -> dict[str, object]:
 def _write_onnx(
     path: Path, module: nn.Module, inputs: torch.Tensor, input_name: str, *output_names: str
 ) -> None:
-    previous_level = logging.root.manager.disable
-    logging.disable(logging.WARNING)  # The exporter logs its own internals as warnings.
+    shapes = ({0: torch.export.Dim("clip_count")},)
+    convert_model = functools.partial(
+        torch.onnx.export,
+        args=(inputs,),
+        input_names=[input_name],
+        output_names=output_names,
+        opset_version=OPSET_VERSION,
+        dynamic_shapes=shapes,
+        dynamo=True,
+        verbose=False,
+    )
     try:
-        with warnings.catch_warnings(action="ignore"):
-            program = torch.onnx.export(
-                module.eval(),
-                (inputs,),
-                input_names=[input_name],
-                output_names=output_names,
-                opset_version=OPSET_VERSION,
-                dynamic_shapes=({0: torch.export.Dim("clip_count")},),
-                dynamo=True,
-                verbose=False,
-            )
-    except torch.onnx.OnnxExporterError as error:
-        cause = format_user_error(error.__cause__ or error)
+        with _silence_exporter():
+            program = convert_model(module.eval())
+            if not _has_dynamic_batch(program):  # Only strict capture keeps `len(inputs)` symbolic.
+                captured = torch.export.export(
+                    module, (inputs,), dynamic_shapes=shapes, strict=True
+                )
+                program = convert_model(captured)
+    except RuntimeError as error:
+        cause = format_user_error(error.__cause__ or error).splitlines()[0]
         raise InputError(f"PyTorch cannot export {path.name}: {cause}") from error
-    finally:
-        logging.disable(previous_level)
-    assert program is not None
+    if program is None or not _has_dynamic_batch(program):
+        raise InputError(f"PyTorch cannot export {path.name} for a variable number of clips")
     # The nodes' metadata holds stack traces with the paths of this machine.
     common.ClearMetadataAndDocStringPass()(program.model)
     program.save(path)
+
+
+def _has_dynamic_batch(program: Any) -> bool:
+    return not isinstance(program.model.graph.inputs[0].shape[0], int)
+
+
+@contextlib.contextmanager
+def _silence_exporter() -> Iterator[None]:
+    """The exporter warns about its own internals, and prints the graph when it fails."""
+    previous_level = logging.root.manager.disable
+    logging.disable(logging.ERROR)
+    try:
+        with warnings.catch_warnings(action="ignore"), contextlib.redirect_stderr(io.StringIO()):
+            yield
+    finally:
+        logging.disable(previous_level)

@@ -49,9 +49,13 @@ class Classifier:
 
     def compute_logits(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
         """Return N x classes for `clips` as a data set stores them."""
-        batches = (clips[start : start + BATCH_SIZE] for start in range(0, len(clips), BATCH_SIZE))
-        with torch.no_grad():
-            outputs = [self.model(torch.from_numpy(self.standardize_clips(b))) for b in batches]
+        outputs = []
+        for start in range(0, len(clips), BATCH_SIZE):
+            images = torch.from_numpy(self.standardize_clips(clips[start : start + BATCH_SIZE]))
+            # A model's `squeeze()` would remove the axis of a single clip.
+            inputs = images if len(images) > 1 else torch.cat([images, images])
+            with torch.no_grad():
+                outputs.append(self.model(inputs)[: len(images)])
         return torch.cat(outputs).numpy()
 
 
