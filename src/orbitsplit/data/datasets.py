@@ -3,6 +3,7 @@
 import zipfile
 import zlib
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from pathlib import Path
@@ -17,6 +18,7 @@ from orbitsplit.data.synthetic import generate_calls
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import MAX_CLASS_COUNT, SyntheticCalls
+from orbitsplit.system_limits import count_workers
 from orbitsplit.tables.names import find_intended_column, normalize_column, normalize_name
 
 MAX_ARCHIVE_BYTE_COUNT = 32 * 2**30
@@ -35,6 +37,7 @@ _SYNONYMS = {
     "validation_labels": "^(val|valid|dev)labels$|^y(val|valid|validation)$",
 }
 _CHUNK_VALUE_COUNT = 2**18
+_MAX_THREAD_COUNT = 6
 _READ_ERRORS = (
     OSError,
     ValueError,
@@ -269,14 +272,35 @@ def _convert_images(arrays: Arrays, split: str) -> NDArray[np.float32]:
             f"{name} has shape {array.shape}, which is N x H x W x C; expected N x C x H x W, "
             "as from transpose(0, 3, 1, 2)"
         )
-    with np.errstate(over="ignore"):
-        images = np.ascontiguousarray(array, dtype=np.float32)
+    images = _convert_to_float32(array)
     if array.dtype.kind == "f" and not (is_finite := np.isfinite(images)).all():
         index = np.unravel_index(is_finite.argmin(), array.shape)
         raise InputError(
             f"{name}[{', '.join(map(str, index))}] = {array[index]} is not a finite float32 value"
         )
     return images.reshape(len(images), -1, *images.shape[-2:])
+
+
+def _convert_to_float32(array: NDArray[Any]) -> NDArray[np.float32]:
+    """Threads share the page faults of the new array, which are half of the time to load it."""
+    if array.dtype == np.float32:
+        return np.ascontiguousarray(array)
+    images, thread_count = (
+        np.empty(array.shape, np.float32),
+        min(count_workers(), _MAX_THREAD_COUNT),
+    )
+
+    def convert_rows(target: NDArray[np.float32], source: NDArray[Any]) -> None:
+        with np.errstate(over="ignore"):
+            target[:] = source
+
+    with ThreadPoolExecutor(thread_count) as pool:
+        list(
+            pool.map(
+                convert_rows, *(np.array_split(item, thread_count) for item in (images, array))
+            )
+        )
+    return images
 
 
 def _is_channels_last(first: int, second: int, last: int) -> bool:

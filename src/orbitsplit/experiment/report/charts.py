@@ -6,7 +6,6 @@ import gzip
 import importlib
 import io
 import os
-import threading
 import warnings
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -24,7 +23,7 @@ from matplotlib.typing import LineStyleType
 
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import FIGURE_DIRECTORY
-from orbitsplit.system_limits import count_workers
+from orbitsplit.system_limits import count_forked_workers
 from orbitsplit.tables.writer import write_table
 
 WIDTH_INCHES = 7.0  # the text width of a two-column paper
@@ -135,8 +134,8 @@ def _save_in_parallel(charts: list[Chart], directory: Path) -> list[Chart]:
 
     Return the charts that were not saved. The caller saves them, and so raises any error itself.
     """
-    process_count = min(len(charts), count_workers())
-    if process_count < 2 or threading.active_count() > 1:  # Another thread may hold a lock.
+    process_count = min(len(charts), count_forked_workers())
+    if process_count < 2:
         return charts
     importlib.import_module("matplotlib.backends.backend_pdf")  # once, instead of in each child
     batches = {}

@@ -2,7 +2,9 @@
 
 import math
 import statistics
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
+from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +19,9 @@ from orbitsplit.records.layout import JOB_DIRECTORY, RUN_FILE, SWEEP_FILE
 from orbitsplit.records.run import Run, get_recall_target
 from orbitsplit.scenario import SEED_KEYS
 from orbitsplit.scenario.keys import format_value
+from orbitsplit.system_limits import count_forked_workers
+
+MIN_JOBS_PER_PROCESS = 32  # Reading one takes 2 ms.
 
 
 @dataclass(frozen=True)
@@ -91,14 +96,15 @@ class JobGroup:
 
 def load_jobs(sweep_directory: Path) -> list[JobResult]:
     """Return every job that the sweep defines. An unreadable job counts as failed."""
-    jobs = []
-    for name, entry in read_json(sweep_directory / SWEEP_FILE, dict[str, Any])["jobs"].items():
-        directory = sweep_directory / JOB_DIRECTORY / name
-        try:
-            jobs.append(_load_job(name, directory, entry["settings"], entry["inputs"]))
-        except InputError as error:
-            jobs.append(JobResult(name, directory, entry["settings"], "failed", str(error)))
-    return jobs
+    entries = read_json(sweep_directory / SWEEP_FILE, dict[str, Any])["jobs"]
+    directories = [sweep_directory / JOB_DIRECTORY / name for name in entries]
+    process_count = min(len(entries) // MIN_JOBS_PER_PROCESS, count_forked_workers())
+    if process_count < 2:
+        return list(map(_load_any_job, directories, entries.values()))
+    with ProcessPoolExecutor(process_count, mp_context=get_context("fork")) as pool:
+        return list(
+            pool.map(_load_any_job, directories, entries.values(), chunksize=MIN_JOBS_PER_PROCESS)
+        )
 
 
 def group_jobs(jobs: list[JobResult]) -> list[JobGroup]:
@@ -129,6 +135,13 @@ def list_swept_keys(jobs: list[JobResult]) -> list[str]:
 
 def format_setting(value: object) -> str:
     return value if isinstance(value, str) else format_value(value)
+
+
+def _load_any_job(directory: Path, entry: dict[str, Any]) -> JobResult:
+    try:
+        return _load_job(directory.name, directory, entry["settings"], entry["inputs"])
+    except InputError as error:
+        return JobResult(directory.name, directory, entry["settings"], "failed", str(error))
 
 
 def _load_job(
