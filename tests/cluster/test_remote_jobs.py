@@ -78,6 +78,23 @@ def test_jobs_of_a_worker_share_its_standing_hosts(cluster, scenario_path, tmp_p
     wait_until(lambda: not psutil.Process(worker.pid).children())
 
 
+def test_workers_load_the_inputs_while_the_launcher_checks(cluster, scenario_path, tmp_path):
+    release_path = tmp_path / "release"
+    (tmp_path / "blocking.py").write_text(
+        f"import os, time\nwhile not os.path.exists({str(release_path)!r}):\n    time.sleep(0.05)\n"
+    )
+    launcher = cluster.start_command(
+        *write_sweep(tmp_path, scenario_path, [1, 2]),
+        f"--set=model.factory={tmp_path}/blocking.py:missing",
+    )
+    pattern = "**/session-*/preload-*/scenario.toml"
+    wait_until(lambda: len(list(cluster.directory.glob(pattern))) == 2)
+    release_path.touch()
+    assert launcher.wait(WAIT_TIMEOUT_S) == 2
+    assert not (tmp_path / "sweep").exists()
+    wait_until(lambda: not cluster.list_scratch_paths())
+
+
 @pytest.mark.parametrize("command", ["sweep", "run"])
 def test_job_of_a_lost_machine_continues_from_its_checkpoint(
     cluster, scenario_path, tmp_path, command

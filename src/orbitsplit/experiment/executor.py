@@ -4,7 +4,9 @@ from typing import Literal, Protocol
 
 import msgspec
 
-TaskKind = Literal["contacts", "check", "plan", "job", "verify", "figures", "report", "unpack"]
+TaskKind = Literal[
+    "contacts", "inputs", "check", "plan", "job", "verify", "figures", "report", "unpack"
+]
 TaskOutcome = Literal["completed", "invalid_input", "failed", "lost"]
 
 
@@ -37,6 +39,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     | Kind | Reads in `directory` | Output |
     |---|---|---|
     | `contacts` | scenario.toml | the start of the contact plan, in `cache_directory` |
+    | `inputs` | scenario.toml | none: later tasks find the data set loaded |
     | `check` | scenario.toml | `TaskResult.size`, `.disk_byte_count` and `.inspection` |
     | `plan` | scenario.toml | plan.json |
     | `job` | scenario.toml | the run directory, with a live status.json |
@@ -88,6 +91,9 @@ class Executor(Protocol):
 
     def start_task(self, task: Task) -> None:
         """Start `task` without waiting for it."""
+
+    def prepare_jobs(self, task: Task) -> None:
+        """Run the `inputs` task, without a result, on other machines that its `pending_count` jobs need."""
 
     def prepare_report(self) -> None:
         """Load what a report needs, in the background."""

@@ -86,6 +86,9 @@ class LocalExecutor:
         self._running[task] = _RunningTask()
         self._connection.send_frame(StartTask(task))
 
+    def prepare_jobs(self, task: Task) -> None:
+        """The checks load the inputs on this machine."""
+
     def prepare_report(self) -> None:
         self._connection.send_frame(PrepareReport())
 

@@ -225,6 +225,9 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bo
         for job in list(planned_jobs.values())[: int(machine.core_count) - 1]
     ]
     checked_jobs = {scheduler.create_scenario_task("check", job): job for job in sample}
+    if jobs:
+        task = scheduler.create_scenario_task("inputs", jobs[0])
+        scheduler.executor.prepare_jobs(msgspec.structs.replace(task, pending_count=len(jobs)))
     results = run_tasks(scheduler.executor, [*contact_tasks, *checked_jobs])
     sizes: dict[bytes, JobSize] = {}
     for task, job in checked_jobs.items():

@@ -1,6 +1,7 @@
 """The body of each kind of task. Importing this module imports the whole simulator."""
 
 import contextlib
+import gc
 import importlib
 from pathlib import Path
 
@@ -39,8 +40,9 @@ FIGURE_LIST_FILE = "figures.json"
 def preload_inputs(task: Task) -> None:
     """Load the data set, and PyTorch if the model needs it, so that forked tasks share them."""
     if task.kind == "verify":
-        importlib.import_module("orbitsplit.verify")
-    if task.kind not in ("check", "job"):
+        for name in ("orbitsplit.verify", "numpy.ma", "numpy.strings"):  # NumPy's are lazy.
+            importlib.import_module(name)
+    if task.kind not in ("inputs", "check", "job"):
         return
     with contextlib.suppress(Exception):  # The task itself raises the error again.
         scenario = _load_task_scenario(task)
@@ -111,6 +113,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         case "job":
             _execute_job_task(task, machine, hosts_directory)
         case "verify":
+            gc.disable()  # The rows live until the end, and scanning them takes a fifth of the time.
             save_verdict(directory)
         case "unpack":
             unpack_result(directory)

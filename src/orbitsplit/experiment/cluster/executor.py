@@ -6,6 +6,8 @@ machine.
 
 import contextlib
 import os
+import threading
+import time
 import uuid
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -22,9 +24,9 @@ from orbitsplit.experiment.capacity import (
     can_fit,
     can_fit_jobs,
     estimate_job_resources,
-    estimate_shared_resources,
 )
 from orbitsplit.experiment.cluster import tasks
+from orbitsplit.experiment.cluster.balance import WorkerSpeeds
 from orbitsplit.experiment.cluster.calls import POLL_INTERVAL_S, WorkerCalls
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
 from orbitsplit.experiment.cluster.workers import WorkerTable
@@ -62,7 +64,11 @@ class ClusterExecutor:
         self._lost_machine_count = 0
         self._workers = WorkerTable(self._client)
         self._calls = WorkerCalls(self._client, self._workers)
+        self._speeds = WorkerSpeeds()
+        self._preload_task: Task | None = None
+        self._preloaded_workers: set[str] = set()
         self._client.subscribe_topic(tasks.PROGRESS_TOPIC, self._receive_progress)
+        self._workers.update_workers(0)  # The workers import orbitsplit while the scenarios load.
 
     def has_capacity(self, task: Task) -> bool:
         if task.kind != "job":
@@ -83,13 +89,19 @@ class ClusterExecutor:
         self._local_tasks[started] = task
         self._local.start_task(started)
 
+    def prepare_jobs(self, task: Task) -> None:
+        self._preload_task = task
+        self._preload_workers()
+
     def prepare_report(self) -> None:
         self._local.prepare_report()
 
     def wait_for_results(self, timeout_s: float) -> list[TaskResult]:
         results = list(map(self._convert_local_result, self._local.wait_for_results(timeout_s)))
         if self._jobs:
+            self._preload_task = None
             self._workers.update_workers()
+        self._preload_workers()
         for job in list(self._jobs):
             self._supervise_job(job)
             if job.list_attempts():
@@ -107,6 +119,33 @@ class ClusterExecutor:
         self._local.close()
         self._client.close()
 
+    def _preload_workers(self) -> None:
+        """Have each worker that has answered, and will get a job, load the first job's inputs."""
+        if (task := self._preload_task) is None:
+            return
+        self._workers.update_workers(POLL_INTERVAL_S)
+        for worker in self._sort_workers(dict.fromkeys(self._workers.machines, 0)):
+            if (
+                worker not in self._preloaded_workers
+                and len(self._preloaded_workers) < task.pending_count
+            ):
+                self._preloaded_workers.add(worker)
+                self._workers.open_session(worker)
+                threading.Thread(
+                    target=self._preload_worker, args=(worker, task), daemon=True
+                ).start()
+
+    def _preload_worker(self, worker: str, task: Task) -> None:
+        with contextlib.suppress(InputError, *tasks.WORKER_LOSS_ERRORS):  # A job reports it.
+            self._calls.call_function(
+                worker,
+                lambda: not self._calls.is_lost(worker, task),
+                tasks.preload_inputs,
+                *self._calls.send_inputs(worker, task),
+                self._workers.session_id,
+                msgspec.msgpack.encode(task),
+            )
+
     def _supervise_job(self, job: RemoteJob) -> None:
         """Keep one copy of `job` on a worker that answers, and the late ones until they are lost."""
         for attempt in job.list_attempts():
@@ -122,6 +161,7 @@ class ClusterExecutor:
 
     def _start_attempt(self, job: RemoteJob, worker: str) -> None:
         self._workers.open_session(worker)
+        self._speeds.record_start(worker, time.monotonic())
         job.start_attempt(worker)
 
     def _start_unpacking(self) -> None:
@@ -149,12 +189,13 @@ class ClusterExecutor:
     def _choose_worker(self, task: Task, is_urgent: bool = False) -> str | None:
         """Return the least busy worker that answers and has room for `task`.
 
-        The last jobs wait for the first machines that become free, instead of sharing busy ones.
+        The last jobs wait for the workers that would end them first.
         """
         machines = self._workers.machines
         running: dict[str, list[Task]] = {
             worker: [] for worker in self._workers.list_timely_workers()
         }
+        job_times_s: dict[str, list[float]] = {worker: [] for worker in running}
         for job in self._jobs:
             workers = [attempt.worker for attempt in job.list_attempts()]
             if workers and not is_urgent and running.keys().isdisjoint(workers):
@@ -162,17 +203,20 @@ class ClusterExecutor:
             for attempt in job.list_attempts():
                 if attempt.worker in running and not attempt.progress.is_computed:
                     running[attempt.worker].append(job.task)
-        is_last = not is_urgent and task.pending_count < len(running)
-        for worker in sorted(
-            running, key=lambda key: (len(running[key]), -machines[key].core_count)
-        ):
-            machine, jobs = machines[worker], running[worker]
-            core_count = sum(estimate_shared_resources(job, machine).core_count for job in jobs)
-            if is_last and core_count > machine.core_count / 2:
-                continue
-            if not jobs or can_fit_jobs([task, *jobs], machine):
+                    job_times_s[attempt.worker].append(attempt.progress.time_s)
+        pending_count = 0 if is_urgent else task.pending_count
+        selected = self._speeds.select_workers(job_times_s, pending_count, time.monotonic())
+        for worker in self._sort_workers({worker: len(running[worker]) for worker in selected}):
+            if not running[worker] or can_fit_jobs([task, *running[worker]], machines[worker]):
                 return worker
         return None
+
+    def _sort_workers(self, job_counts: dict[str, int]) -> list[str]:
+        def rank_worker(worker: str) -> tuple[object, ...]:
+            core_count = self._workers.machines[worker].core_count
+            return job_counts[worker], -core_count, worker not in self._preloaded_workers, worker
+
+        return sorted(job_counts, key=rank_worker)
 
     def _wait_for_worker(self, task: Task) -> str:
         return self._choose_worker(task) or self._workers.wait_for_workers()[0]
@@ -180,6 +224,9 @@ class ClusterExecutor:
     def _receive_progress(self, event: tuple[float, bytes]) -> None:
         progress = msgspec.msgpack.decode(event[1], type=tasks.Progress)
         if attempt := self._attempts.get(progress.attempt_id):
+            self._speeds.record_progress(
+                attempt.worker, attempt.progress.time_s, progress.time_s, progress.is_computed
+            )
             attempt.progress = progress
 
     def _should_span(self, task: Task) -> bool:

@@ -113,6 +113,22 @@ def read_tls_settings(security: Any, role: str, address: str) -> TlsSettings | N
     )
 
 
+def preload_inputs(
+    scenario_text: str, inputs: dict[str, bytes], session_id: str, encoded_task: bytes
+) -> None:
+    """Start the session's fork server, and run an `inputs` task in it."""
+    session = _wait_for_session(session_id)
+    directory = session.directory / f"preload-{uuid.uuid4().hex}"
+    with session.input_lock:
+        _write_inputs(directory, scenario_text, inputs)
+    task = msgspec.structs.replace(
+        msgspec.msgpack.decode(encoded_task, type=Task),
+        directory=str(directory),
+        cache_directory=str(session.directory),
+    )
+    _run_task(session, task, lambda: None)
+
+
 def run_remote_job(
     scenario_text: str, inputs: dict[str, bytes], encoded_request: bytes, start_archive: bytes
 ) -> tuple[bytes, bytes]:

@@ -1,0 +1,40 @@
+"""Which workers get a sweep's last jobs."""
+
+import pytest
+
+from orbitsplit.experiment.cluster.balance import WorkerSpeeds
+
+
+@pytest.fixture
+def speeds():
+    """After 60 s, `fast` has ended 12 jobs and `slow` 3, of 100 simulated seconds each."""
+    speeds = WorkerSpeeds()
+    for worker, job_count in (("fast", 12), ("slow", 3)):
+        speeds.record_start(worker, 0.0)
+        for _ in range(job_count):
+            speeds.record_progress(worker, 0.0, 100.0, is_last=True)
+    return speeds
+
+
+@pytest.mark.parametrize(
+    ("job_times_s", "pending_count", "expected_workers"),
+    [
+        ({"fast": [50, 50], "slow": [50]}, 1000, {"fast", "slow"}),
+        ({"fast": [50, 50], "slow": [50]}, 7, {"fast", "slow"}),
+        ({"fast": [50, 50], "slow": [50]}, 3, {"fast"}),
+        ({"fast": [0] * 6, "slow": [90]}, 1, {"slow"}),
+        ({"fast": [50], "slow": []}, 1, {"fast", "slow"}),
+        ({"fast": [50], "slow": [50], "new": [0]}, 1, {"fast", "new"}),
+    ],
+)
+def test_last_jobs_go_to_the_workers_that_end_them_first(
+    speeds, job_times_s, pending_count, expected_workers
+):
+    assert speeds.select_workers(job_times_s, pending_count, 60.0) == expected_workers
+
+
+def test_every_worker_is_selected_before_a_job_has_ended():
+    speeds = WorkerSpeeds()
+    speeds.record_start("first", 0.0)
+    speeds.record_progress("first", 0.0, 10.0, is_last=False)
+    assert speeds.select_workers({"first": [10], "second": [0]}, 1, 5.0) == {"first", "second"}
