@@ -36,7 +36,7 @@ def print_evaluation(
     factory: Factory = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Print a version's recall, average precision and AUROC on a data set."""
+    """Print a version's metrics on a data set."""
     from orbitsplit.inference.evaluation import evaluate_run
 
     metrics = evaluate_run(run, data_path, version=version, split=split.value, factory=factory)
@@ -113,7 +113,7 @@ def export_model(
     version: Version = None,
     factory: Factory = None,
 ) -> None:
-    """Write a version as ONNX, whole and in halves, with its preprocessing."""
+    """Write a version as ONNX, whole and in halves."""
     from orbitsplit.inference.export import export_run
 
     for path in export_run(run, output_directory, version=version, factory=factory):
