@@ -84,7 +84,7 @@ def test_recover_rebuilds_the_versions(reference_run, start_command, tmp_path):
 
 def test_init_does_not_overwrite(start_command, tmp_path):
     start_command("init", directory=tmp_path).expect_exit(0)
-    assert len(list(tmp_path.glob("*.toml"))) == 2
+    assert {path.stem for path in tmp_path.glob("*.toml")} == {"scenario", "study", "sweep"}
     assert "already exists" in start_command("init", tmp_path).expect_exit(2).stderr
 
 

@@ -1,5 +1,7 @@
 """Jobs with a validation split, several labels for a clip, and other targets than macro recall."""
 
+import json
+
 import numpy as np
 import pytest
 
@@ -62,6 +64,14 @@ def test_only_the_validation_split_stops_training(run_job):
     changes = {"validation_labels": (np.arange(80) + 1) % 4}
     wrong_validation = run_job("third", arrays | changes, TARGET).summary
     assert not wrong_validation["reached_target"] and wrong_validation["final_macro_recall"] > 0.7
+
+
+def test_run_that_began_on_the_test_split_continues_on_it(run_job):
+    arrays = create_arrays() | {"validation_labels": (np.arange(80) + 1) % 4}
+    run = run_job("run", arrays, TARGET | {"stop.max_versions": 1})
+    info = {key: value for key, value in run.info.items() if key != "stop_split"}
+    (run.path / "run.json").write_text(json.dumps(info))
+    assert run_job("run", arrays, TARGET, resume=True).summary["reached_target"]
 
 
 def test_floor_ignores_exempt_classes(run_job):

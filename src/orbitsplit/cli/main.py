@@ -71,7 +71,7 @@ def accept_global_options(
 def write_starting_files(
     directory: Annotated[Path, typer.Argument(metavar="[DIRECTORY]")] = Path(),
 ) -> None:
-    """Write a commented scenario, sweep and study to start from."""
+    """Write a commented scenario, sweep and study."""
     from orbitsplit.scenario.templates import write_templates
 
     for path in write_templates(directory):
