@@ -7,7 +7,6 @@ import contextlib
 import math
 import os
 import resource
-import threading
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -46,11 +45,6 @@ def count_cores(root: Path = ROOT) -> int:
 def count_workers() -> int:
     """Return how many threads or processes a parallel computation should start."""
     return max(1, min(count_cores(), read_process_allowance().amount // 2))
-
-
-def count_forked_workers() -> int:
-    """Like `count_workers`, but 1 if there is another thread, which may hold a lock at the fork."""
-    return count_workers() if threading.active_count() == 1 else 1
 
 
 def read_memory_allowance(root: Path = ROOT) -> Allowance:

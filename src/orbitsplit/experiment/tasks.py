@@ -57,7 +57,9 @@ def preload_report() -> None:
     """Import Matplotlib while the last job runs, so that the report need not wait for that."""
     with contextlib.suppress(Exception):  # The report raises the error again.
         from orbitsplit.experiment.report.charts import load_renderers
+        from orbitsplit.experiment.report.page import load_template
 
+        load_template()
         load_renderers()
 
 

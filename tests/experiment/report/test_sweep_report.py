@@ -7,7 +7,7 @@ import pytest
 
 from orbitsplit import run_sweep
 from orbitsplit.experiment.output_directory import lock_directory
-from orbitsplit.experiment.report import sweep_jobs, write_report
+from orbitsplit.experiment.report import write_report
 from orbitsplit.experiment.report.sweep_charts import choose_styles, compute_band
 from orbitsplit.experiment.report.sweep_jobs import JobGroup, JobResult, group_jobs
 
@@ -99,17 +99,6 @@ def test_labels_omit_seeds_and_keep_ambiguous_keys_whole():
         first.label == "training.learning_rate = 1, strategy.learning_rate = 1, hidden_units = [1]"
     )
     assert first.jobs == jobs[:2]
-
-
-def test_jobs_that_load_in_parallel_equal_those_that_load_in_turn(finished_sweep, monkeypatch):
-    def describe_jobs():
-        jobs = sweep_jobs.load_jobs(finished_sweep.path)
-        return [vars(job) | {"run": job.run.path} for job in jobs]
-
-    expected_jobs = describe_jobs()
-    monkeypatch.setattr(sweep_jobs, "MIN_JOBS_PER_PROCESS", 2)
-    monkeypatch.setattr(sweep_jobs, "count_forked_workers", lambda: 2)
-    assert describe_jobs() == expected_jobs
 
 
 def test_page_with_figures_drawn_earlier_equals_one_written_at_once(finished_sweep, tmp_path):

@@ -5,7 +5,6 @@ import functools
 import gzip
 import importlib
 import io
-import os
 import warnings
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -21,9 +20,9 @@ from matplotlib.backends.backend_agg import FigureCanvasAgg
 from matplotlib.figure import Figure
 from matplotlib.typing import LineStyleType
 
+from orbitsplit.experiment.report.parallel import map_in_processes
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import FIGURE_DIRECTORY
-from orbitsplit.system_limits import count_forked_workers
 from orbitsplit.tables.writer import write_table
 
 WIDTH_INCHES = 7.0  # the text width of a two-column paper
@@ -111,8 +110,8 @@ def save_charts(charts: list[Chart], output_directory: Path) -> list[SavedChart]
     """Write each chart's three files to `figures/` under `output_directory`."""
     directory = output_directory / FIGURE_DIRECTORY
     directory.mkdir(exist_ok=True)
-    for chart in _save_in_parallel(charts, directory):
-        _save_chart(chart, directory)
+    importlib.import_module("matplotlib.backends.backend_pdf")  # once, instead of in each child
+    map_in_processes(functools.partial(_save_chart, directory=directory), charts)
     return [
         SavedChart(chart.name, chart.title, chart.caption, _embed_files(directory, chart.name))
         for chart in charts
@@ -127,29 +126,6 @@ def _embed_files(directory: Path, stem: str) -> dict[str, str]:
         data = gzip.compress(data, compresslevel=3, mtime=0) if is_compressed else data
         files[suffix + ".gz" * is_compressed] = base64.b64encode(data).decode("ascii")
     return files
-
-
-def _save_in_parallel(charts: list[Chart], directory: Path) -> list[Chart]:
-    """Save the charts in forked processes, because drawing takes most of a report's time.
-
-    Return the charts that were not saved. The caller saves them, and so raises any error itself.
-    """
-    process_count = min(len(charts), count_forked_workers())
-    if process_count < 2:
-        return charts
-    importlib.import_module("matplotlib.backends.backend_pdf")  # once, instead of in each child
-    batches = {}
-    for index in range(process_count):
-        batch = charts[index::process_count]
-        if (pid := os.fork()) == 0:
-            try:
-                for chart in batch:
-                    _save_chart(chart, directory)
-                os._exit(0)
-            finally:
-                os._exit(1)
-        batches[pid] = batch
-    return [chart for pid, batch in batches.items() if os.waitpid(pid, 0)[1] for chart in batch]
 
 
 def _save_chart(chart: Chart, directory: Path) -> None:

@@ -2,9 +2,7 @@
 
 import math
 import statistics
-from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
-from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
 
@@ -14,14 +12,14 @@ from numpy.typing import NDArray
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.measures import count_uploaded_bytes, list_class_recalls
 from orbitsplit.experiment.output_directory import read_json
+from orbitsplit.experiment.report.parallel import map_in_processes
 from orbitsplit.experiment.report.states import COMPLETE_STATES, read_state
 from orbitsplit.records.layout import JOB_DIRECTORY, RUN_FILE, SWEEP_FILE
 from orbitsplit.records.run import Run, get_recall_target
 from orbitsplit.scenario import SEED_KEYS
 from orbitsplit.scenario.keys import format_value
-from orbitsplit.system_limits import count_forked_workers
 
-MIN_JOBS_PER_PROCESS = 32  # Reading one takes 2 ms.
+MIN_JOBS_PER_PROCESS = 8  # Reading one takes 2 ms, and writing its page 10 ms.
 
 
 @dataclass(frozen=True)
@@ -97,14 +95,11 @@ class JobGroup:
 def load_jobs(sweep_directory: Path) -> list[JobResult]:
     """Return every job that the sweep defines. An unreadable job counts as failed."""
     entries = read_json(sweep_directory / SWEEP_FILE, dict[str, Any])["jobs"]
-    directories = [sweep_directory / JOB_DIRECTORY / name for name in entries]
-    process_count = min(len(entries) // MIN_JOBS_PER_PROCESS, count_forked_workers())
-    if process_count < 2:
-        return list(map(_load_any_job, directories, entries.values()))
-    with ProcessPoolExecutor(process_count, mp_context=get_context("fork")) as pool:
-        return list(
-            pool.map(_load_any_job, directories, entries.values(), chunksize=MIN_JOBS_PER_PROCESS)
-        )
+    return map_in_processes(
+        lambda name: _load_any_job(sweep_directory / JOB_DIRECTORY / name, entries[name]),
+        list(entries),
+        MIN_JOBS_PER_PROCESS,
+    )
 
 
 def group_jobs(jobs: list[JobResult]) -> list[JobGroup]:

@@ -1,6 +1,7 @@
 """The content of a sweep's report."""
 
 import contextlib
+import itertools
 from collections import Counter
 from collections.abc import Mapping
 from pathlib import Path
@@ -18,8 +19,10 @@ from orbitsplit.experiment.report.page import (
     Table,
     format_number,
     format_recall,
+    load_template,
     write_page,
 )
+from orbitsplit.experiment.report.parallel import map_in_processes
 from orbitsplit.experiment.report.setting_tables import (
     build_cost_table,
     build_difference_table,
@@ -34,6 +37,7 @@ from orbitsplit.experiment.report.sweep_charts import (
     plot_time_to_target,
 )
 from orbitsplit.experiment.report.sweep_jobs import (
+    MIN_JOBS_PER_PROCESS,
     JobGroup,
     JobResult,
     format_setting,
@@ -122,8 +126,8 @@ def _write_job_pages(
     jobs: list[JobResult], verdicts: Mapping[str, Verdict], reference: CentralReference
 ) -> set[str]:
     """Write a page for each ended job without a full report. Return the jobs that have either."""
-    names = set()
-    for job in jobs:
+
+    def write_job_page(job: JobResult) -> bool:
         has_report = all((job.directory / name).exists() for name in (REPORT_FILE, MEASURES_FILE))
         if job.run and job.summary and not has_report:
             recalls = reference.get_recalls(job.inputs)
@@ -131,9 +135,11 @@ def _write_job_pages(
                 page = build_overview_page(job, job.run, verdicts.get(job.name), recalls)
                 write_page(page, job.directory)
                 has_report = True
-        if has_report:
-            names.add(job.name)
-    return names
+        return has_report
+
+    load_template()  # once, instead of in each process
+    has_reports = map_in_processes(write_job_page, jobs, MIN_JOBS_PER_PROCESS)
+    return {job.name for job in itertools.compress(jobs, has_reports)}
 
 
 def _build_job_table(
