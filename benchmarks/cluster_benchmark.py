@@ -39,16 +39,14 @@ def measure_sweep(arguments, address, directory):
         key: values for key, values in table["grid"].items() if key != "seed"
     }
     (directory / "sweep.toml").write_text(tomli_w.dumps(table))
-    start_times_s, end_times_s = {}, {}
+    end_times_s = {}
 
     def record_progress(jobs):
         for job in jobs:
-            if job.state != "pending":
-                start_times_s.setdefault(job.name, time.monotonic() - started_s)
             if job.state == "ended":
                 end_times_s.setdefault(job.name, time.monotonic() - started_s)
 
-    started_s = time.monotonic()
+    started_s, started_unix_s = time.monotonic(), time.time()
     result = orbitsplit.run_sweep(
         directory / "sweep.toml",
         directory / "output",
@@ -58,6 +56,9 @@ def measure_sweep(arguments, address, directory):
         progress_callback=record_progress,
     )
     wall_time_s = time.monotonic() - started_s
+    # The launcher writes this file last before it starts a job, and many start between callbacks.
+    paths = [job.directory / "scenario.toml" for job in result.jobs]
+    start_times_s = [path.stat().st_mtime - started_unix_s for path in paths]
     clip_count = sum(row.get("trained_clip_count", 0) for row in result.rows)
     return {
         "job_count": len(result.jobs),
@@ -66,8 +67,8 @@ def measure_sweep(arguments, address, directory):
         "verified": result.verdict.passed,
         "clip_count": clip_count,
         "clips_per_s": round(clip_count / wall_time_s),
-        "first_start_s": min(start_times_s.values()),
-        "last_start_s": max(start_times_s.values()),
+        "first_start_s": min(start_times_s),
+        "last_start_s": max(start_times_s),
         "last_end_s": max(end_times_s.values()),
         "wall_time_s": wall_time_s,
         "job_wall_time_sum_s": sum(row.get("wall_time_s", 0) for row in result.rows),
