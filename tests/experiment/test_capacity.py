@@ -175,3 +175,15 @@ def test_last_jobs_overcommit_the_cores_only(pending_count, memory_gib, is_expec
     task = msgspec.structs.replace(create_task(), hosts_key="key", pending_count=pending_count)
     demand, machine = Resources(2, 1.0, GIB), Resources(998, 5, memory_gib * GIB)
     assert capacity.can_fit_task(task, demand, [demand] * 5, machine) == is_expected_to_fit
+
+
+def test_jobs_on_standing_hosts_share_the_memory_of_the_largest_rounds():
+    def create_shared_task(step_clip_count):
+        size = msgspec.structs.replace(LAB_SIZE, uses_pytorch=True, step_clip_count=step_clip_count)
+        return msgspec.structs.replace(create_task(), hosts_key="key", size=size)
+
+    machine = Resources(998, 32, 14 * GIB)
+    small, large = create_shared_task(80), create_shared_task(640)  # 1 and 7.5 GiB in 32 workers
+    assert capacity.can_fit_jobs([small] * 10, machine)
+    assert capacity.can_fit_jobs([large] * 3, machine)
+    assert not capacity.can_fit_jobs([large, *[small] * 9], machine)

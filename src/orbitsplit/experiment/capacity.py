@@ -93,9 +93,29 @@ def count_pool_processes(size: JobSize, host_count: int, machine: Resources) -> 
 
 def estimate_hosts_resources(task: Task, machine: Resources) -> Resources:
     """Return what the standing hosts of `task` occupy without a job, with their parent."""
-    process_count = count_standing_hosts(task, machine)
-    process_count += count_pool_processes(task.size, process_count, machine) if task.size else 0
-    return Resources(process_count + 1, 0.0, process_count * PROCESS_BYTE_COUNT)
+    process_count, training_byte_count = count_standing_hosts(task, machine), 0
+    if task.size and process_count > 1:
+        training_byte_count = estimate_training_bytes(task.size, process_count, machine)
+        process_count += count_pool_processes(task.size, process_count, machine)
+    byte_count = process_count * PROCESS_BYTE_COUNT + training_byte_count
+    return Resources(process_count + 1, 0.0, byte_count)
+
+
+def add_hosts_resources(hosts: dict[str, Resources], task: Task, machine: Resources) -> None:
+    """Update `hosts`, by key, for `task`. Its pool's memory is that of the largest job's rounds."""
+    if task.hosts_key:
+        demand = estimate_hosts_resources(task, machine)
+        hosts[task.hosts_key] = max(hosts.get(task.hosts_key, demand), demand)
+
+
+def estimate_training_bytes(size: JobSize, host_count: int, machine: Resources) -> int:
+    """Return the memory of the rounds that train at once, one in each worker."""
+    copy_count = (
+        PYTORCH_ACTIVATION_COPIES_PER_STEP if size.uses_pytorch else ACTIVATION_COPIES_PER_STEP
+    )
+    step_byte_count = copy_count * size.step_clip_count * size.activation_byte_count
+    worker_count = min(host_count, size.relay_count, math.ceil(machine.core_count))
+    return worker_count * (step_byte_count + MODEL_COPIES_PER_ROUND * size.version_byte_count)
 
 
 def estimate_shared_resources(
@@ -123,11 +143,6 @@ def estimate_job_resources(size: JobSize, process_count: int, machine: Resources
         max_copy_count - MIN_MODEL_COPIES_PER_NODE
     ) * math.sqrt(process_count / size.default_process_count)
     model_count = round(copies_per_node * (size.satellite_count + size.relay_count))
-    copy_count = (
-        PYTORCH_ACTIVATION_COPIES_PER_STEP if size.uses_pytorch else ACTIVATION_COPIES_PER_STEP
-    )
-    step_byte_count = copy_count * size.step_clip_count * size.activation_byte_count
-    worker_count = min(process_count, size.relay_count, math.ceil(machine.core_count))
     all_count = process_count + count_pool_processes(size, process_count, machine)
     return Resources(
         all_count
@@ -136,7 +151,7 @@ def estimate_job_resources(size: JobSize, process_count: int, machine: Resources
         max(1.0, min(process_count, size.relay_count, machine.core_count) / JOBS_PER_CORE),
         TASK_BYTE_COUNT
         + all_count * PROCESS_BYTE_COUNT
-        + worker_count * (step_byte_count + MODEL_COPIES_PER_ROUND * size.version_byte_count)
+        + estimate_training_bytes(size, process_count, machine)
         + model_count * size.version_byte_count,
     )
 
@@ -176,7 +191,9 @@ def can_fit_task(
 
 def can_fit_jobs(jobs: Sequence[Task], machine: Resources) -> bool:
     """Return whether `jobs` fit at once, with one set of standing hosts for each `hosts_key`."""
-    hosts = {job.hosts_key: estimate_hosts_resources(job, machine) for job in jobs if job.hosts_key}
+    hosts: dict[str, Resources] = {}
+    for job in jobs:
+        add_hosts_resources(hosts, job, machine)
     demands = [estimate_shared_resources(job, machine) for job in jobs]
     return can_fit([*hosts.values(), *demands], machine)
 

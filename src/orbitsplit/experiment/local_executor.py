@@ -19,8 +19,8 @@ from orbitsplit.backends.watchdog import Watchdog
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import (
     Resources,
+    add_hosts_resources,
     can_fit_task,
-    estimate_hosts_resources,
     estimate_shared_resources,
     measure_machine,
 )
@@ -81,8 +81,7 @@ class LocalExecutor:
     def start_task(self, task: Task) -> None:
         if not self._can_fit(task, self._hosts.keys()):
             self._stop_idle_hosts(task)
-        if task.hosts_key:
-            self._hosts.setdefault(task.hosts_key, estimate_hosts_resources(task, self._machine))
+        add_hosts_resources(self._hosts, task, self._machine)
         self._running[task] = _RunningTask()
         self._connection.send_frame(StartTask(task))
 
@@ -121,7 +120,7 @@ class LocalExecutor:
     def _can_fit(self, task: Task, hosts_keys: Iterable[str]) -> bool:
         hosts = {key: self._hosts[key] for key in hosts_keys if key in self._hosts}
         if task.hosts_key:
-            hosts.setdefault(task.hosts_key, estimate_hosts_resources(task, self._machine))
+            add_hosts_resources(hosts, task, self._machine)
             if sum(other.hosts_key == task.hosts_key for other in self._running) >= MAX_JOB_COUNT:
                 return False
         demands = list(hosts.values())
