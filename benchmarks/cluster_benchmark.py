@@ -96,7 +96,14 @@ def measure_job(arguments, address, directory):
         progress_callback=record_progress,
     )
     wall_time_s = time.monotonic() - started_s
-    keys = ("status", "process_count", "final_digest", "unplanned_faults", "cpu_types")
+    keys = (
+        "status",
+        "process_count",
+        "final_digest",
+        "unplanned_faults",
+        "cpu_types",
+        "round_counts",
+    )
     return {key: result.summary.get(key) for key in keys} | {
         "first_slot_s": state_times_s.get("running"),
         "version_times_s": list(version_times_s.values())[1:],

@@ -43,6 +43,13 @@ def wait_for_version(run_directory, version):
     return wait_until(read_status)
 
 
+def patch_environment(directory, source):
+    """Return an environment in which Python runs `source` at its start."""
+    directory.mkdir()
+    (directory / "sitecustomize.py").write_text(source)
+    return {"PYTHONPATH": os.pathsep.join([str(directory), *filter(None, sys.path)])}
+
+
 class Cluster:
     """`environment` is that of every process, and `first_environment` the first worker's."""
 
@@ -70,8 +77,9 @@ class Cluster:
             log_path = directory / f"worker-{index}.log"
             wait_until(lambda path=log_path: "Registered to" in path.read_text())
 
-    def start_command(self, *arguments, span_machines="always", **options):
-        arguments = (*arguments, f"--set=runtime.span_machines={span_machines}")
+    def start_command(self, *arguments, span_machines="always", placement="compact", **options):
+        settings = {"span_machines": span_machines, "satellite_placement": placement}
+        arguments += tuple(f"--set=runtime.{key}={value}" for key, value in settings.items())
         command = [sys.executable, "-m", "orbitsplit", *map(str, arguments), "--no-report"]
         options.setdefault("env", self.environment)
         self.processes.append(subprocess.Popen([*command, f"--cluster={self.address}"], **options))

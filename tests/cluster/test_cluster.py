@@ -19,6 +19,7 @@ import psutil
 from tests.cluster.loopback import (
     WAIT_TIMEOUT_S,
     kill_tree,
+    patch_environment,
     read_json,
     wait_for_version,
     wait_until,
@@ -36,13 +37,11 @@ def find_aggregator_pid(status):
     )
 
 
+@pytest.mark.parametrize("placement", ["spread", "compact"])
 @pytest.mark.parametrize(
-    ("placement", "targets", "cold_start_count"),
-    [
-        ("spread", '"aggregator", "successor"', 0),
-        ("compact", '"aggregator", "replica", "replica"', 1),
-    ],
-    ids=["spread", "compact, with a cold start"],
+    ("targets", "cold_start_count"),
+    [('"aggregator", "successor"', 0), ('"aggregator", "replica", "replica"', 1)],
+    ids=["takeover", "cold start"],
 )
 def test_spanning_job_has_the_digest_of_one_machine(
     cluster, scenario_path, repository_directory, tmp_path, placement, targets, cold_start_count
@@ -52,7 +51,6 @@ def test_spanning_job_has_the_digest_of_one_machine(
         "mobility.mobile_fraction=0.5",
         "mobility.mean_dwell_s=200",
         f'faults=[{{at_s=700, targets=[{targets}], disk="empty", duration_s=300}}]',
-        f"runtime.satellite_placement={placement}",
     ]
     launcher = cluster.start_command(
         "run",
@@ -60,6 +58,7 @@ def test_spanning_job_has_the_digest_of_one_machine(
         "--output",
         tmp_path / "spanning",
         *(f"--set={entry}" for entry in overrides),
+        placement=placement,
     )
     local = orbitsplit.run_job(
         scenario_path, tmp_path / "local", overrides=overrides, process_limit=1, report=False
@@ -78,7 +77,13 @@ def test_spanning_job_has_the_digest_of_one_machine(
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["lost", "paused"])
 def test_job_survives_the_aggregators_machine(cluster, scenario_path, tmp_path, signal_number):
     launcher = cluster.start_command(
-        "run", scenario_path, "--output", tmp_path / "run", *LONG_JOB, LARGE_MODEL
+        "run",
+        scenario_path,
+        "--output",
+        tmp_path / "run",
+        *LONG_JOB,
+        LARGE_MODEL,
+        placement="spread",
     )
     status = wait_for_version(tmp_path / "run", 2)
     victim = cluster.find_worker(find_aggregator_pid(status))
@@ -98,15 +103,22 @@ def test_job_survives_the_aggregators_machine(cluster, scenario_path, tmp_path, 
     wait_until(lambda: not cluster.list_scratch_paths())
 
 
-def test_job_resumes_from_a_checkpoint_after_the_launcher_dies(cluster, scenario_path, tmp_path):
+@pytest.mark.parametrize("placement", ["spread", "compact"])
+def test_job_resumes_from_a_checkpoint_after_the_launcher_dies(
+    cluster, scenario_path, tmp_path, placement
+):
     run = tmp_path / "run"
     arguments = ["run", scenario_path, "--output", run, *LONG_JOB, LARGE_MODEL]
-    launcher = cluster.start_command(*arguments, "--set=runtime.checkpoint_interval_s=0.5")
+    launcher = cluster.start_command(
+        *arguments, "--set=runtime.checkpoint_interval_s=0.5", placement=placement
+    )
     wait_until(lambda: len(list(run.glob("checkpoints/*/manifest"))) > 1)
     launcher.kill()
     wait_until(lambda: not any(psutil.Process(worker.pid).children() for worker in cluster.workers))
     stamp = (run / "versions/000000.json").stat().st_mtime_ns  # a replay would write it again
-    assert cluster.start_command(*arguments, "--resume").wait(WAIT_TIMEOUT_S) == 0
+    assert (
+        cluster.start_command(*arguments, "--resume", placement=placement).wait(WAIT_TIMEOUT_S) == 0
+    )
     assert (run / "versions/000000.json").stat().st_mtime_ns == stamp
     local = orbitsplit.run_job(
         run / "scenario.toml", tmp_path / "local", process_limit=1, report=False
@@ -164,7 +176,7 @@ def test_job_resumes_with_a_fenced_machine_and_a_root_that_lagged(
 ):
     run = tmp_path / "run"
     arguments = ["run", scenario_path, "--output", run, *LONG_JOB, "--set=record.payloads=true"]
-    launcher = cluster.start_command(*arguments)
+    launcher = cluster.start_command(*arguments, placement="spread")
     fenced = cluster.find_worker(find_aggregator_pid(wait_for_version(run, 2)))
     kill_tree(fenced.pid, signal.SIGSTOP)
     status = wait_for_version(run, read_json(run / "status.json")["version"] + 3)
@@ -190,7 +202,7 @@ def test_tls_covers_the_connections_between_nodes(
     arguments = ["run", scenario_path, "--output", run, LARGE_MODEL, "--set=stop.max_versions=12"]
     without_certificate = os.environ | {f"{prefix}TIMEOUTS__CONNECT": "2s"}
     assert cluster.start_command(*arguments, env=without_certificate).wait(WAIT_TIMEOUT_S) == 2
-    launcher = cluster.start_command(*arguments, "--processes=12")
+    launcher = cluster.start_command(*arguments, "--processes=12", placement="spread")
     host = psutil.Process(find_aggregator_pid(wait_for_version(run, 1)))
     [address] = [entry.laddr for entry in host.net_connections() if entry.status == "LISTEN"]
     assert address.ip == "127.0.0.1"
@@ -205,13 +217,11 @@ def test_tls_covers_the_connections_between_nodes(
     )
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     assert read_json(run / "summary.json")["final_digest"] == local.summary["final_digest"]
-
-
-def patch_environment(directory, source):
-    """Return an environment in which Python runs `source` at its start."""
-    directory.mkdir()
-    (directory / "sitecustomize.py").write_text(source)
-    return {"PYTHONPATH": os.pathsep.join([str(directory), *filter(None, sys.path)])}
+    arguments[3] = tmp_path / "compact"
+    assert cluster.start_command(*arguments, "--processes=12").wait(WAIT_TIMEOUT_S) == 0
+    summary = read_json(tmp_path / "compact/summary.json")
+    assert summary["final_digest"] == local.summary["final_digest"]
+    assert sum(summary["round_counts"].values()) > summary["round_counts"]["root"]
 
 
 def test_worker_with_other_source_is_refused(start_cluster, scenario_path, tmp_path):
@@ -231,7 +241,13 @@ def test_summary_warns_of_mixed_cpu_types(start_cluster, scenario_path, tmp_path
     )
     cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
     launcher = cluster.start_command(
-        "run", scenario_path, "--output", tmp_path / "run", "--processes=3", stdout=subprocess.PIPE
+        "run",
+        scenario_path,
+        "--output",
+        tmp_path / "run",
+        "--processes=3",
+        placement="spread",
+        stdout=subprocess.PIPE,
     )
     assert b"digests may differ" in launcher.communicate(timeout=WAIT_TIMEOUT_S)[0]
     summary = read_json(tmp_path / "run/summary.json")
@@ -246,7 +262,13 @@ def test_summary_warns_of_a_worker_without_kernels(start_cluster, scenario_path,
     cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
     options = ["--processes=3", "--set=runtime.hang_timeout_s=1e12"]
     launcher = cluster.start_command(
-        "run", scenario_path, "--output", tmp_path / "run", *options, stdout=subprocess.PIPE
+        "run",
+        scenario_path,
+        "--output",
+        tmp_path / "run",
+        *options,
+        placement="spread",
+        stdout=subprocess.PIPE,
     )
     assert b"digests may differ" in launcher.communicate(timeout=WAIT_TIMEOUT_S)[0]
     summary = read_json(tmp_path / "run/summary.json")
@@ -269,6 +291,7 @@ def test_factory_travels_with_its_modules(
         "run", scenario_path, "--output", tmp_path / "run", "--processes=3", setting, cwd=code
     )
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
+    assert read_json(tmp_path / "run/summary.json")["machine_count"] == 3
 
 
 def test_remote_job_shows_its_progress(cluster, scenario_path, tmp_path):

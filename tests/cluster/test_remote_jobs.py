@@ -121,7 +121,10 @@ def test_job_of_a_lost_machine_continues_from_its_checkpoint(
     assert cluster.list_scratch_paths()
     cluster.restart_worker(victim)
     later = ["run", scenario_path, "--output", tmp_path / "later"]
-    assert cluster.start_command(*later, span_machines="auto").wait(WAIT_TIMEOUT_S) == 0
+    assert (
+        cluster.start_command(*later, "--processes=1", span_machines="auto").wait(WAIT_TIMEOUT_S)
+        == 0
+    )
     assert read_json(tmp_path / "later/summary.json")["machine_count"] == 1
     wait_until(lambda: not cluster.list_scratch_paths())
 

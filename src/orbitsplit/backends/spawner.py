@@ -14,7 +14,7 @@ from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
 from orbitsplit.backends.peers import UnixPeers
 from orbitsplit.backends.socket_directory import SocketDirectory, open_short_path
 from orbitsplit.backends.transport import Poller
-from orbitsplit.backends.workers.pool import PoolSettings, WorkerPool
+from orbitsplit.backends.workers.pool import NetworkFactory, PoolSettings, WorkerPool
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.learning.memory import occupy_free_heap
 from orbitsplit.simulation.control import CommandLog
@@ -44,13 +44,17 @@ class Spawner(Protocol):
 class ForkSpawner:
     """Forks processes that serve this job alone, and so can be killed by its faults."""
 
-    def __init__(self, assignment: Assignment) -> None:
+    def __init__(
+        self, assignment: Assignment, create_network: NetworkFactory | None = None
+    ) -> None:
         world, placement, _ = self._assignment = assignment
         self._children = ChildTable()
         self._socket_directory = SocketDirectory()
         self.poller = Poller()
         size = choose_pool_size(count_cores(), placement.host_count, world.names.relay_count)
-        settings = PoolSettings(self._socket_directory.path, size, world.get_learner)
+        settings = PoolSettings(
+            self._socket_directory.path, size, world.get_learner, create_network
+        )
         self._pool = WorkerPool(settings, self.poller)
         self.start_request = StartJob()
         self._descriptions: dict[int, dict[str, Any]] = {}

@@ -74,6 +74,8 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
         outcome += (
             "; the machines' CPUs or builds are mixed, so digests may differ from one machine's"
         )
+    for worker, reason in summary.get("excluded_machines", {}).items():
+        outcome += f"; {worker} was excluded: {reason}"
     if note := summary.get("round_duration_note"):
         outcome += f"; {note}"
     if forks := summary.get("forks"):

@@ -5,7 +5,7 @@ from typing import Literal, Protocol
 import msgspec
 
 TaskKind = Literal[
-    "contacts", "inputs", "check", "plan", "job", "verify", "figures", "report", "unpack"
+    "contacts", "inputs", "check", "plan", "job", "verify", "figures", "report", "unpack", "pool"
 ]
 TaskOutcome = Literal["completed", "invalid_input", "failed", "lost"]
 
@@ -47,6 +47,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     | `figures` | a sweep, but no verdict | figures/, and their list in `cache_directory` |
     | `report` | a run or a sweep | `TaskResult.report_path` |
     | `unpack` | the archive from a cluster's worker | the run directory |
+    | `pool` | scenario.toml | address.json, where it computes another machine's rounds |
     """
 
     kind: TaskKind
@@ -57,7 +58,8 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     stored_directory: str = ""  # For a check: the job that the scenario would continue.
     is_in_sweep: bool = False
     process_limit: int | None = None
-    encoded_agents: bytes = b""  # The `AgentGroup` of a job that spans machines.
+    encoded_agents: bytes = b""  # The `AgentGroup` of a job whose hosts are spread over machines.
+    encoded_pool_access: bytes = b""  # The `PoolAccess` of a pool, or of a job that uses pools.
     pending_count: int = 0  # The jobs that have yet to start, this one included.
     has_current_verdicts: bool = False  # For a report: every job's saved verdict was just checked.
     has_current_figures: bool = False  # For a report: a `figures` task has seen every summary.

@@ -8,12 +8,15 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
+from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, PoolAccess
+from orbitsplit.backends.cluster.pool_server import serve_pool
 from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.backends.standing_hosts import run_standing_hosts
+from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError, JobError, RestartError
-from orbitsplit.experiment.capacity import Resources
+from orbitsplit.experiment.capacity import Resources, fit_process_count
 from orbitsplit.experiment.continuation.checkpoint_copy import restore_checkpoint_copy
 from orbitsplit.experiment.continuation.inspection import inspect_job
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
@@ -42,7 +45,7 @@ def preload_inputs(task: Task) -> None:
     if task.kind == "verify":
         for name in ("orbitsplit.verify", "numpy.ma", "numpy.strings"):  # NumPy's are lazy.
             importlib.import_module(name)
-    if task.kind not in ("inputs", "check", "job"):
+    if task.kind not in ("inputs", "check", "job", "pool"):
         return
     with contextlib.suppress(Exception):  # The task itself raises the error again.
         scenario = _load_task_scenario(task)
@@ -117,6 +120,8 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         case "verify":
             gc.disable()  # The rows live until the end, and scanning them takes a fifth of the time.
             save_verdict(directory)
+        case "pool":
+            _serve_pool_task(task, machine)
         case "unpack":
             unpack_result(directory)
         case "figures":
@@ -149,6 +154,17 @@ def _load_task_scenario(task: Task) -> Scenario:
     return load_scenario(Path(task.directory) / SCENARIO_FILE)
 
 
+def _read_pool_access(task: Task) -> PoolAccess:
+    return msgspec.msgpack.decode(task.encoded_pool_access, type=PoolAccess)
+
+
+def _serve_pool_task(task: Task, machine: Resources) -> None:
+    world = build_isolated_world(_load_task_scenario(task), Path(task.cache_directory))
+    host_count = fit_process_count(measure_job_size(world), task.process_limit, machine)
+    size = choose_pool_size(machine.core_count, host_count, world.names.relay_count)
+    serve_pool(world, size, _read_pool_access(task), Path(task.directory, POOL_ADDRESS_NAME))
+
+
 def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | None) -> None:
     if task.resume:
         restore_checkpoint_copy(Path(task.directory))
@@ -162,5 +178,6 @@ def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | No
         agents=msgspec.msgpack.decode(task.encoded_agents, type=AgentGroup)
         if task.encoded_agents
         else None,
+        pool_access=_read_pool_access(task) if task.encoded_pool_access else None,
         cache_directory=Path(task.cache_directory),
     )

@@ -44,7 +44,6 @@ class MachinePlacement:
         """`core_counts` is keyed by machine."""
         satellite_count = world.names.satellite_count
         self._core_counts = core_counts
-        self._is_compact = world.scenario.runtime.satellite_placement == "compact"
         self._group_count = len(placement.group_hosts)
         self._domains: list[set[int]] = []
         self._groups: list[int] = []  # of each host without satellites
@@ -81,8 +80,6 @@ class MachinePlacement:
         ]
 
     def _choose_for_satellites(self, host: int, candidates: list[int], is_first: bool) -> int:
-        if self._is_compact:
-            return min(self._core_counts) if is_first else candidates[0]
         hosts: dict[int, list[int]] = {machine: [] for machine in candidates}
         for other, machine in self.machines.items():
             if machine in hosts and self._domains[other]:

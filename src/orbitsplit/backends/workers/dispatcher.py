@@ -5,14 +5,15 @@ A round is a pure function of its request, so the rounds of a lost worker return
 
 import socket
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from typing import Protocol
 
 import msgspec
 
-from orbitsplit.backends.transport import Connection, Poller
-from orbitsplit.backends.workers.frames import RoundKey, RoundRequest, RoundResult, VersionRequest
+from orbitsplit.backends.transport import Buffer, Connection, Poller
+from orbitsplit.backends.workers.frames import RoundRequest, RoundResult, VersionRequest
 from orbitsplit.backends.workers.versions import VersionCache
 from orbitsplit.backends.workers.worker import CACHE_BYTE_COUNT
 
@@ -22,9 +23,15 @@ _decode_request = msgspec.msgpack.Decoder(RoundRequest).decode
 _decode_result = msgspec.msgpack.Decoder(RoundResult).decode
 
 
+class Client(Protocol):
+    is_closed: bool
+
+    def send_frame(self, header: object, buffers: Sequence[Buffer] = ()) -> None: ...
+
+
 @dataclass(slots=True)
-class _Round:
-    client: Connection
+class Round:
+    client: Client
     request: RoundRequest
     file: bytes = b""
     attempt_count: int = 0
@@ -33,7 +40,7 @@ class _Round:
 @dataclass(slots=True, eq=False)
 class _Worker:
     versions: VersionCache  # has the same contents as the worker's own
-    rounds: dict[RoundKey, _Round] = field(default_factory=dict)  # in order of sending
+    rounds: deque[Round] = field(default_factory=deque)  # in order of sending and of results
     connection: Connection = field(init=False)
 
 
@@ -42,17 +49,22 @@ class Dispatcher:
         self._poller = poller
         self._versions = VersionCache(DISPATCHER_CACHE_BYTE_COUNT)
         # By digest, the rounds whose version is missing. The first one's client has been asked.
-        self._incomplete: dict[bytes, list[_Round]] = {}
-        self._queue: deque[_Round] = deque()
+        self._incomplete: dict[bytes, list[Round]] = {}
+        self._queue: deque[Round] = deque()
         self._workers: list[_Worker] = []
+        # It gets each client's round with its version. A job on several machines replaces it.
+        self.route_round: Callable[[Round], None] = self.queue_round
 
-    def add_client(self, stream: socket.socket) -> None:
-        client: Connection = Connection(
+    def add_client(
+        self, stream: socket.socket, connection_type: type[Connection] = Connection
+    ) -> Connection:
+        client: Connection = connection_type(
             stream,
             self._poller,
             lambda header, file: self._accept_request(client, _decode_request(header), file),
             lambda: self._remove_client(client),
         )
+        return client
 
     def add_worker(self, stream: socket.socket, handle_loss: Callable[[], None]) -> None:
         worker = _Worker(VersionCache(CACHE_BYTE_COUNT))
@@ -63,6 +75,12 @@ class Dispatcher:
             partial(self._remove_worker, worker, handle_loss),
         )
         self._workers.append(worker)
+
+    def count_workers(self) -> int:
+        return len(self._workers)
+
+    def queue_round(self, entry: Round) -> None:
+        self._queue.append(entry)
 
     def assign_rounds(self) -> None:
         """Give each idle worker a round, and a second one while there are rounds for all.
@@ -83,12 +101,12 @@ class Dispatcher:
             cached = self._versions.add_file(digest, bytes(file))
             for entry in self._incomplete.pop(digest, ()):
                 entry.file = cached
-                self._queue.append(entry)
+                self.route_round(entry)
         elif digest not in self._incomplete and (known := self._versions.find_file(digest)):
-            self._queue.append(_Round(client, request, known))
+            self.route_round(Round(client, request, known))
         else:
             entries = self._incomplete.setdefault(digest, [])
-            entries.append(_Round(client, request))
+            entries.append(Round(client, request))
             if len(entries) == 1:
                 client.send_frame(VersionRequest(request.key))
 
@@ -101,20 +119,19 @@ class Dispatcher:
             elif remaining[0] is not entries[0]:
                 remaining[0].client.send_frame(VersionRequest(remaining[0].request.key))
 
-    def _send_round(self, worker: _Worker, entry: _Round) -> None:
+    def _send_round(self, worker: _Worker, entry: Round) -> None:
         digest = entry.request.version_digest
         is_cached = worker.versions.find_file(digest) is not None
         worker.versions.add_file(digest, entry.file)
-        worker.rounds[entry.request.key] = entry
+        worker.rounds.append(entry)
         worker.connection.send_frame(entry.request, () if is_cached else [entry.file])
 
     def _forward_result(self, worker: _Worker, header: memoryview, payload: memoryview) -> None:
-        result = _decode_result(header)
-        worker.rounds.pop(result.key).client.send_frame(result, [payload])
+        worker.rounds.popleft().client.send_frame(_decode_result(header), [payload])
 
     def _remove_worker(self, worker: _Worker, handle_loss: Callable[[], None]) -> None:
         self._workers.remove(worker)
-        entries = list(worker.rounds.values())
+        entries = worker.rounds
         if entries:
             entries[0].attempt_count += 1  # The others had not begun.
         for entry in reversed(entries):

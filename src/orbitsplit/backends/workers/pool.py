@@ -4,9 +4,10 @@ import contextlib
 import os
 import signal
 import socket
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from orbitsplit.backends.forking import fork_child, fork_children
 from orbitsplit.backends.peers import create_unix_listener
@@ -22,10 +23,25 @@ SOCKET_NAME = "rounds"
 MAX_RESTART_COUNT = 100
 
 
+class Network(Protocol):
+    """A dispatcher's connections to other machines, which it serves in its own process."""
+
+    poll_interval_s: float
+
+    def exchange_rounds(self) -> None:
+        """Called after each batch of events, and at least once in `poll_interval_s`."""
+
+    def close(self) -> None: ...
+
+
+NetworkFactory = Callable[[Dispatcher, Poller], Network]
+
+
 class PoolSettings(NamedTuple):
     directory: Path  # for the dispatcher's socket
     size: PoolSize
     get_learner: LearnerSource
+    create_network: NetworkFactory | None = None
 
 
 class WorkerPool:
@@ -68,16 +84,24 @@ def _run_dispatcher(settings: PoolSettings, parent_stream: socket.socket) -> Non
         _reap_children(os.WNOHANG)
         add_worker(*fork_child(serve_rounds))
 
+    def accept_client(mask: int) -> None:
+        dispatcher.add_client(listener.accept()[0])
+
     with open_short_path(settings.directory) as directory:
         listener = create_unix_listener(directory / SOCKET_NAME)
     indices = range(settings.size.worker_count)
     for child in fork_children(indices, lambda _, stream: serve_rounds(stream)):
         add_worker(*child)
-    poller.add_descriptor(listener.fileno(), lambda _: dispatcher.add_client(listener.accept()[0]))
+    poller.add_descriptor(listener.fileno(), accept_client)
+    network = settings.create_network(dispatcher, poller) if settings.create_network else None
     parent = Connection(parent_stream, poller, _ignore_frame)
     while not parent.is_closed:
-        poller.dispatch_events(None)
+        poller.dispatch_events(network.poll_interval_s if network else None)
+        if network:
+            network.exchange_rounds()
         dispatcher.assign_rounds()
+    if network:
+        network.close()
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal.SIGKILL)

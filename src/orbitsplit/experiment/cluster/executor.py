@@ -1,49 +1,28 @@
-"""Runs jobs on a Dask cluster: each whole on one worker, or one with much training across all machines.
+"""Runs jobs on a Dask cluster: each of a sweep on one worker, and a single one on all machines.
 
-Checks, verification of a spanning job, the unpacking of results and reports run on the launcher's
-machine.
+Checks, the unpacking of results and reports run on the launcher's machine.
 """
 
 import contextlib
-import os
 import threading
 import time
-import uuid
 from collections import deque
-from concurrent.futures import ThreadPoolExecutor, wait
-from pathlib import Path
-from typing import Any
 
 import distributed
 import msgspec
 
-from orbitsplit.backends.cluster import wire
-from orbitsplit.backends.cluster.agent_pool import AgentGroup
-from orbitsplit.errors import InputError, JobError
+from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import (
-    can_fit,
     can_fit_jobs,
-    estimate_job_resources,
 )
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.balance import WorkerSpeeds
 from orbitsplit.experiment.cluster.calls import POLL_INTERVAL_S, WorkerCalls
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
+from orbitsplit.experiment.cluster.spanning import SpanningJob
 from orbitsplit.experiment.cluster.workers import WorkerTable
-from orbitsplit.experiment.continuation.stored_job import COMPLETE_STATUSES
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
-from orbitsplit.experiment.scheduler import run_tasks
-from orbitsplit.records import layout
-from orbitsplit.records.files import write_atomically
-from orbitsplit.records.run import Run
-from orbitsplit.scenario import load_scenario
-
-# Every slot of a spanning job costs a round trip. journal/cluster-sweeps.md has the measurements.
-MIN_SPANNING_CLIP_COUNT = 400_000  # in one round of all relays
-MIN_SPANNING_MACHINE_COUNT = 4
-# A directory with one of these holds disks or versions from which only a spanning job continues.
-_SPANNING_NAMES = (layout.RUN_FILE, layout.REWIND_FILE, layout.CLUSTER_ID_FILE)
 
 
 class ClusterExecutor:
@@ -67,6 +46,7 @@ class ClusterExecutor:
         self._speeds = WorkerSpeeds()
         self._preload_task: Task | None = None
         self._preloaded_workers: set[str] = set()
+        self._spanning: SpanningJob | None = None
         self._client.subscribe_topic(tasks.PROGRESS_TOPIC, self._receive_progress)
         self._workers.update_workers(0)  # The workers import orbitsplit while the scenarios load.
 
@@ -78,16 +58,17 @@ class ClusterExecutor:
         return self._choose_worker(task) is not None
 
     def start_task(self, task: Task) -> None:
-        if task.kind == "job" and (task.is_in_sweep or not self._should_span(task)):
-            lost_count = None if task.is_in_sweep else self._lost_machine_count
-            request = tasks.JobRequest(task, self._verify, self._workers.session_id, "", lost_count)
-            worker = self._wait_for_worker(task)
-            self._jobs.append(job := RemoteJob(request, self._calls, self._attempts))
-            self._start_attempt(job, worker)
-            return
-        started = self._start_agents(task) if task.kind == "job" else task
-        self._local_tasks[started] = task
-        self._local.start_task(started)
+        started: Task | None = task
+        if task.kind == "job" and not task.is_in_sweep:
+            self._spanning = self._spanning or SpanningJob(
+                self._client, self._workers, self._calls, task
+            )
+            started = self._spanning.prepare_local_task(task)
+        if task.kind == "job" and (task.is_in_sweep or not started):
+            self._start_remote_job(task)
+        elif started:
+            self._local_tasks[started] = task
+            self._local.start_task(started)
 
     def prepare_jobs(self, task: Task) -> None:
         self._preload_task = task
@@ -107,8 +88,13 @@ class ClusterExecutor:
             if job.list_attempts():
                 continue
             self._jobs.remove(job)
+            if self._spanning and self._spanning.needs_more_memory(job, self._local):
+                self.start_task(job.task)
+                continue
             lost = TaskResult(task=job.task, outcome="lost", reason=job.loss_reason)
             (self._packed_results if job.has_archive else results).append(job.result or lost)
+        if self._spanning and (self._jobs or any(task.kind == "job" for task in self._local_tasks)):
+            self._spanning.update_pools(self._jobs)
         self._start_unpacking()
         return results
 
@@ -116,6 +102,8 @@ class ClusterExecutor:
         for job in self._jobs:
             for attempt in job.list_attempts():
                 job.end_attempt(attempt)
+        if self._spanning:
+            self._spanning.close()
         self._local.close()
         self._client.close()
 
@@ -145,6 +133,21 @@ class ClusterExecutor:
                 self._workers.session_id,
                 msgspec.msgpack.encode(task),
             )
+
+    def _start_remote_job(self, task: Task) -> None:
+        pools = self._spanning.pools if self._spanning else None
+        lost_count = None if task.is_in_sweep else self._lost_machine_count
+        request = tasks.JobRequest(
+            task,
+            self._verify,
+            self._workers.session_id,
+            "",
+            lost_count,
+            pools.secret if pools else b"",
+        )
+        worker = self._wait_for_worker(task)
+        self._jobs.append(job := RemoteJob(request, self._calls, self._attempts, pools))
+        self._start_attempt(job, worker)
 
     def _supervise_job(self, job: RemoteJob) -> None:
         """Keep one copy of `job` on a worker that answers, and the late ones until they are lost."""
@@ -182,8 +185,8 @@ class ClusterExecutor:
             return msgspec.structs.replace(
                 source, task=remote.task, has_current_verdict=result.has_current_verdict
             )
-        if result.task.encoded_agents:
-            self._release_files(Path(result.task.directory))
+        if self._spanning and result.task.encoded_agents:
+            self._spanning.release_files()
         return msgspec.structs.replace(result, task=self._local_tasks.pop(result.task))
 
     def _choose_worker(self, task: Task, is_urgent: bool = False) -> str | None:
@@ -192,9 +195,10 @@ class ClusterExecutor:
         The last jobs wait for the workers that would end them first.
         """
         machines = self._workers.machines
-        running: dict[str, list[Task]] = {
-            worker: [] for worker in self._workers.list_timely_workers()
-        }
+        candidates = self._workers.list_timely_workers()
+        if self._spanning:
+            candidates = self._spanning.select_roots(candidates)
+        running: dict[str, list[Task]] = {worker: [] for worker in candidates}
         job_times_s: dict[str, list[float]] = {worker: [] for worker in running}
         for job in self._jobs:
             workers = [attempt.worker for attempt in job.list_attempts()]
@@ -228,70 +232,3 @@ class ClusterExecutor:
                 attempt.worker, attempt.progress.time_s, progress.time_s, progress.is_computed
             )
             attempt.progress = progress
-
-    def _should_span(self, task: Task) -> bool:
-        """Return whether a single job must, or would be faster to, run on all machines."""
-        directory = Path(task.directory)
-        scenario = load_scenario(directory / layout.SCENARIO_FILE)
-        if scenario.runtime.span_machines == "always":
-            return True
-        if any((directory / name).exists() for name in _SPANNING_NAMES):
-            return True
-        if task.resume:  # It began on one worker.
-            return False
-        check = msgspec.structs.replace(task, kind="check")
-        if (size := run_tasks(self._local, [check])[check].size) is None:
-            return True  # The job reports the error.
-        if size.is_central:
-            return False
-        machine = self._workers.machines[self._wait_for_worker(task)]
-        clip_count = size.relay_count * size.step_clip_count * scenario.training.steps_per_round
-        return not can_fit([estimate_job_resources(size, 1, machine)], machine) or (
-            clip_count >= MIN_SPANNING_CLIP_COUNT
-            and len(self._workers.machines) >= MIN_SPANNING_MACHINE_COUNT
-        )
-
-    def _start_agents(self, task: Task) -> Task:
-        directory = Path(task.directory)
-        if load_scenario(directory / layout.SCENARIO_FILE).training.scheme == "central":
-            return task  # it has no nodes
-        id_path, secret = directory / layout.CLUSTER_ID_FILE, os.urandom(wire.TOKEN_BYTES)
-        if not id_path.exists():
-            write_atomically(id_path, uuid.uuid4().hex.encode(), sync=True)
-        arguments = (id_path.read_text(), uuid.uuid4().hex, secret)
-
-        def start_agent(worker: str) -> Any:
-            return self._calls.call_function(
-                worker,
-                lambda: not self._calls.is_lost(worker, task),
-                tasks.start_agent,
-                *self._calls.send_inputs(worker, task),
-                *arguments,
-            )
-
-        self._workers.wait_for_workers()
-        workers = list(self._workers.machines)  # A late one has until it is lost.
-        for worker in workers:
-            self._workers.open_session(worker)
-        pool = ThreadPoolExecutor(len(workers))
-        futures = [pool.submit(start_agent, worker) for worker in workers]
-        pool.shutdown(wait=False)
-        while wait(futures, POLL_INTERVAL_S).not_done:
-            self._workers.update_workers()
-        addresses = tuple(tuple(future.result()) for future in futures if not future.exception())
-        if not addresses:
-            raise JobError(f"no worker could start an agent: {futures[0].exception()!r}")
-        client: Any = self._client
-        tls = tasks.read_tls_settings(client.security, "client", client.scheduler.address)
-        agents = AgentGroup(addresses, wire.Credentials(secret, tls))
-        return msgspec.structs.replace(task, encoded_agents=msgspec.msgpack.encode(agents))
-
-    def _release_files(self, directory: Path) -> None:
-        """A failed job may still need the disks of a fenced machine, so only a complete one does."""
-        id_path = directory / layout.CLUSTER_ID_FILE
-        is_complete = (Run(directory).summary or {}).get("status") in COMPLETE_STATUSES
-        if is_complete and not (directory / layout.CLUSTER_AGENTS_FILE).exists():
-            run_id = id_path.read_text()
-            id_path.unlink()  # An extension gets a new one.
-            with contextlib.suppress(JobError, OSError):  # A job can outlive the Dask scheduler.
-                self._workers.release_run(run_id)

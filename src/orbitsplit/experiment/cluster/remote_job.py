@@ -13,6 +13,7 @@ from orbitsplit.backends.cluster.archive import pack_files
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.calls import WorkerCalls
+from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.executor import TaskOutcome, TaskResult
 from orbitsplit.experiment.output_directory import LAUNCHER_NAMES
 from orbitsplit.records.files import write_atomically
@@ -27,6 +28,8 @@ class Attempt:
     progress: tasks.Progress = field(default_factory=lambda: tasks.Progress(uuid.uuid4().hex))
     is_ended: bool = False  # from then on, it writes nothing
     requested_checkpoint_name: str = ""
+    has_inputs: bool = False
+    pool_list: bytes = b""  # the last one that its worker has stored
 
     def get_rank(self) -> tuple[bool, float]:
         return self.progress.is_computed, self.progress.time_s
@@ -36,7 +39,11 @@ class RemoteJob:
     """Each attempt has a thread. Once `result` is set, none of them changes the job's directory."""
 
     def __init__(
-        self, request: tasks.JobRequest, calls: WorkerCalls, attempts: dict[str, Attempt]
+        self,
+        request: tasks.JobRequest,
+        calls: WorkerCalls,
+        attempts: dict[str, Attempt],
+        pools: PoolGroup | None,
     ) -> None:
         """`attempts` lists those of all jobs by id, while their threads run."""
         from orbitsplit.experiment.continuation.checkpoint_copy import (
@@ -49,6 +56,7 @@ class RemoteJob:
         self.loss_reason = ""
         self._request = request
         self._calls = calls
+        self._pools = pools
         self._all_attempts = attempts
         self._attempts: list[Attempt] = []
         self._directory = Path(request.task.directory)
@@ -123,12 +131,21 @@ class RemoteJob:
                 return False
             for name in files.keys() & tasks.PROGRESS_FILE_NAMES:
                 write_atomically(self._directory / name, files[name])
+        attempt.has_inputs = True
+        with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):  # The next call repeats it.
+            self._send_pool_list(attempt)
         saved_name = max(self._checkpoint.name, attempt.requested_checkpoint_name)
         if progress.checkpoint_name > saved_name and not progress.is_computed:
             attempt.requested_checkpoint_name = progress.checkpoint_name
             with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):  # The previous copy stays.
                 self._copy_checkpoint(attempt)
         return True
+
+    def _send_pool_list(self, attempt: Attempt) -> None:
+        if self._pools and (content := self._pools.encode_list()) != attempt.pool_list:
+            arguments = (tasks.write_pool_list, self._request.session_id, content)
+            self._calls.call_function(attempt.worker, lambda: not attempt.is_ended, *arguments)
+            attempt.pool_list = content
 
     def _copy_checkpoint(self, attempt: Attempt) -> None:
         from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointUpdate

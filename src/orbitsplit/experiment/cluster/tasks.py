@@ -19,6 +19,7 @@ import msgspec
 from orbitsplit.backends.build_identity import BUILD_DIGEST, SOURCE_DIGEST
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
+from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, POOL_LIST_NAME, PoolAccess
 from orbitsplit.backends.cluster.tls import TlsSettings
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.experiment.capacity import measure_machine
@@ -43,6 +44,7 @@ HEARTBEAT_TOPIC = "orbitsplit-heartbeat"
 HEARTBEAT_INTERVAL_S = 0.5
 PROGRESS_TOPIC = "orbitsplit-progress"
 PROGRESS_INTERVAL_S = 2.0
+POOL_TOPIC = "orbitsplit-pool"
 SESSION_POLL_INTERVAL_S = 0.01
 WORKER_LOSS_ERRORS = (OSError, KeyError, CancelledError, distributed.KilledWorker)
 PROGRESS_FILE_NAMES = (STATUS_FILE, METRICS_FILE)
@@ -56,6 +58,7 @@ class JobRequest(msgspec.Struct):
     session_id: str
     attempt_id: str
     lost_machine_count: int | None  # for the summary of a job that is in no sweep
+    pool_secret: bytes = b""  # of a job that uses the other machines' pools
 
 
 class Progress(msgspec.Struct):
@@ -66,13 +69,18 @@ class Progress(msgspec.Struct):
     files: dict[str, bytes] = {}
 
 
-def prepare_worker(ended_run_ids: list[str]) -> tuple[str, tuple[float, ...]]:
-    """Delete the files that no job needs. Return the source's digest and the machine's size."""
+def get_machine_type() -> tuple[str, str]:
+    """Return the CPU's name and the build. Machines that differ in them can round differently."""
+    return read_cpu_name(), BUILD_DIGEST
+
+
+def prepare_worker(ended_run_ids: list[str]) -> tuple[str, tuple[float, ...], tuple[str, str]]:
+    """Delete the files that no job needs. Return the source's digest, the size and the type."""
     scratch_directory = _get_scratch_directory()
     remove_orphaned_sessions(scratch_directory)
     for name in set(os.listdir(scratch_directory)).intersection(ended_run_ids):
         shutil.rmtree(scratch_directory / name, ignore_errors=True)
-    return SOURCE_DIGEST, tuple(measure_machine())
+    return SOURCE_DIGEST, tuple(measure_machine()), get_machine_type()
 
 
 def serve_session(session_id: str) -> None:
@@ -121,11 +129,7 @@ def preload_inputs(
     directory = session.directory / f"preload-{uuid.uuid4().hex}"
     with session.input_lock:
         _write_inputs(directory, scenario_text, inputs)
-    task = msgspec.structs.replace(
-        msgspec.msgpack.decode(encoded_task, type=Task),
-        directory=str(directory),
-        cache_directory=str(session.directory),
-    )
+    task = _relocate_task(msgspec.msgpack.decode(encoded_task, type=Task), session, directory, b"")
     _run_task(session, task, lambda: None)
 
 
@@ -136,9 +140,7 @@ def run_remote_job(
     request = msgspec.msgpack.decode(encoded_request, type=JobRequest)
     session = _wait_for_session(request.session_id)
     directory = session.directory / request.attempt_id
-    task = msgspec.structs.replace(
-        request.task, directory=str(directory), cache_directory=str(session.directory)
-    )
+    task = _relocate_task(request.task, session, directory, request.pool_secret)
     publish_progress = partial(_publish_progress, request.attempt_id, directory)
     directory.mkdir()
     try:
@@ -161,6 +163,39 @@ def run_remote_job(
     return msgspec.msgpack.encode(result), msgspec.msgpack.encode(archive)
 
 
+def run_pool(
+    scenario_text: str,
+    inputs: dict[str, bytes],
+    session_id: str,
+    encoded_task: bytes,
+    secret: bytes,
+) -> bytes:
+    """Compute rounds for a job on another machine, until the launcher cancels this task.
+
+    The pool's address is published in `POOL_TOPIC`. Return the result of a pool that has ended.
+    """
+    session, worker = _wait_for_session(session_id), distributed.get_worker()
+    directory, published_address = session.directory / f"pool-{uuid.uuid4().hex}", b""
+    task = _relocate_task(
+        msgspec.msgpack.decode(encoded_task, type=Task), session, directory, secret
+    )
+
+    def publish_address() -> None:
+        nonlocal published_address
+        path = directory / POOL_ADDRESS_NAME
+        if path.exists() and (address := path.read_bytes()) != published_address:
+            published_address = address
+            worker.log_event(POOL_TOPIC, (session_id, worker.address, address))
+
+    with session.input_lock:
+        _write_inputs(directory, scenario_text, inputs)
+    return msgspec.msgpack.encode(_run_task(session, task, publish_address, interval_s=0))
+
+
+def write_pool_list(session_id: str, content: bytes) -> None:
+    write_atomically(_wait_for_session(session_id).directory / POOL_LIST_NAME, content)
+
+
 def read_checkpoint(session_id: str, attempt_id: str, encoded_byte_counts: bytes) -> bytes:
     """Return the running attempt's encoded `CheckpointUpdate`, or None."""
     from orbitsplit.experiment.continuation.checkpoint_copy import pack_checkpoint
@@ -179,7 +214,6 @@ def start_agent(
     worker = distributed.get_worker()
     directory = _get_scratch_directory() / run_id / attempt_id / uuid.uuid4().hex
     _write_inputs(directory / "scenario", scenario_text, inputs)
-    tls = read_tls_settings(worker.security, "worker", worker.scheduler.address)
     with wire.create_listener(worker.ip) as listener:
         process = subprocess.Popen(
             [sys.executable, "-P", "-m", "orbitsplit.backends.cluster.agent"],
@@ -193,13 +227,30 @@ def start_agent(
             str(directory),
             str(directory / "scenario" / SCENARIO_FILE),
             listener.fileno(),
-            wire.Credentials(secret, tls),
+            _create_credentials(secret),
         )
         threading.Thread(
             target=process.communicate, args=(msgspec.msgpack.encode(settings),), daemon=True
         ).start()
         address, port = listener.getsockname()[:2]
     return address, port
+
+
+def _create_credentials(secret: bytes) -> wire.Credentials:
+    worker = distributed.get_worker()
+    tls = read_tls_settings(worker.security, "worker", worker.scheduler.address)
+    return wire.Credentials(secret, tls)
+
+
+def _relocate_task(task: Task, session: Session, directory: Path, pool_secret: bytes) -> Task:
+    """Return the launcher's `task` as it runs on this worker."""
+    access = PoolAccess(_create_credentials(pool_secret), distributed.get_worker().ip)
+    return msgspec.structs.replace(
+        task,
+        directory=str(directory),
+        cache_directory=str(session.directory),
+        encoded_pool_access=msgspec.msgpack.encode(access) if pool_secret else b"",
+    )
 
 
 def _wait_for_session(session_id: str) -> Session:
@@ -211,7 +262,12 @@ def _wait_for_session(session_id: str) -> Session:
     return session
 
 
-def _run_task(session: Session, task: Task, publish_progress: Callable[[], None]) -> TaskResult:
+def _run_task(
+    session: Session,
+    task: Task,
+    publish_progress: Callable[[], None],
+    interval_s: float = PROGRESS_INTERVAL_S,
+) -> TaskResult:
     """Raise OSError if the launcher cancels the task or the session first."""
     future, published_s = session.submit_task(task), time.monotonic()
     published_name = ""
@@ -219,7 +275,7 @@ def _run_task(session: Session, task: Task, publish_progress: Callable[[], None]
         name = find_last_checkpoint(Path(task.directory))
         if _is_cancelled():
             session.cancel_task(task)
-        elif name != published_name or time.monotonic() - published_s > PROGRESS_INTERVAL_S:
+        elif name != published_name or time.monotonic() - published_s > interval_s:
             published_name, published_s = name, time.monotonic()
             publish_progress()
     if session.is_closed or _is_cancelled():
@@ -228,17 +284,18 @@ def _run_task(session: Session, task: Task, publish_progress: Callable[[], None]
 
 
 def _summarize_machine(directory: Path, lost_machine_count: int) -> None:
-    """Add the keys of a spanning job's summary. The job may have begun on another CPU or build."""
+    """Count the root's machines too. The job may have begun on another CPU or build."""
     run = Run(directory)
+    summary = run.summary or {}
     provenance = run.info["provenance"]
     cpu_names = sorted({read_cpu_name(), provenance["cpu"]})
     machines = {
-        "machine_count": 1 + lost_machine_count,
-        "lost_machine_count": lost_machine_count,
+        "machine_count": summary.get("machine_count", 0) + 1 + lost_machine_count,
+        "lost_machine_count": summary.get("lost_machine_count", 0) + lost_machine_count,
         "cpu_types": cpu_names,
         "digests_may_differ": len(cpu_names) > 1 or provenance.get("build") != BUILD_DIGEST,
     }
-    write_json(directory / SUMMARY_FILE, (run.summary or {}) | machines)
+    write_json(directory / SUMMARY_FILE, summary | machines)
 
 
 def _is_cancelled() -> bool:

@@ -27,6 +27,7 @@ class WorkerTable:
     def __init__(self, client: distributed.Client) -> None:
         self._client = client
         self.machines: dict[str, Resources] = {}  # by worker address
+        self.machine_types: dict[str, tuple[str, str]] = {}  # likewise, with those that have left
         self._probes: dict[str, Any] = {}  # the future of each worker that has yet to answer
         self.session_id = uuid.uuid4().hex
         self._sessions: dict[str | None, Any] = {}  # the future of `serve_session`, by its worker
@@ -54,8 +55,8 @@ class WorkerTable:
                 machines[worker] = self.machines[worker]
             elif probe is None or probe.status in ("cancelled", "lost"):
                 probes[worker] = self._submit_probe(worker)
-            elif probe.done() and (machine := _read_probe(worker, probe)):
-                machines[worker] = machine
+            elif probe.done() and (answer := _read_probe(worker, probe)):
+                machines[worker], self.machine_types[worker] = answer
             elif not probe.done():
                 probes[worker] = probe
         self.machines, self._probes = machines, probes
@@ -122,10 +123,10 @@ class WorkerTable:
             self._heard_s[event[1]] = self._clock_s
 
 
-def _read_probe(worker: str, probe: Any) -> Resources | None:
+def _read_probe(worker: str, probe: Any) -> tuple[Resources, tuple[str, str]] | None:
     """Return None if `worker` was lost meanwhile."""
     try:
-        source_digest, size = probe.result(timeout=STRAGGLER_TIMEOUT_S)
+        source_digest, size, machine_type = probe.result(timeout=STRAGGLER_TIMEOUT_S)
     except tasks.WORKER_LOSS_ERRORS:
         return None
     except Exception as error:
@@ -135,4 +136,4 @@ def _read_probe(worker: str, probe: Any) -> Resources | None:
             f"worker {worker} runs another version of orbitsplit than the launcher: "
             "install the same one, and restart the worker"
         )
-    return Resources(*size)
+    return Resources(*size), tuple(machine_type)

@@ -13,6 +13,8 @@ import msgspec
 from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.cluster.machines import ClusterSpawner
+from orbitsplit.backends.cluster.pool_list import PoolAccess
+from orbitsplit.backends.cluster.remote_pools import RemotePools
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
@@ -88,11 +90,13 @@ def execute_job(
     cache_directory: Path | None,
     hosts_directory: Path | None = None,
     agents: AgentGroup | None = None,
+    pool_access: PoolAccess | None = None,
     is_in_sweep: bool = False,
 ) -> dict[str, Any]:
     """Run the job to its end and return its summary. The caller must have no other threads.
 
-    With `hosts_directory`, it runs on the standing hosts whose sockets are there.
+    With `hosts_directory`, it runs on the standing hosts whose sockets are there. With
+    `pool_access`, the pools that are listed in `cache_directory` compute rounds too.
     Raise RestartError if it must continue in another attempt.
     """
     started = (time.monotonic(), sum(os.times()[:4]))
@@ -110,7 +114,12 @@ def execute_job(
         start = prepare_resume(directory, store, is_in_sweep)
         _create_directories(world, directory)
     coordinator = JobCoordinator(world, directory, store, start, started, is_in_sweep)
-    return coordinator.run(process_limit, hosts_directory, cluster)
+    pools = (
+        RemotePools(world, pool_access, cache_directory)
+        if pool_access and cache_directory
+        else None
+    )
+    return coordinator.run(process_limit, hosts_directory, cluster, pools)
 
 
 class JobCoordinator:
@@ -137,6 +146,7 @@ class JobCoordinator:
         self._backend: Backend | None = None
         self._simulation: Simulation | None = None
         self._cluster: ClusterSpawner | None = None
+        self._pools: RemotePools | None = None
         self._process_count = 0
         checkpoint = start.checkpoint
         self._start_us = checkpoint.time_us if checkpoint else start.cold_start_us
@@ -156,10 +166,14 @@ class JobCoordinator:
         )
 
     def run(
-        self, process_limit: int, hosts_directory: Path | None, cluster: ClusterSpawner | None
+        self,
+        process_limit: int,
+        hosts_directory: Path | None,
+        cluster: ClusterSpawner | None,
+        pools: RemotePools | None,
     ) -> dict[str, Any]:
         world, failure, end_us = self._world, None, 0
-        self._cluster = cluster
+        self._cluster, self._pools = cluster, pools
         try:
             if world.scenario.training.scheme == "central":
                 end_us = train_centrally(world, self._results, self, self._events)
@@ -203,8 +217,8 @@ class JobCoordinator:
             "checkpoint_time_s": round(self._checkpointer.total_time_s, 3),
             "replay_failure": self._start.divergence,
         }
-        if self._cluster:
-            summary |= self._cluster.summarize_machines()
+        if machines := cluster or pools:
+            summary |= machines.summarize_machines()
         self._state = str(summary["status"])
         self._write_status()
         self._syncer.sync_run()  # first: the summary marks the job as complete
@@ -279,7 +293,7 @@ class JobCoordinator:
         spawner = (
             StandingSpawner(hosts_directory, assignment)
             if hosts_directory
-            else ForkSpawner(assignment)
+            else ForkSpawner(assignment, self._pools.create_network if self._pools else None)
         )
         return ProcessBackend(placement, spawner, self.show_progress)
 

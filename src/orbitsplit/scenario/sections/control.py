@@ -123,15 +123,15 @@ class Runtime(Section):
     span_machines: Annotated[
         Literal["auto", "always"],
         Meta(
-            description="With `run --cluster`, `auto` gives the whole job to one worker unless it trains enough in each round to gain from several."
+            description="With `run --cluster`, `auto` starts the job on one worker, and the others join it. `always` waits for all of them, and keeps the job's clock and records on the launcher's machine."
         ),
     ] = "auto"
     satellite_placement: Annotated[
         Literal["spread", "compact"],
         Meta(
-            description="For a job that spans machines. `compact` puts all satellites on one, whose loss then ends the job."
+            description="With `run --cluster`, `compact` keeps all nodes on one machine, and the others only train. `spread` divides the nodes among the machines, so that a lost machine is a fault of the fleet."
         ),
-    ] = "spread"
+    ] = "compact"
     hang_timeout_s: Annotated[
         float,
         Meta(

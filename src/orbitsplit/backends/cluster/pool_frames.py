@@ -1,0 +1,36 @@
+"""What a job's root and the pools of other machines exchange, beside `workers/frames.py`."""
+
+import hashlib
+import sys
+
+from orbitsplit.backends.build_identity import BUILD_DIGEST
+from orbitsplit.backends.processes import read_cpu_name
+from orbitsplit.simulation.control import Frame
+from orbitsplit.simulation.world import World
+
+POLL_INTERVAL_S = 0.02
+HEARTBEAT_INTERVAL_S = 0.25
+_LIBRARIES = ("numpy", "torch")
+
+
+class PoolDescription(Frame):
+    """A pool's first frame."""
+
+    worker_count: int
+    identity: dict[str, str]
+
+
+class Heartbeat(Frame):
+    pass
+
+
+def describe_identity(world: World) -> dict[str, str]:
+    """Return all that is known to change a round's result from one machine to another."""
+    learner = world.learner
+    digest = hashlib.sha256(learner.initial_version + learner.check_training())
+    return {
+        "CPU": read_cpu_name(),
+        "build": BUILD_DIGEST[:16],
+        **{name: str(getattr(sys.modules.get(name), "__version__", "")) for name in _LIBRARIES},
+        "digest of a training step": digest.hexdigest()[:16],
+    }

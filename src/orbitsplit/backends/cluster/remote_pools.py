@@ -1,0 +1,192 @@
+"""The root's connections to the pools of other machines, which can join and leave at any time."""
+
+import contextlib
+import math
+import time
+from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from orbitsplit.backends.cluster import wire
+from orbitsplit.backends.cluster.agent_pool import MAX_THREAD_COUNT
+from orbitsplit.backends.cluster.balancer import Balancer, Machine
+from orbitsplit.backends.cluster.pool_frames import (
+    POLL_INTERVAL_S,
+    Heartbeat,
+    PoolDescription,
+    describe_identity,
+)
+from orbitsplit.backends.cluster.pool_list import POOL_LIST_NAME, PoolAccess, PoolList
+from orbitsplit.backends.transport import Buffer, Connection, Poller, RequestStream
+from orbitsplit.backends.workers.dispatcher import Dispatcher, Round
+from orbitsplit.backends.workers.frames import RoundResult, VersionRequest
+from orbitsplit.records.packing import unpack_words
+from orbitsplit.simulation.world import World
+
+SILENCE_TIMEOUT_S = 2.0  # after which a pool's rounds get second copies, however long they take
+CONNECT_TIMEOUT_S = 5.0
+RETRY_INTERVAL_S = 1.0
+REPORT_NAME = "pool-report.json"
+_decode = msgspec.msgpack.Decoder(RoundResult | VersionRequest | Heartbeat | PoolDescription).decode
+
+
+class RemotePools:
+    """A job's other machines. The launcher lists them in a file of `directory`."""
+
+    def __init__(self, world: World, access: PoolAccess, directory: Path) -> None:
+        self.identity = describe_identity(world)
+        self.credentials = access.credentials
+        self.hang_timeout_s = world.scenario.runtime.hang_timeout_s
+        self.list_path = directory / POOL_LIST_NAME
+        self.report_path = directory / REPORT_NAME
+        self.report_path.unlink(missing_ok=True)
+
+    def create_network(self, dispatcher: Dispatcher, poller: Poller) -> "_PoolNetwork":
+        return _PoolNetwork(self, dispatcher, poller)
+
+    def summarize_machines(self) -> dict[str, Any]:
+        """Return the keys of summary.json, once the dispatcher has exited."""
+        summary = {"cpu_types": [self.identity["CPU"]], "digests_may_differ": False}
+        with contextlib.suppress(FileNotFoundError):  # The job had no dispatcher.
+            summary |= msgspec.json.decode(self.report_path.read_bytes())
+        return summary
+
+
+@dataclass(slots=True, eq=False)
+class _Link:
+    """The state of the connection to one Dask worker's pool."""
+
+    name: str
+    pending_stream: Future[RequestStream] | None = None
+    connection: Connection | None = None
+    machine: Machine | None = None  # from the pool's description until the connection closes
+    heard_s: float = -math.inf  # or the time of the last attempt to connect
+    result_count: int = 0  # over the closed connections
+    has_joined: bool = False
+    exclusion_reason: str = ""
+
+
+class _PoolNetwork:
+    """Runs in the root's dispatcher, whose own workers are one of the balancer's machines."""
+
+    poll_interval_s = POLL_INTERVAL_S
+    is_closed = False  # as the client of the root's own copies
+
+    def __init__(self, settings: RemotePools, dispatcher: Dispatcher, poller: Poller) -> None:
+        self._settings = settings
+        self._poller = poller
+        self._root = Machine(
+            dispatcher.count_workers(),
+            lambda entry: dispatcher.queue_round(Round(self, entry.request, entry.file)),
+        )
+        self._balancer = Balancer(self._root)
+        dispatcher.route_round = self._balancer.add_round
+        self._links: dict[str, _Link] = {}
+        self._pool_list = PoolList()
+        self._threads = ThreadPoolExecutor(MAX_THREAD_COUNT)
+        self._polled_s = 0.0
+
+    def send_frame(self, header: Any, buffers: Sequence[Buffer] = ()) -> None:
+        """Accept a result of the root's own workers."""
+        payload = memoryview(buffers[0] if buffers else b"")
+        self._balancer.accept_result(self._root, header, payload, time.monotonic())
+
+    def exchange_rounds(self) -> None:
+        if (now_s := time.monotonic()) - self._polled_s >= POLL_INTERVAL_S:
+            self._polled_s = now_s
+            self._read_pool_list()
+            for link in self._links.values():
+                self._supervise_link(link, now_s)
+            self._balancer.repeat_late_rounds(now_s)
+        self._balancer.assign_rounds(now_s)
+
+    def close(self) -> None:
+        joined = [link for link in self._links.values() if link.has_joined]
+        lost_count = sum(
+            not link.machine or self._polled_s - link.heard_s > SILENCE_TIMEOUT_S for link in joined
+        )
+        for link in joined:
+            self._disconnect_link(link)
+        reasons = {name: link.exclusion_reason for name, link in self._links.items()}
+        report = {
+            "machine_count": len(joined),
+            "lost_machine_count": lost_count,
+            "round_counts": {"root": self._root.result_count}
+            | {link.name: link.result_count for link in joined},
+            "excluded_machines": self._pool_list.failures
+            | {name: reason for name, reason in reasons.items() if reason},
+        }
+        self._settings.report_path.write_bytes(msgspec.json.encode(report))
+
+    def _read_pool_list(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            content = self._settings.list_path.read_bytes()
+            self._pool_list = msgspec.json.decode(content, type=PoolList)
+        for name in self._pool_list.addresses.keys() - self._links.keys():
+            self._links[name] = _Link(name)
+
+    def _supervise_link(self, link: _Link, now_s: float) -> None:
+        silence_s, address = now_s - link.heard_s, self._pool_list.addresses.get(link.name)
+        if link.connection:
+            if silence_s > max(self._settings.hang_timeout_s, SILENCE_TIMEOUT_S):
+                self._disconnect_link(link)
+            elif link.machine and silence_s > SILENCE_TIMEOUT_S:
+                self._balancer.repeat_rounds(link.machine)
+        elif (pending := link.pending_stream) and pending.done():
+            link.pending_stream, link.heard_s = None, now_s
+            with contextlib.suppress(OSError):  # The next attempt follows.
+                link.connection = Connection(
+                    pending.result().stream,
+                    self._poller,
+                    partial(self._handle_frame, link),
+                    partial(self._disconnect_link, link),
+                )
+                link.connection.read_input()  # TLS may have buffered a frame.
+        elif address and not (pending or link.exclusion_reason) and silence_s > RETRY_INTERVAL_S:
+            link.pending_stream = self._threads.submit(
+                wire.connect_listener, *address, self._settings.credentials, CONNECT_TIMEOUT_S
+            )
+
+    def _disconnect_link(self, link: _Link) -> None:
+        if link.connection:
+            link.connection.close()
+        if link.machine:
+            link.result_count += link.machine.result_count
+            self._balancer.remove_machine(link.machine)
+        link.connection = link.machine = None
+
+    def _handle_frame(self, link: _Link, header: memoryview, payload: memoryview) -> None:
+        frame, machine, connection = _decode(header), link.machine, link.connection
+        link.heard_s = time.monotonic()
+        assert connection
+        if isinstance(frame, PoolDescription):
+            self._admit_pool(link, connection, frame)
+        elif machine and isinstance(frame, VersionRequest):
+            entry = machine.copies[frame.key].future.round
+            connection.send_frame(entry.request, [entry.file])
+        elif machine and isinstance(frame, RoundResult):
+            if frame.failure:  # Only a failure on the root's own machine ends the job.
+                self._exclude_pool(link, frame.failure)
+            else:
+                content = unpack_words(bytes(payload))
+                self._balancer.accept_result(machine, frame, content, link.heard_s)
+
+    def _admit_pool(self, link: _Link, connection: Connection, pool: PoolDescription) -> None:
+        for key, expected in self._settings.identity.items():
+            if (value := pool.identity.get(key)) != expected:
+                self._exclude_pool(link, f"its {key} is {value!r}, but the root's is {expected!r}")
+                return
+        link.machine = Machine(
+            pool.worker_count, lambda entry: connection.send_frame(entry.request)
+        )
+        link.has_joined = True
+        self._balancer.add_machine(link.machine)
+
+    def _exclude_pool(self, link: _Link, reason: str) -> None:
+        link.exclusion_reason = reason
+        self._disconnect_link(link)

@@ -1,0 +1,184 @@
+"""Places a single job on a cluster: its root, its nodes, and the pools that compute its rounds."""
+
+import contextlib
+import os
+import time
+import uuid
+from collections import Counter
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+from typing import Any
+
+import distributed
+import msgspec
+
+from orbitsplit.backends.cluster import wire
+from orbitsplit.backends.cluster.agent_pool import AgentGroup
+from orbitsplit.backends.cluster.pool_list import POOL_LIST_NAME, PoolAccess
+from orbitsplit.errors import JobError
+from orbitsplit.experiment.capacity import can_fit, estimate_job_resources
+from orbitsplit.experiment.cluster import tasks
+from orbitsplit.experiment.cluster.calls import POLL_INTERVAL_S, WorkerCalls
+from orbitsplit.experiment.cluster.pools import PoolGroup
+from orbitsplit.experiment.cluster.remote_job import RemoteJob
+from orbitsplit.experiment.cluster.workers import WorkerTable
+from orbitsplit.experiment.continuation.rewind import read_rewind
+from orbitsplit.experiment.continuation.stored_job import COMPLETE_STATUSES
+from orbitsplit.experiment.executor import Executor, Task
+from orbitsplit.experiment.scheduler import run_tasks
+from orbitsplit.records import layout
+from orbitsplit.records.files import write_atomically
+from orbitsplit.records.run import Run
+from orbitsplit.scenario import load_scenario
+
+
+class SpanningJob:
+    """It lasts for all attempts of the job. docs/cluster.md has the rules of its placement."""
+
+    def __init__(
+        self, client: distributed.Client, workers: WorkerTable, calls: WorkerCalls, task: Task
+    ) -> None:
+        self._client: Any = client
+        self._workers = workers
+        self._calls = calls
+        self._directory = directory = Path(task.directory)
+        self._list_path = Path(task.cache_directory, POOL_LIST_NAME)
+        self._written_list = b""
+        scenario = load_scenario(directory / layout.SCENARIO_FILE)
+        self._has_nodes = scenario.training.scheme != "central"
+        self._waits_for_pools = scenario.runtime.span_machines == "always"
+        self._is_spread = (
+            scenario.runtime.satellite_placement == "spread"
+            or (directory / layout.CLUSTER_ID_FILE).exists()
+        )
+        types = Counter(workers.machine_types[worker] for worker in workers.wait_for_workers())
+        recorded_type = _read_machine_type(directory)
+        self._root_type = recorded_type or types.most_common(1)[0][0]
+        # On a worker, a job returns to the time before an unplanned fault, which clients saw.
+        self._is_root_local = (
+            self._waits_for_pools
+            or self._root_type not in types
+            or _has_unplanned_faults(directory)
+        )
+        if self._is_root_local:
+            self._root_type = tasks.get_machine_type()
+            self._is_spread |= self._root_type not in types and self._root_type != recorded_type
+        has_dispatcher = self._has_nodes and task.process_limit != 1
+        self.pools = PoolGroup(client, workers, calls, task) if has_dispatcher else None
+
+    def prepare_local_task(self, task: Task) -> Task | None:
+        """Return `task` as the launcher's machine runs it, or None if its root is on a worker."""
+        if self._is_spread and self._has_nodes:
+            self.close()
+            return self._start_agents(task)
+        if not self._is_root_local:
+            return None
+        if not self.pools:
+            return task
+        self.update_pools([])
+        while self._waits_for_pools and self.pools.is_starting():
+            time.sleep(POLL_INTERVAL_S)
+            self.update_pools([])
+        self.update_pools([])
+        access = PoolAccess(self._create_credentials(self.pools.secret))
+        return msgspec.structs.replace(task, encoded_pool_access=msgspec.msgpack.encode(access))
+
+    def select_roots(self, workers: list[str]) -> list[str]:
+        """Return those of `workers` that keep the job's digests or, without any, all."""
+        types = self._workers.machine_types
+        return [worker for worker in workers if types[worker] == self._root_type] or workers
+
+    def update_pools(self, jobs: Sequence[RemoteJob]) -> None:
+        """`jobs` has the job if its root is on a worker, whose inputs are sent first."""
+        attempts = [attempt for job in jobs for attempt in job.list_attempts()]
+        if not self.pools or (attempts and not any(attempt.has_inputs for attempt in attempts)):
+            return
+        self._workers.update_workers()
+        self.pools.select_workers(
+            self._workers.machines.keys() - {attempt.worker for attempt in attempts}
+        )
+        if self._is_root_local and (content := self.pools.encode_list()) != self._written_list:
+            write_atomically(self._list_path, content)
+            self._written_list = content
+
+    def needs_more_memory(self, job: RemoteJob, executor: Executor) -> bool:
+        """Return whether the ended `job` is too large for one worker. Its next attempt is spread."""
+        if not (self._has_nodes and job.result and job.result.outcome == "invalid_input"):
+            return False
+        check = msgspec.structs.replace(job.task, kind="check")
+        size, machines = run_tasks(executor, [check])[check].size, self._workers.machines.values()
+        if size and not all(
+            can_fit([estimate_job_resources(size, 1, machine)], machine) for machine in machines
+        ):
+            (self._directory / layout.REMOTE_RESULT_FILE).unlink(missing_ok=True)
+            self._is_spread = True
+        return self._is_spread
+
+    def release_files(self) -> None:
+        """A failed job may still need the disks of a fenced machine, so only a complete one does."""
+        id_path = self._directory / layout.CLUSTER_ID_FILE
+        is_complete = (Run(self._directory).summary or {}).get("status") in COMPLETE_STATUSES
+        if is_complete and not (self._directory / layout.CLUSTER_AGENTS_FILE).exists():
+            run_id = id_path.read_text()
+            id_path.unlink()  # An extension gets a new one.
+            with contextlib.suppress(JobError, OSError):  # A job can outlive the Dask scheduler.
+                self._workers.release_run(run_id)
+
+    def close(self) -> None:
+        if self.pools:
+            self.pools.close()
+        self.pools = None
+
+    def _create_credentials(self, secret: bytes) -> wire.Credentials:
+        client = self._client
+        tls = tasks.read_tls_settings(client.security, "client", client.scheduler.address)
+        return wire.Credentials(secret, tls)
+
+    def _start_agents(self, task: Task) -> Task:
+        id_path, secret = self._directory / layout.CLUSTER_ID_FILE, os.urandom(wire.TOKEN_BYTES)
+        if not id_path.exists():
+            write_atomically(id_path, uuid.uuid4().hex.encode(), sync=True)
+        arguments = (id_path.read_text(), uuid.uuid4().hex, secret)
+
+        def start_agent(worker: str) -> Any:
+            return self._calls.call_function(
+                worker,
+                lambda: not self._calls.is_lost(worker, task),
+                tasks.start_agent,
+                *self._calls.send_inputs(worker, task),
+                *arguments,
+            )
+
+        self._workers.wait_for_workers()
+        workers = list(self._workers.machines)  # A late one has until it is lost.
+        for worker in workers:
+            self._workers.open_session(worker)
+        pool = ThreadPoolExecutor(len(workers))
+        futures = [pool.submit(start_agent, worker) for worker in workers]
+        pool.shutdown(wait=False)
+        while wait(futures, POLL_INTERVAL_S).not_done:
+            self._workers.update_workers()
+        addresses = tuple(tuple(future.result()) for future in futures if not future.exception())
+        if not addresses:
+            raise JobError(f"no worker could start an agent: {futures[0].exception()!r}")
+        agents = AgentGroup(addresses, self._create_credentials(secret))
+        return msgspec.structs.replace(task, encoded_agents=msgspec.msgpack.encode(agents))
+
+
+def _read_machine_type(directory: Path) -> tuple[str, str] | None:
+    """Return the type of the machine that began the run in `directory`, or a fork's source."""
+    rewind = read_rewind(directory)
+    for path in (directory, *([Path(rewind.fork_source)] if rewind and rewind.fork_source else [])):
+        if (path / layout.RUN_FILE).exists():
+            provenance = Run(path).info.get("provenance", {})
+            return provenance.get("cpu", ""), provenance.get("build", "")
+    return None
+
+
+def _has_unplanned_faults(directory: Path) -> bool:
+    if not (directory / layout.EVENT_LOG).exists():
+        return False
+    from orbitsplit.experiment.job.summary import is_unplanned_fault  # It imports NumPy.
+
+    return any(map(is_unplanned_fault, Run(directory).read_events()))
