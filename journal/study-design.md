@@ -24,6 +24,17 @@ Minutes to a macro recall of 0.54 on wildlife30, at a satellite uplink of 64 kbi
   follows the number of versions more than their size. Hence the control with rounds of 300 s.
 - The stop rule is a time limit, because a version limit would favour long rounds.
 
+## The second design: rare species
+
+The first study's "rare" species were the four easiest (central recall 0.80 to 1.00), and its time to target only counted rounds.
+The second takes the four with the fewest training clips, a fixed three hours, the rule `buffer`, and differences paired by seed.
+
+- **Three seeds misled.** In a pilot with seeds 1 to 3, handoff raised the rare species' recall by 0.078 ± 0.108. With ten it was
+  -0.012 ± 0.056. The fleet, links and species were not changed after the pilot.
+- **The time to target favoured short rounds**, because it was the end of three versions. Timed at the middle one, handoff's cost
+  fell from 9 to 7 minutes. That change, and the control `small_buffer`, were made after seeing the ten seeds.
+- The cut is no longer in the study. results.csv now has the bytes and energy that a sweep over `model.cut` needs.
+
 ## What got in the way
 
 | Obstacle | Change |

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import orbitsplit
@@ -90,19 +91,20 @@ def test_baseline_runs_and_verifies(run_tiny, overrides):
     assert verify_run(run.path).passed
 
 
-def test_study_runs_and_is_summarized(repository_directory, tmp_path):
-    directory = repository_directory / "examples/study"
-    overrides = {"seed": 1, "links.satellite_uplink_kbit_s": 64, "stop.max_versions": 2}
-    overrides |= {f"fleet.regions.{index}.relay_count": 3 for index in (0, 1)}
-    orbitsplit.run_sweep(
-        directory / "sweep.toml", tmp_path, overrides=overrides, process_limit=1, report=False
-    )
-    command = [sys.executable, directory / "summarize.py", tmp_path]
-    header, _, *rows = subprocess.check_output(command, text=True).splitlines()
+def test_one_command_prints_the_tables_of_the_study(repository_directory, tmp_path):
+    images, labels = np.random.default_rng(0).standard_normal((120, 8, 8)), np.arange(120) % 30
+    splits = {"train_images": images, "test_images": images}
+    np.savez(tmp_path / "clips.npz", **splits, train_labels=labels, test_labels=labels)
+    settings = ["grid.seed=[1, 2]", "stop.max_time_s=600", "fleet.sensors_per_relay=2"]
+    settings += [f"fleet.regions.{index}.relay_count=10" for index in (0, 1)]
+    settings += ["model.conv_channels=[4, 4]"]
+    command = [sys.executable, repository_directory / "examples/study/run.py"]
+    command += [tmp_path / "clips.npz", tmp_path / "study", *(f"--set={item}" for item in settings)]
+    output = subprocess.check_output(command, text=True)
     page = (repository_directory / "docs/study.md").read_text(encoding="utf-8")
-    assert header in page
-    variant_pattern = r"(?m)^\| 64 \| `(\w+)`"
-    assert re.findall(variant_pattern, "\n".join(rows)) == re.findall(variant_pattern, page)
+    for pattern in (r"(?m)^\| \| .*", r"(?m)^\| ([A-Z][^|]*) \| [-+*0-9]"):  # columns, then rows
+        assert re.findall(pattern, output) == re.findall(pattern, page) != []
+    assert (tmp_path / "study/study.png").stat().st_size
 
 
 def test_tutorial(repository_directory, tmp_path):

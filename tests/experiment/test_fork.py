@@ -103,6 +103,14 @@ def test_fork_changes_admission_and_its_scenario_repeats_it(tmp_path):
     assert_same_record(tmp_path / "repeat", run.path)
 
 
+def test_a_buffer_does_not_depend_on_placement_or_on_a_resume(tmp_path):
+    settings = {"round.commit_rule": "buffer", "round.buffer_size": 2, "stop.max_versions": 30}
+    whole = run_scenario(tmp_path / "whole", settings)
+    run_scenario(tmp_path / "parts", settings | {"stop.max_versions": 12}, process_limit=9)
+    run_scenario(tmp_path / "parts", settings, process_limit=3, resume=True)
+    assert read_versions(tmp_path / "parts") == read_versions(whole.path)
+
+
 def test_training_settings_follow_the_base_version(source, tmp_path):
     run = fork_run(source, tmp_path / "fork", {"training.steps_per_round": 5})
     last_steps = {}

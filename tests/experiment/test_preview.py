@@ -33,6 +33,26 @@ def preview_small_scenario(overrides=None):
     return preview
 
 
+def test_a_buffer_commits_more_and_smaller_versions_in_the_same_time():
+    limits = {"stop.max_time_s": 4800, "stop.max_versions": 10_000}
+    timer = preview_small_scenario(limits)
+    buffer = preview_small_scenario(
+        limits | {"round.commit_rule": "buffer", "round.buffer_size": 1}
+    )
+    assert buffer["shortest_round_s"] == pytest.approx(buffer["training_s"] / 2)
+    assert buffer["costs"]["version_count"] == pytest.approx(9600 / buffer["training_s"], abs=1)
+    for key in ("sensor_tier_per_version", "relay_uplink_per_version"):
+        assert 2 * buffer["bytes"][key] == timer["bytes"][key]
+    assert "by the commit rule buffer" in format_preview(buffer)
+
+
+def test_a_round_of_three_hours_is_kept_if_the_promise_never_applies():
+    preview = preview_small_scenario({"round.duration_s": 10_800, "training.sensor_step_s": 1000})
+    assert preview["three_window_promise"]["eligible_fraction"] == 0
+    assert preview["round_s"] == 10_800
+    assert not any("shortened" in warning for warning in preview["warnings"])
+
+
 def write_contact_plan(directory, kbit_s=(1000, 1000), has_crosslinks=True, period_count=12):
     """Return the settings of a plan in which satellite-0 passes over each relay once a period."""
     lines = ["source,destination,start_s,end_s,kbit_s"]

@@ -50,7 +50,7 @@ WORKING_COPIES_PER_NODE = 4
 
 
 def estimate_traffic(world: World) -> dict[str, int]:
-    """Return bytes per step, and per version if every relay contributes and nothing is lost."""
+    """Return bytes per step, and per version if it is complete and nothing is lost."""
     learner, training = world.learner, world.scenario.training
     gradient_bytes = learner.activation_byte_count + STEP_HEADER_BYTES
     activation_bytes = gradient_bytes + training.batch_size * LABEL_BYTES
@@ -63,8 +63,8 @@ def estimate_traffic(world: World) -> dict[str, int]:
         "version": len(learner.initial_version),
         "sensor_tier_per_version": sensor_count
         * (training.steps_per_round * (activation_bytes + gradient_bytes) + 2 * front_bytes),
-        "relay_uplink_per_version": world.relays.count * learner.update_byte_count,
-        "relay_downlink_per_version": world.relays.count * len(learner.initial_version),
+        "relay_uplink_per_version": count_contributions(world) * learner.update_byte_count,
+        "relay_downlink_per_version": count_contributions(world) * len(learner.initial_version),
     }
 
 
@@ -84,24 +84,40 @@ def measure_job_size(world: World) -> JobSize:
     )
 
 
-def count_versions(world: World) -> int:
-    """Return the versions of a job that runs to its limit."""
+def count_contributions(world: World) -> int:
+    """Return the contributions of a complete version."""
+    return world.scenario.round.get_contribution_count(world.relays.count) or world.relays.count
+
+
+def estimate_shortest_round_us(world: World) -> int:
+    """Under `buffer` and `all`, the fleet's training limits the rate of versions."""
+    timing = world.timing
+    if world.scenario.round.commit_rule == "timer":
+        return timing.round_us
+    training_us = timing.training_us * count_contributions(world) // world.relays.count
+    return min(timing.round_us, max(training_us, timing.write_us))
+
+
+def count_versions(world: World, round_us: int) -> int:
+    """Return the versions of a job that runs to its limit with rounds of `round_us`."""
     stop = world.scenario.stop
     if stop.max_time_s is None:
         return stop.max_versions
-    return min(stop.max_versions, math.ceil(stop.max_time_s / to_seconds(world.timing.round_us)))
+    return min(stop.max_versions, math.ceil(stop.max_time_s / to_seconds(round_us)))
 
 
 def count_certain_versions(world: World) -> int:
     """Return the versions that a job commits even if it reaches its target at once."""
-    return (
-        min(count_versions(world), 2) if world.scenario.stop.has_target() else count_versions(world)
-    )
+    version_count = count_versions(world, world.timing.round_us)
+    return min(version_count, 2) if world.scenario.stop.has_target() else version_count
 
 
 def estimate_costs(world: World, process_limit: int | None, machine: Resources) -> dict[str, Any]:
-    """Return the costs of a job that runs to its limit, with every relay in every version."""
-    size, version_count = measure_job_size(world), count_versions(world)
+    """Return the costs of a job that runs to its limit, with complete versions."""
+    size, version_count = (
+        measure_job_size(world),
+        count_versions(world, estimate_shortest_round_us(world)),
+    )
     arithmetic_s, protocol_s = _estimate_version_cpu_s(world, size)
     host_count = fit_process_count(size, process_limit, machine)
     process_count, _, memory_bytes = estimate_job_resources(size, host_count, machine)
@@ -159,7 +175,7 @@ def _estimate_version_cpu_s(world: World, size: JobSize) -> tuple[float, float]:
     return (
         (clip_count + world.dataset.evaluated_clip_count / 3) * clip_s,
         step_count * STEP_CPU_S
-        + size.relay_count * contribution_s
+        + count_contributions(world) * contribution_s
         + size.satellite_count * SATELLITE_CPU_S,
     )
 
@@ -193,7 +209,7 @@ def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tupl
         STORED_COPIES_PER_VERSION * model_bytes
         + ARCHIVE_BYTES_PER_VERSION
         + _count_steps(world) * LOG_BYTES_PER_STEP
-        + size.relay_count * (LOG_BYTES_PER_CONTRIBUTION + payload_bytes)
+        + count_contributions(world) * (LOG_BYTES_PER_CONTRIBUTION + payload_bytes)
     )
     final_bytes = version_count * version_bytes + STORED_COPIES_PER_JOB * model_bytes
     final_bytes += node_count * DATABASE_BYTES + frozen_bytes
@@ -206,6 +222,7 @@ def _count_steps(world: World) -> int:
 
 
 def _count_selected_sensors(world: World) -> int:
-    """Return how many sensors train for one version if every relay contributes."""
+    """Return how many sensors train for one complete version."""
     homes = world.sensors.home_relay[world.partition.clip_counts > 0]
-    return int(np.bincount(homes).clip(max=world.scenario.training.sensors_per_round).sum())
+    count = int(np.bincount(homes).clip(max=world.scenario.training.sensors_per_round).sum())
+    return count * count_contributions(world) // world.relays.count

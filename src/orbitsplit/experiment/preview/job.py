@@ -18,6 +18,7 @@ from orbitsplit.experiment.preview.contacts import (
 )
 from orbitsplit.experiment.preview.costs import (
     estimate_costs,
+    estimate_shortest_round_us,
     estimate_traffic,
     list_capacity_warnings,
 )
@@ -47,6 +48,8 @@ def preview_scenario(
         "horizon_s": to_seconds(horizon_us),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "round_s": to_seconds(world.timing.round_us),
+        "shortest_round_s": to_seconds(estimate_shortest_round_us(world)),
+        "commit_rule": world.scenario.round.commit_rule,
         "training_s": to_seconds(world.timing.training_us),
         "passes": summarize_passes(contacts, world.plan),
         "regions": _summarize_regions(world, cycles),
@@ -77,7 +80,7 @@ def _summarize_regions(world: World, cycles: RelayCycles) -> list[dict[str, Any]
 
 
 def _summarize_waits(world: World, cycles: RelayCycles) -> dict[str, Any]:
-    round_s, waits_s = to_seconds(world.timing.round_us), cycles.longest_wait_s
+    round_s, waits_s = to_seconds(estimate_shortest_round_us(world)), cycles.longest_wait_s
     max_staleness = world.scenario.round.max_staleness_versions
     slowest = int(waits_s.argmax())
     is_served = math.isfinite(waits_s[slowest])
@@ -167,6 +170,11 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
         warnings.append('training.scheme = "central" uses no link, so contacts do not affect it')
     if message := describe_round_limit(world.scenario, world.timing):
         warnings.append(message)
+    if world.timing.has_long_rounds():
+        warnings.append(
+            f"a round of round.duration_s = {world.scenario.round.duration_s:g} exceeds 3W, so "
+            "it acknowledges its contributions only when it commits"
+        )
     if unserved := preview["waits"]["unserved_relays"]:
         warnings.append(
             f"{len(unserved)} relays, first {unserved[0]}, cannot fetch a version and upload a "
@@ -185,10 +193,11 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
             "logits; remove that layer"
         )
     end_us = world.plan.get_coverage_end_us()
-    if end_us is not None and end_us < preview["costs"]["version_count"] * world.timing.round_us:
+    round_us = estimate_shortest_round_us(world)
+    if end_us is not None and end_us < preview["costs"]["version_count"] * round_us:
         warnings.append(
             f"the contact plan ends at {to_seconds(end_us):,.0f} s, after at most "
-            f"{end_us // world.timing.round_us} of {preview['costs']['version_count']} versions"
+            f"{end_us // round_us} of {preview['costs']['version_count']} versions"
         )
     return warnings
 

@@ -148,6 +148,10 @@ def _list_rounds(preview: dict[str, Any]) -> _Lines:
     wait_text = f"{waits['slowest_relay']}: {format_duration(waits['longest_wait_s'])}"
     if waits["longest_wait_versions"] is not None:
         wait_text += f", or {_format_count(waits['longest_wait_versions'], 'version')}"
+    round_text = format_duration(preview["round_s"])
+    if preview["commit_rule"] != "timer":
+        shortest = format_duration(preview["shortest_round_s"])
+        round_text = f"{shortest} to {round_text}, by the commit rule {preview['commit_rule']}"
     late_relays = waits["relays_over_staleness_limit"]
     late_text = (
         f"{_format_count(len(late_relays), 'relay')} can wait longer: {_format_relays(late_relays)}"
@@ -155,8 +159,7 @@ def _list_rounds(preview: dict[str, Any]) -> _Lines:
     return [
         (
             "Round",
-            f"{format_duration(preview['round_s'])}; a relay trains for "
-            f"{format_duration(preview['training_s'])}",
+            f"{round_text}; a relay trains for {format_duration(preview['training_s'])}",
         ),
         ("Longest wait", wait_text),
         (
