@@ -190,10 +190,10 @@ class RelayDriver(Driver):
             self.cell.start_round(now_us, horizon_us, effects.training_job)
         return effects
 
-    def advance_cell(self) -> bool:
+    def advance_cell(self, plans_steps: bool) -> bool:
         """Run the cell to its next exchange. Return whether that has produced a round's plan."""
         had_plan = self.cell.trainer.plan is not None
-        self.cell.run_events()
+        self.cell.run_events(plans_steps)
         self.write_logs()
         return not had_plan and self.cell.trainer.plan is not None
 
