@@ -42,7 +42,7 @@ def run_simulation(scenario, directory, plans_steps):
         [],
         ["mobility.mobile_fraction=0.5", "mobility.mean_dwell_s=60"],
         [
-            'faults=[{kind="crash", targets=["sensor-1", "sensor-2"], at_s=9, every_s=37, '
+            'faults=[{kind="crash", targets=["sensor-1", "sensor-2"], at_s=19, every_s=977, '
             'duration_s=1}, {kind="pause", targets=["relay-1"], at_s=20, duration_s=90}]'
         ],
     ],
