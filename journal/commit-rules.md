@@ -16,6 +16,9 @@ Separately, a round of three hours was cut to 19 minutes even where `plan` said 
 
 Gateways and relays already had a mode without an announced close, for `round.handoff = false`. The rules use it.
 
+Under `all`, the same four systems reach the target at different times (seeds 1 and 2): the lab's constellation in 31 and 25
+minutes, half of it in 58 and 53, permanent contact in 18 and 14, and cut 2 in 26 and 20. Every version held all 200 relays.
+
 ### What the seeded trials found
 
 Of 1,188 trials with a rule (seeds from 1,000,000,000), 8 violated a promise, none of them P1, P2 or P5.

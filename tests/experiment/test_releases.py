@@ -118,6 +118,17 @@ def test_extended_sweep_keeps_its_finished_versions(format_version, tmp_path):
     assert versions.items() <= read_file_states(directory).items()
 
 
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_earlier_sweep_gains_the_columns_of_a_study(format_version, tmp_path):
+    directory = unpack_directory(format_version, "sweep", tmp_path / "sweep")
+    (row,) = resume_sweep(directory).rows
+    assert (
+        row["recall_1"]
+        == load_run(directory / "jobs" / row["job"]).training_metrics[-1]["recall_1"]
+    )
+    assert row["sensor_energy_j"] > 0 < row["relay_uplink_byte_count"]
+
+
 def test_added_jobs_get_the_sweeps_defaults_whatever_another_job_assigns(tmp_path):
     directory = unpack_directory(2, "sweep", tmp_path / "sweep")
     shutil.rmtree(directory / "jobs")

@@ -38,6 +38,14 @@ def list_violated(directory):
     return {check.promise for check in verify_run(directory).checks if not check.passed}
 
 
+def test_a_version_larger_than_the_buffer_violates_p2(run):
+    path = run / "scenario.toml"
+    text = path.read_text().replace('commit_rule = "timer"', 'commit_rule = "buffer"')
+    for size, expected in ((20, set()), (2, {"P2"})):
+        path.write_text(text.replace("buffer_size = 10", f"buffer_size = {size}"))
+        assert list_violated(run) == expected
+
+
 def edit_rows(paths, row_type, edit_row):
     """Replace the last row of `row_type` in the first log that has one by `edit_row(row)`."""
     for path in sorted(paths):

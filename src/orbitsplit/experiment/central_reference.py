@@ -1,8 +1,13 @@
 """Judges a job's species beside a sweep's central jobs: some species no training learns."""
 
+import math
 import statistics
 from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import Any
+
+from orbitsplit.errors import InputError
+from orbitsplit.records.run import Run
 
 Inputs = Mapping[str, str]  # from `describe_inputs`
 
@@ -28,6 +33,20 @@ class CentralReference:
             if key in self._recalls:
                 return average_recalls(self._recalls[key])
         return []
+
+
+def add_class_recalls(summary: Mapping[str, Any], directory: Path) -> Mapping[str, Any]:
+    """Return `summary` with `class_names` and `final_class_recalls`, which earlier releases omit."""
+    if "final_class_recalls" in summary or not summary.get("final_digest"):
+        return summary
+    try:
+        run = Run(directory)
+        names, (*_, row) = run.info["class_names"], run.training_metrics
+    except (InputError, ValueError):  # The job's verdict names the damaged record.
+        return summary
+    recalls = [row.get(f"recall_{label}") for label in range(len(names))]
+    recalls = [None if recall is None or math.isnan(recall) else recall for recall in recalls]
+    return {**summary, "class_names": names, "final_class_recalls": recalls}
 
 
 def is_central(inputs: Inputs) -> bool:

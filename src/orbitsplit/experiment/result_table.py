@@ -5,7 +5,11 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from orbitsplit.experiment.central_reference import CentralReference, compare_species
+from orbitsplit.experiment.central_reference import (
+    CentralReference,
+    add_class_recalls,
+    compare_species,
+)
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob
 from orbitsplit.tables.writer import write_table
 
@@ -37,10 +41,11 @@ class ResultTable:
 
 
 def format_rows(jobs: Sequence[ScheduledJob]) -> list[dict[str, Any]]:
-    reference = CentralReference((job.inputs, job.summary or {}) for job in jobs)
+    pairs = [(job, add_class_recalls(job.summary or {}, job.directory)) for job in jobs]
+    reference = CentralReference((job.inputs, summary) for job, summary in pairs)
     return [
-        format_row(job) | _format_species(job.summary or {}, reference.get_recalls(job.inputs))
-        for job in jobs
+        format_row(job) | _format_species(summary, reference.get_recalls(job.inputs))
+        for job, summary in pairs
     ]
 
 

@@ -1,6 +1,7 @@
 """What a reader asks of a report: who holds a species, what a fault did, whether settings differ."""
 
 import io
+import os
 import shutil
 from pathlib import Path
 
@@ -156,6 +157,9 @@ def test_a_sweep_keeps_the_full_report_of_a_job(finished_sweep, tmp_path, user_n
     assert b"Central training" in full_page and b'href="../../report.html"' in full_page
     write_report(directory)
     assert (job_directory / "report.html").read_bytes() == full_page
+    os.utime(job_directory / "measures.json", (0, 0))  # as if written while the job ran
+    write_report(directory)
+    assert (job_directory / "report.html").read_text(encoding="utf-8") == overview
 
 
 def test_a_promise_whose_conditions_never_held_is_not_shown_as_kept():

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.central_reference import CentralReference, is_central
+from orbitsplit.experiment.central_reference import CentralReference, add_class_recalls, is_central
 from orbitsplit.experiment.measures import TIER_LABELS, list_class_recalls
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.charts import HOUR_S
@@ -70,9 +70,9 @@ def find_central_recalls(run: Run) -> list[float | None]:
     with contextlib.suppress(InputError, KeyError):  # A job's report does not need its sweep.
         jobs = read_json(run.path.parent.parent / SWEEP_FILE, dict[str, Any])["jobs"]
         reference = CentralReference(
-            (job["inputs"], Run(run.path.with_name(name)).summary or {})
+            (job["inputs"], add_class_recalls(Run(path).summary or {}, path))
             for name, job in jobs.items()
-            if is_central(job["inputs"])
+            if is_central(job["inputs"]) and (path := run.path.with_name(name)).exists()
         )
         return reference.get_recalls(jobs[run.path.name]["inputs"])
     return []

@@ -8,7 +8,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.central_reference import CentralReference, is_central
+from orbitsplit.experiment.central_reference import CentralReference, add_class_recalls, is_central
 from orbitsplit.experiment.measures import list_class_recalls
 from orbitsplit.experiment.report.charts import SavedChart, save_charts
 from orbitsplit.experiment.report.comparisons import is_time_a_round_count
@@ -51,7 +51,13 @@ from orbitsplit.experiment.report.verdicts import (
     format_verdict,
     obtain_verdicts,
 )
-from orbitsplit.records.layout import JOB_DIRECTORY, MEASURES_FILE, REPORT_FILE, RUN_FILE
+from orbitsplit.records.layout import (
+    JOB_DIRECTORY,
+    MEASURES_FILE,
+    REPORT_FILE,
+    RUN_FILE,
+    SUMMARY_FILE,
+)
 
 ROUND_COUNT_NOTICE = (
     "Time to target only counts rounds here: in {count} of the {total} jobs that reached it, it is "
@@ -91,7 +97,9 @@ def build_sweep_page(
         style = "good" if kept_count == len(verdicts) else "bad"
         facts["Checked, no violation"] = Cell(f"{kept_count} of {len(verdicts)}", style=style)
     has_target = any(job.has_target for job in jobs)
-    reference = CentralReference((job.inputs, job.summary) for job in jobs)
+    reference = CentralReference(
+        (job.inputs, add_class_recalls(job.summary, job.directory)) for job in jobs
+    )
     linked_names = _write_job_pages(jobs, verdicts, reference)
     tables = [
         build_result_table(groups, has_target),
@@ -128,7 +136,7 @@ def _write_job_pages(
     """Write a page for each ended job without a full report. Return the jobs that have either."""
 
     def write_job_page(job: JobResult) -> bool:
-        has_report = all((job.directory / name).exists() for name in (REPORT_FILE, MEASURES_FILE))
+        has_report = _has_full_report(job.directory)
         if job.run and job.summary and not has_report:
             recalls = reference.get_recalls(job.inputs)
             with contextlib.suppress(InputError):  # Its verdict names the damaged record.
@@ -140,6 +148,18 @@ def _write_job_pages(
     load_template()  # once, instead of in each process
     has_reports = map_in_processes(write_job_page, jobs, MIN_JOBS_PER_PROCESS)
     return {job.name for job in itertools.compress(jobs, has_reports)}
+
+
+def _has_full_report(directory: Path) -> bool:
+    """One that was written before the job ended does not count."""
+    try:
+        measures_ns, summary_ns, _ = (
+            (directory / name).stat().st_mtime_ns
+            for name in (MEASURES_FILE, SUMMARY_FILE, REPORT_FILE)
+        )
+    except FileNotFoundError:
+        return False
+    return measures_ns >= summary_ns
 
 
 def _build_job_table(
