@@ -146,7 +146,7 @@ def test_the_page_says_when_time_to_target_only_counts_rounds(finished_sweep, tm
 
 
 def test_a_sweep_keeps_the_full_report_of_a_job(finished_sweep, tmp_path, user_names):
-    directory = shutil.copytree(finished_sweep.path, tmp_path / "sweep")
+    directory = shutil.copytree(finished_sweep.path, tmp_path / finished_sweep.path.name)
     job_directory = directory / "jobs" / finished_sweep.jobs[0].name
     overview = (job_directory / "report.html").read_text(encoding="utf-8")
     assert "Central training" in overview
