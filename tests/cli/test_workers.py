@@ -1,0 +1,66 @@
+"""A lost process of the pool costs wall time, and changes neither a digest nor the history."""
+
+import contextlib
+
+import psutil
+import pytest
+
+from orbitsplit import load_run, read_status, run_job
+
+VERSION_COUNT = 30
+LIMIT = f"stop.max_versions={VERSION_COUNT}"
+
+
+def read_history(directory):
+    return sorted(map(repr, load_run(directory).read_history()))
+
+
+def find_dispatcher(directory):
+    """It is the only child of the coordinator that has children."""
+    coordinator = psutil.Process(read_status(directory)["coordinator_pid"])
+    return next((child for child in coordinator.children() if child.children()), None)
+
+
+def test_killed_pool_processes_change_no_result(
+    start_command, tiny_scenario_path, read_digests, tmp_path
+):
+    expected, directory = tmp_path / "expected", tmp_path / "run"
+    run_job(tiny_scenario_path, expected, overrides=[LIMIT], process_limit=1, report=False)
+    command = start_command(
+        "run", tiny_scenario_path, "--output", directory, "--no-report", f"--set={LIMIT}"
+    )
+    kill_counts = [0, 0, 0]  # of dispatchers, workers and their children
+    for version in range(1, VERSION_COUNT // 2):
+        command.wait_for_version(directory, version)
+        depth = version % len(kill_counts)
+        with contextlib.suppress(psutil.NoSuchProcess):  # It died with the previous victim.
+            victims = list(filter(None, [find_dispatcher(directory)]))
+            for _ in range(depth):
+                victims = [child for parent in victims for child in parent.children()]
+            for victim in victims:
+                victim.kill()
+                kill_counts[depth] += 1
+    command.expect_exit(0)
+    assert all(kill_counts)
+    assert load_run(directory).summary["unplanned_faults"] == []
+    assert read_digests(directory) == read_digests(expected)
+    assert read_history(directory) == read_history(expected)
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_text"),
+    [("os._exit(1)", "processes died while they trained"), ("1 / 0", "ZeroDivisionError")],
+)
+@pytest.mark.parametrize("method", ["SensorRounds.start_fronts", "RelayRound.step_back"])
+def test_round_that_always_fails_ends_the_job(
+    start_command, tiny_scenario_path, tmp_path, method, statement, expected_text
+):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os\nfrom orbitsplit.learning.training import rounds\n"
+        f"rounds.{method} = lambda *arguments: {statement}\n"
+    )
+    command = start_command(
+        *("run", tiny_scenario_path, "--output", tmp_path / "run", "--no-report"),
+        environment={"PYTHONPATH": str(tmp_path)},
+    ).expect_exit(1)
+    assert expected_text in command.stdout
