@@ -165,7 +165,9 @@ class Job:
         return self.process.returncode == -signal.SIGKILL and not self.read_summary()
 
     def measure_link_logs(self) -> int:
-        return sum(path.stat().st_size for path in self.run.path.glob("links/*.log"))
+        while True:
+            with contextlib.suppress(FileNotFoundError):  # A replay has just moved the logs.
+                return sum(path.stat().st_size for path in self.run.path.glob("links/*.log"))
 
     def read_summary(self) -> dict[str, Any]:
         return self.run.summary or {}
