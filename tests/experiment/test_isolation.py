@@ -76,7 +76,7 @@ class SweepEndedError(Exception):
 
 
 @pytest.mark.parametrize(
-    ("function", "shares_hosts"),
+    ("function", "shares_workers"),
     [
         ("create_standard", True),
         ("create_cached", False),
@@ -84,7 +84,7 @@ class SweepEndedError(Exception):
         ("create_hooked", False),
     ],
 )
-def test_job_of_a_sweep_equals_its_run(tmp_path, function, shares_hosts):
+def test_job_of_a_sweep_equals_its_run(tmp_path, function, shares_workers):
     (tmp_path / "models.py").write_text(MODELS)
     path = tmp_path / "sweep.toml"
     path.write_text(f'base = "{TINY_SCENARIO_PATH}"\ngrid.seed = [1, 2]\n')
@@ -103,7 +103,7 @@ def test_job_of_a_sweep_equals_its_run(tmp_path, function, shares_hosts):
         alone = orbitsplit.run_job(scenario, tmp_path / str(index), process_limit=1, report=False)
         assert job.summary["final_digest"] == alone.summary["final_digest"]
         coordinator_pid = Run(directory).status["coordinator_pid"]
-        assert (coordinator_pid not in factory_pids) == shares_hosts
+        assert (coordinator_pid not in factory_pids) == shares_workers
 
 
 def test_blocked_job_is_named_and_runs_after_the_others(tmp_path):

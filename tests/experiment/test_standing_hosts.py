@@ -27,6 +27,22 @@ from orbitsplit.units import SECOND_US
 
 HOST_COUNT = 52
 EXIT_TIMEOUT_S = 20
+CUSTOM_MODEL = """
+import os
+from torch import nn
+
+
+class Square(nn.Module):
+    def forward(self, inputs):
+        with open(os.path.join(os.path.dirname(__file__), "pids"), "a") as stream:
+            print(os.getpid(), file=stream)
+        return inputs * inputs
+
+
+def create_model(shape, class_count):
+    linear = nn.Linear(shape[0] * shape[1] * shape[2], class_count)
+    return nn.Sequential(nn.Flatten(), Square(), linear)
+"""
 
 
 class JobRunner:
@@ -40,7 +56,9 @@ class JobRunner:
         assert [result.outcome for result in results] == ["completed"] * len(tasks), results
         return [Run(Path(task.directory)).summary for task in tasks]
 
-    def start_job(self, overrides, hosts_key="shared", hang_timeout_s=60, invalid_disk=None):
+    def start_job(
+        self, overrides, hosts_key="shared", hang_timeout_s=60, invalid_disk=None, has_pool=False
+    ):
         self._job_count += 1
         directory = self._directory / str(self._job_count)
         directory.mkdir()
@@ -52,7 +70,7 @@ class JobRunner:
             directory=str(directory),
             cache_directory=str(self._directory / "cache"),
             hang_timeout_s=hang_timeout_s,
-            size=JobSize(40, 6, 4000, HOST_COUNT),
+            size=JobSize(40, 6, 4000, HOST_COUNT, runs_user_code=has_pool),
             hosts_key=hosts_key,
         )
         self.executor.start_task(task)
@@ -143,6 +161,38 @@ def test_user_code_never_runs_on_shared_hosts(runner, tmp_path):
     (result,) = runner.wait_for_results([task])
     assert (result.outcome, Run(Path(task.directory)).summary) == ("lost", None)
     assert "cannot run on hosts that other jobs share" in result.reason
+
+
+def write_custom_model(directory):
+    (directory / "model.py").write_text(CUSTOM_MODEL)
+    return [f"model.factory='{directory}/model.py:create_model'", "model.cut=1"]
+
+
+def test_custom_layers_run_only_in_their_jobs_own_processes(runner, tmp_path):
+    overrides = write_custom_model(tmp_path)
+    summaries = runner.run_jobs(overrides, [*overrides, "seed=2"], has_pool=True)
+    assert len(runner.list_hosts()) == HOST_COUNT
+    standing = psutil.Process(runner.executor._server.pid).children(recursive=True)
+    pids = set(map(int, (tmp_path / "pids").read_text().split()))
+    assert not pids & {process.pid for process in standing}
+    assert summaries[0]["final_digest"] == run_separate_job(overrides, tmp_path / "alone")
+
+
+@pytest.mark.parametrize("event", ["cancellation", "dispatcher_death"])
+def test_standing_hosts_never_wait_for_a_jobs_own_pool(runner, tmp_path, event):
+    overrides = write_custom_model(tmp_path)
+    task = runner.start_job([*overrides, "stop.max_versions=5000"], has_pool=True)
+    coordinator, hosts = runner.wait_for_hosts(task)
+    if event == "cancellation":
+        runner.executor.cancel_task(task)
+    else:
+        (dispatcher,) = [child for child in coordinator.children() if child.children()]
+        dispatcher.kill()
+    (result,) = runner.wait_for_results([task])
+    assert result.outcome == ("failed" if event == "cancellation" else "lost")
+    assert all(map(is_alive, hosts)) == (event == "cancellation")
+    (summary,) = runner.run_jobs(overrides, has_pool=True)
+    assert summary["final_digest"] == run_separate_job(overrides, tmp_path / "alone")
 
 
 def test_hosts_keep_an_idle_scheduling_policy(runner):

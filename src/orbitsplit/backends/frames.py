@@ -26,6 +26,7 @@ class StartJob(Frame):
 
     job: int = 0
     assignment_path: str = ""
+    pool_path: str = ""  # on standing hosts, the directory of a pool that serves this job alone
 
 
 class CommandBatch(Frame):

@@ -17,7 +17,7 @@ from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.peers import PeerHandler, Peers
 from orbitsplit.backends.transport import Buffer, Connection, Poller
-from orbitsplit.backends.workers.clients import PoolClient, RoundClient
+from orbitsplit.backends.workers.clients import JobPoolClient, PoolClient, PoolLostError
 from orbitsplit.backends.workers.frames import RoundResult
 from orbitsplit.errors import describe_failure
 from orbitsplit.simulation.control import CommandLog
@@ -47,8 +47,9 @@ class HostedJob:
         coordinator: Connection,
         peers: Peers,
         index: int,
-        rounds: RoundClient,
+        rounds: PoolClient,
     ) -> None:
+        self._own_rounds = rounds if start.pool_path else None
         self.job_id = start.job
         self._is_shared = bool(start.assignment_path)
         self._coordinator = coordinator
@@ -85,7 +86,8 @@ class HostedJob:
         elif isinstance(frame, frames.EnvelopeBatch):
             self._bodies.receive_batch(frame)
         elif isinstance(frame, RoundResult):
-            self.cpu_time_s += frame.cpu_time_s
+            if not self._own_rounds:  # Its own workers are children of the job's coordinator.
+                self.cpu_time_s += frame.cpu_time_s
             self._runner.accept_result(frame, payload)
         elif isinstance(frame, frames.PacketBody):
             self._bodies.receive_body(frame)
@@ -114,6 +116,8 @@ class HostedJob:
 
     def close(self) -> None:
         self._storage.close()
+        if self._own_rounds:
+            self._own_rounds.close()
 
     def _try_slot(self, grant: frames.Grant) -> bool:
         runner, received = self._runner, self._received_tokens
@@ -172,6 +176,7 @@ class HostProcess:
         self._create_peers = create_peers
         self._peers: Peers | None = None
         self._create_job = create_job
+        self._pool_directory = pool_directory
         self._rounds = PoolClient(pool_directory, poller, self._handle_peer_frame)
         self._coordinators: dict[Connection, HostedJob | None] = {}
         self._jobs: dict[int, tuple[HostedJob, Connection]] = {}
@@ -214,14 +219,15 @@ class HostProcess:
 
     def _start_job(self, connection: Connection, start: frames.StartJob) -> None:
         self._peers = self._peers or self._create_peers(self._handle_peer_frame)
-        job = HostedJob(
-            start,
-            self._create_job,
-            connection,
-            self._peers,
-            self._index,
-            self._rounds,
-        )
+        rounds = self._rounds
+        if start.pool_path:
+            rounds = JobPoolClient(
+                self._pool_directory / start.pool_path,
+                self._poller,
+                self._handle_peer_frame,
+                lambda: self._remove_coordinator(connection),
+            )
+        job = HostedJob(start, self._create_job, connection, self._peers, self._index, rounds)
         self._coordinators[connection], self._jobs[start.job] = job, (job, connection)
 
     def _handle_peer_frame(
@@ -238,7 +244,7 @@ class HostProcess:
         """An exception ends the job of `connection`, and no other."""
         try:
             function(*arguments)
-        except DiskLostError:
+        except (DiskLostError, PoolLostError):
             self._remove_coordinator(connection)  # To the job, this is a crash like any other.
         except (Exception, SystemExit) as error:
             connection.send_frame(frames.HostFailure(describe_failure(error)))

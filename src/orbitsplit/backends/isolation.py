@@ -2,7 +2,7 @@
 
 A disposable child calls `model.factory` and sends back a copy of the learner. If that copy needs
 none of the user's code, no process of the job ever runs any, whether it is alone or in a sweep.
-Otherwise the job builds its learner itself, and needs hosts of its own.
+Otherwise the job builds its learner itself, and needs workers of its own.
 """
 
 import contextlib
@@ -14,6 +14,7 @@ from pathlib import Path
 from orbitsplit.backends.forking import fork_child, kill_child
 from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.partition import Partition
+from orbitsplit.errors import JobError
 from orbitsplit.learning.learner import Learner, build_learner
 from orbitsplit.learning.models.portability import calls_user_code
 from orbitsplit.scenario import Scenario, list_factories
@@ -22,9 +23,14 @@ from orbitsplit.simulation.world import World, build_world
 
 def build_isolated_world(scenario: Scenario, cache_directory: Path | None) -> World:
     """Like `build_world`. The caller must have no other threads."""
-    if list(list_factories(scenario)) == ["model.factory"] and not scenario.before_fork:
-        return build_world(scenario, cache_directory, _build_isolated_learner)
-    return build_world(scenario, cache_directory)
+    create_learner = _build_isolated_learner if _can_isolate(scenario) else build_learner
+    return build_world(scenario, cache_directory, create_learner)
+
+
+def build_hosts_world(scenario: Scenario, cache_directory: Path) -> World:
+    """Like `build_isolated_world`, but the learner is the child's copy even if it cannot train."""
+    create_learner = _build_hosts_learner if _can_isolate(scenario) else build_learner
+    return build_world(scenario, cache_directory, create_learner)
 
 
 def runs_user_code(world: World) -> bool:
@@ -32,26 +38,49 @@ def runs_user_code(world: World) -> bool:
     return bool(list_factories(world.scenario)) and not world.learner.is_copy
 
 
+def _can_isolate(scenario: Scenario) -> bool:
+    return list(list_factories(scenario)) == ["model.factory"] and not scenario.before_fork
+
+
 def _build_isolated_learner(scenario: Scenario, dataset: Dataset, partition: Partition) -> Learner:
+    learner, can_train = _copy_learner(scenario, dataset, partition)
+    return learner if learner and can_train else build_learner(scenario, dataset, partition)
+
+
+def _build_hosts_learner(scenario: Scenario, dataset: Dataset, partition: Partition) -> Learner:
+    if not (learner := _copy_learner(scenario, dataset, partition)[0]):
+        raise JobError(f"model.factory = {scenario.model.factory!r} failed")
+    return learner
+
+
+def _copy_learner(
+    scenario: Scenario, dataset: Dataset, partition: Partition
+) -> tuple[Learner | None, bool]:
+    """Return a child's learner, or None after any error, and whether that copy can train."""
+
     def send_learner(stream: socket.socket) -> None:
-        # After any error the parent builds the learner, and so reports the error itself.
+        # After any error the job builds the learner, and so reports the error itself.
         with contextlib.suppress(Exception, SystemExit):
-            learner = build_learner(scenario, dataset, partition)
-            if not calls_user_code(learner.check_training):
-                reply = pickle.dumps((learner, learner.check_training()), pickle.HIGHEST_PROTOCOL)
-                sys.stdout.flush()
-                stream.sendall(reply)
+            learner, digest = build_learner(scenario, dataset, partition), b""
+            with contextlib.suppress(Exception):
+                if not calls_user_code(learner.check_training):
+                    learner.include_model()
+                    digest = learner.check_training()
+            reply = pickle.dumps((learner, digest), pickle.HIGHEST_PROTOCOL)
+            sys.stdout.flush()
+            stream.sendall(reply)
 
     sys.stdout.flush()
     pid, stream = fork_child(send_learner)
+    learner: Learner | None = None
     try:
         # The copy fails or differs if the factory has changed a setting that it depends on.
         with stream, stream.makefile("rb") as reader, contextlib.suppress(Exception):
-            reply: tuple[Learner, bytes] = pickle.load(reader)
-            learner, expected_digest = reply
-            learner.attach_inputs(dataset, partition)
-            if learner.check_training() == expected_digest:
-                return learner
+            learner, expected_digest = pickle.load(reader)
+            if learner:
+                learner.attach_inputs(dataset, partition)
+                if expected_digest and learner.check_training() == expected_digest:
+                    return learner, True
     finally:
         kill_child(pid)
-    return build_learner(scenario, dataset, partition)
+    return learner, False

@@ -10,6 +10,7 @@ import gc
 import itertools
 import os
 import select
+import shutil
 import socket
 import struct
 from collections.abc import Callable, Iterator
@@ -29,10 +30,11 @@ from orbitsplit.backends.forking import fork_children
 from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import RunFiles, create_history_logs
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
+from orbitsplit.backends.isolation import runs_user_code
 from orbitsplit.backends.peers import UnixPeers, connect_when_listening, create_unix_listener
 from orbitsplit.backends.socket_directory import open_short_path
 from orbitsplit.backends.transport import Poller
-from orbitsplit.backends.workers.pool import PoolSettings, WorkerPool
+from orbitsplit.backends.workers.pool import SOCKET_NAME, PoolSettings, WorkerPool
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.errors import HostsLostError
 from orbitsplit.learning.memory import occupy_free_heap
@@ -124,12 +126,14 @@ class StandingSpawner:
         self._directory = directory
         self._assignment = assignment
         job_id = int.from_bytes(os.urandom(7))
-        self.start_request = StartJob(job_id, format_assignment_name(job_id))
+        world, placement, run_directory = assignment
+        pool_path = f"pool-{job_id}" if runs_user_code(world) else ""
+        self.start_request = StartJob(job_id, format_assignment_name(job_id), pool_path)
+        self.poller = Poller()
         with _require_directory():
             write_assignment(directory / self.start_request.assignment_path, assignment)
-        world, placement, run_directory = assignment
+            self._pool = self._start_pool(directory / pool_path) if pool_path else None
         create_history_logs(world, len(placement.group_hosts), run_directory)
-        self.poller = Poller()
         self._streams: list[socket.socket] = []
         self._descriptions: list[dict[str, Any]] = []
 
@@ -149,7 +153,7 @@ class StandingSpawner:
         self.handle_death(hosts[0])
 
     def handle_death(self, host: int) -> None:
-        raise HostsLostError(f"standing host {host} has exited, or has lost a disk")
+        raise HostsLostError(f"standing host {host} has exited, or has lost a disk or its pool")
 
     def take_moved_hosts(self) -> set[int]:
         return set()
@@ -167,8 +171,21 @@ class StandingSpawner:
                 stream.setblocking(True)
                 while stream.recv(65536):
                     pass
+        if self._pool:
+            self._pool.close()
+            shutil.rmtree(self._directory / self.start_request.pool_path, ignore_errors=True)
         self.poller.close()
         (self._directory / self.start_request.assignment_path).unlink(missing_ok=True)
+
+    def _start_pool(self, directory: Path) -> WorkerPool:
+        """Fork workers that inherit the user's code. Return once the hosts can connect."""
+        world, placement, _ = self._assignment
+        directory.mkdir()
+        size = choose_pool_size(count_cores(), placement.host_count, world.names.relay_count)
+        pool = WorkerPool(PoolSettings(directory, size, world.get_learner), self.poller)
+        with open_short_path(directory) as short_directory:
+            connect_when_listening(short_directory / SOCKET_NAME).close()
+        return pool
 
 
 @contextlib.contextmanager

@@ -95,7 +95,8 @@ def estimate_hosts_resources(task: Task, machine: Resources) -> Resources:
     """Return what the standing hosts of `task` occupy without a job, with their parent."""
     process_count, training_byte_count = count_standing_hosts(task, machine), 0
     if task.size and process_count > 1:
-        training_byte_count = estimate_training_bytes(task.size, process_count, machine)
+        if not task.size.runs_user_code:
+            training_byte_count = estimate_training_bytes(task.size, process_count, machine)
         process_count += count_pool_processes(task.size, process_count, machine)
     byte_count = process_count * PROCESS_BYTE_COUNT + training_byte_count
     return Resources(process_count + 1, 0.0, byte_count)
@@ -125,6 +126,10 @@ def estimate_shared_resources(
     demand = estimate_resources(task, machine, is_finishing)
     if not task.hosts_key or is_finishing:
         return demand
+    if not task.has_standing_pool:
+        host_count = count_standing_hosts(task, machine)
+        byte_count = demand.memory_byte_count - host_count * PROCESS_BYTE_COUNT
+        return Resources(demand.process_count - host_count, demand.core_count, byte_count)
     hosts = estimate_hosts_resources(task, machine)
     return Resources(
         JOB_SERVICE_PROCESS_COUNT,

@@ -67,6 +67,11 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     hosts_key: str = ""  # Jobs with one key share standing hosts. Without one, a job forks its own.
     is_preemptible: bool = False  # The task is lost after `hang_timeout_s` without progress.
 
+    @property
+    def has_standing_pool(self) -> bool:
+        """Whether the standing hosts' workers train the job. They never run the user's code."""
+        return bool(self.hosts_key) and not (self.size and self.size.runs_user_code)
+
 
 class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     """How a task ended. `lost` means that its process was killed or hung, so it can run again."""

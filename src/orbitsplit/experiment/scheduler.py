@@ -264,15 +264,14 @@ class Scheduler:
     def _get_hosts_key(self, job: ScheduledJob) -> str:
         """Return what the jobs on one set of standing hosts have in common, or nothing.
 
-        A job needs processes of its own if it kills some, or runs the user's code in them. It also
-        gets them after a preemption or repeated losses, of which it may be the cause, and if it asks
+        A job needs processes of its own if it kills some, or runs a policy's factory in them. It
+        also gets them after a preemption or repeated losses, of which it may be the cause, and if it asks
         for so few that forking costs nothing.
         """
         scenario, size, data = job.scenario, job.size, job.scenario.data
         if (
             size is None
             or size.is_central
-            or size.runs_user_code
             or job.was_preempted
             or list_factories(scenario).keys() - {"model.factory"}
             or scenario.before_fork

@@ -10,7 +10,7 @@ import msgspec
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, PoolAccess
 from orbitsplit.backends.cluster.pool_server import serve_pool
-from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
+from orbitsplit.backends.isolation import build_hosts_world, build_isolated_world, runs_user_code
 from orbitsplit.backends.standing_hosts import run_standing_hosts
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.contacts.plan import build_contact_plan
@@ -35,6 +35,7 @@ from orbitsplit.learning import kernels
 from orbitsplit.records.layout import PLAN_FILE, SCENARIO_FILE
 from orbitsplit.scenario import Scenario, load_scenario
 from orbitsplit.simulation.placement import place_nodes
+from orbitsplit.simulation.world import World
 
 MAX_REASON_LENGTH = 4000
 FIGURE_LIST_FILE = "figures.json"
@@ -69,7 +70,7 @@ def preload_report() -> None:
 def run_hosts(task: Task, host_count: int, directory: Path) -> None:
     """Run the standing hosts of `task`, and of every other job with its `hosts_key`."""
     with contextlib.suppress(InputError, JobError):  # On processes of its own, the job reports it.
-        world = build_isolated_world(_load_task_scenario(task), Path(task.cache_directory))
+        world = build_hosts_world(_load_task_scenario(task), Path(task.cache_directory))
         if not runs_user_code(world):
             run_standing_hosts(world, place_nodes(world, host_count), directory)
 
@@ -166,12 +167,18 @@ def _serve_pool_task(task: Task, machine: Resources) -> None:
 
 
 def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | None) -> None:
+    def choose_process_limit(world: World) -> int:
+        # The sweep's check may have built another job's model, and reserved no pool for this one.
+        if task.has_standing_pool and runs_user_code(world):
+            raise RestartError("its factories' code cannot run on hosts that other jobs share")
+        return fit_job(world, task, machine)
+
     if task.resume:
         restore_checkpoint_copy(Path(task.directory))
     execute_job(
         _load_task_scenario(task),
         Path(task.directory),
-        choose_process_limit=lambda world: fit_job(world, task, machine),
+        choose_process_limit=choose_process_limit,
         resume=task.resume,
         is_in_sweep=task.is_in_sweep,
         hosts_directory=hosts_directory,

@@ -87,14 +87,17 @@ class Learner:
     def __getstate__(self) -> dict[str, Any]:
         """A copy needs `attach_inputs`, and builds the rest if it comes to need it.
 
-        A pickle would turn the model's views of one array into separate arrays. A model that holds
-        the user's code cannot be copied.
+        A pickle would turn the model's views of one array into separate arrays. A copy has a user's
+        model only after `include_model`.
         """
         omitted_names = ("dataset", "partition", "_model", "merger", "train_clips", "setup")
         state = {name: value for name, value in vars(self).items() if name not in omitted_names}
-        if (model := state.pop("_unbound_model", None)) and self._scenario.model.factory:
-            state["_pickled_model"] = pickle_model(model)
+        state.pop("_unbound_model", None)
         return state
+
+    def include_model(self) -> None:
+        """Let copies train the user's model. Raise an exception if it holds the user's code."""
+        self._pickled_model = pickle_model(self._unbound_model)
 
     @property
     def is_copy(self) -> bool:
@@ -107,6 +110,8 @@ class Learner:
     def _model(self) -> SplitModel:
         """Only a copy evaluates this. It needs no initial weights, so jobs can share the stages."""
         settings, dataset = self._scenario.model, self.dataset
+        if settings.factory and self._pickled_model is None:
+            raise JobError(f"this process has no copy of model.factory = {settings.factory!r}")
         model: SplitModel = (
             _rebuild_shared_model(settings, dataset.input_shape, dataset.class_count)
             if self._pickled_model is None

@@ -1,5 +1,6 @@
 """How a host has its rounds computed: by the pool, or in its own process."""
 
+import socket
 from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
@@ -45,13 +46,19 @@ class PoolClient:
         self._pending[request.key] = (request, version_file)
         self._get_connection().send_frame(request)
 
+    def close(self) -> None:
+        if self._connection:
+            self._connection.close()
+
     def _get_connection(self) -> Connection:
         if self._connection is None:
-            stream = connect_when_listening(self._path)
             self._connection = Connection(
-                stream, self._poller, self._handle_frame, self._repeat_requests
+                self._connect_stream(), self._poller, self._handle_frame, self._handle_close
             )
         return self._connection
+
+    def _connect_stream(self) -> socket.socket:
+        return connect_when_listening(self._path)
 
     def _handle_frame(self, header: memoryview, payload: memoryview) -> None:
         frame = _decode(header)
@@ -61,7 +68,35 @@ class PoolClient:
         elif entry := self._pending.get(frame.key):
             self._get_connection().send_frame(entry[0], [entry[1]])
 
-    def _repeat_requests(self) -> None:
+    def _handle_close(self) -> None:
         self._connection = None
         for request, _ in self._pending.values():
             self._get_connection().send_frame(request)
+
+
+class PoolLostError(Exception):
+    """A job's own pool does not accept connections."""
+
+
+class JobPoolClient(PoolClient):
+    """A standing host's client of one job's pool, which it never waits for: the job may be dead."""
+
+    def __init__(
+        self,
+        directory: Path,
+        poller: Poller,
+        handle_result: ResultHandler,
+        handle_loss: Callable[[], None],
+    ) -> None:
+        super().__init__(directory, poller, handle_result)
+        self._handle_loss = handle_loss
+
+    def _connect_stream(self) -> socket.socket:
+        stream = socket.socket(socket.AF_UNIX)
+        if stream.connect_ex(str(self._path)):
+            stream.close()
+            raise PoolLostError(self._path)
+        return stream
+
+    def _handle_close(self) -> None:
+        self._handle_loss()

@@ -18,7 +18,7 @@ from orbitsplit.backends.cluster.remote_pools import RemotePools
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
-from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
+from orbitsplit.backends.isolation import build_isolated_world
 from orbitsplit.backends.process_backend import ProcessBackend
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.backends.spawner import ForkSpawner
@@ -101,8 +101,6 @@ def execute_job(
     """
     started = (time.monotonic(), sum(os.times()[:4]))
     world, directory = build_isolated_world(scenario, cache_directory), run_directory.absolute()
-    if hosts_directory and runs_user_code(world):  # The sweep's check built another job's model.
-        raise RestartError("its factories' code cannot run on hosts that other jobs share")
     process_limit = choose_process_limit(world)
     if resume and (difference := find_model_difference(world, directory)):  # since the launch
         raise InputError(f"the model has changed: {difference}")
