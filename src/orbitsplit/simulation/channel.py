@@ -11,6 +11,7 @@ from operator import attrgetter
 
 from orbitsplit.protocol.messages import LinkMessage, TrafficKind
 from orbitsplit.records.events import Row, Transmission
+from orbitsplit.simulation.selective_repeat import Repeats
 from orbitsplit.units import NEVER_US, compute_transmission_us
 
 MIN_KBIT_S = 1e-6
@@ -28,6 +29,8 @@ class Transfer:
     link_kbit_s: float
     close_us: int  # when the contact really ends
     light_us: int
+    repeats: Repeats | None = None  # None if a loss would lose the whole message
+    byte_count: float = 0  # on the link, with the repeats
     kbit_s: float = 0.0
     segment_us: int = 0  # since when the rate has been `kbit_s`
     finish_us: int = NEVER_US

@@ -32,7 +32,7 @@ class LinkQuality:
     late_delay_us: int
 
     def draw_byte_count(self, generator: random.Random, byte_count: int) -> int:
-        """Return `byte_count` plus the lost chunks, which the link layer sends again."""
+        """Return `byte_count` plus the lost chunks, which a sensor's link sends again."""
         if self.loss_fraction and byte_count > CHUNK_BYTES:
             for _ in range(byte_count // CHUNK_BYTES):
                 while generator.random() < self.loss_fraction:

@@ -5,11 +5,13 @@ ahead. Its shared uplink is run one slot behind, because it receives the relays'
 after they are made. A finished upload waits in the radio until the satellite next polls it, and so
 does a download from a long queue at its relay. Their events then share slots.
 
-The link layer acknowledges each message. A sender whose message was lost, or whose peer is down
-or cut off, notices the missing acknowledgement after a timeout and cannot tell which it was.
+The link layer repeats the lost frames of a long message (`selective_repeat.py`), and acknowledges
+each message. A sender whose message of one frame was lost, or whose peer is down or cut off,
+notices the missing acknowledgement after a timeout and cannot tell which it was.
 Of a part of a version or upload whose contact ends, the bytes that had crossed are delivered.
 """
 
+import dataclasses
 import math
 from collections.abc import Mapping
 
@@ -27,8 +29,9 @@ from orbitsplit.protocol.messages import (
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.records.events import Row, Transmission, TransmissionLost
 from orbitsplit.simulation.channel import Channel, Completion, Transfer
-from orbitsplit.simulation.conditions import CHUNK_BYTES, Conditions, LinkQuality, get_link_quality
+from orbitsplit.simulation.conditions import Conditions, LinkQuality, get_link_quality
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
+from orbitsplit.simulation.selective_repeat import compute_frame_byte_count, draw_repeats
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
@@ -236,13 +239,14 @@ class SatelliteLinks(Links):
         close_us = plan.get_real_end_us(contact) if self._has_contact_faults else contact.end_us
         if close_us <= time_us:
             return None
-        message_byte_count = measure_message(message)
-        byte_count = self._get_quality(source, destination).draw_byte_count(
-            self._generator, message_byte_count
-        )
-        for _ in range(message_byte_count, byte_count, CHUNK_BYTES):
-            chunk_us = compute_transmission_us(CHUNK_BYTES, contact.kbit_s * factor)
-            self._log_loss(time_us, min(time_us + chunk_us, close_us), source, destination, kind)
+        byte_count, kbit_s, repeats = measure_message(message), contact.kbit_s * factor, None
+        timing = self._world.timing
+        if (loss_fraction := self._get_quality(source, destination).loss_fraction) and (
+            isinstance(message, VersionPart | UploadPart)
+            or byte_count > compute_frame_byte_count(timing, kbit_s)
+        ):
+            repeats = draw_repeats(self._generator, timing, loss_fraction, kbit_s, byte_count)
+            byte_count += sum(size for _, size in repeats.lost_frames)
         return Transfer(
             source,
             destination,
@@ -251,22 +255,37 @@ class SatelliteLinks(Links):
             TRAFFIC_PRIORITIES[kind],
             byte_count,
             contact.kbit_s,
-            contact.kbit_s * factor,
+            kbit_s,
             close_us,
-            contact.delay_us,
+            contact.delay_us + (repeats.delay_us if repeats else 0),
+            repeats,
+            byte_count,
         )
 
-    def _log_loss(
-        self, start_us: int, end_us: int, source: int, destination: int, kind: str
-    ) -> None:
+    def _log_loss(self, transfer: Transfer, end_us: int, byte_count: int) -> None:
+        source, destination = transfer.source, transfer.destination
         if max(source, destination) >= self._satellite_count:
-            self.log.append(TransmissionLost(start_us, end_us, source, destination, kind))
+            start_us = max(end_us - compute_transmission_us(byte_count, transfer.link_kbit_s), 0)
+            self.log.append(TransmissionLost(start_us, end_us, source, destination, transfer.kind))
+
+    def _log_lost_frames(self, transfer: Transfer, finish_us: int) -> None:
+        sent_count = transfer.byte_count - transfer.remaining_bytes
+        for end, size in transfer.repeats.lost_frames if transfer.repeats else ():
+            if end <= sent_count:
+                since_us = compute_transmission_us(sent_count - end, transfer.link_kbit_s)
+                self._log_loss(transfer, finish_us - since_us, size)
 
     def _split_part(self, transfer: Transfer) -> tuple[LinkMessage | None, LinkMessage]:
         """Return what had crossed of a part when its contact ended, if anything, and the rest."""
         part = transfer.message
         if isinstance(part, VersionPart | UploadPart):
-            count = len(part.data) - max(math.ceil(transfer.remaining_bytes), 1)
+            rest_count = transfer.remaining_bytes
+            if repeats := transfer.repeats:
+                rest_count -= repeats.count_lost_bytes(transfer.byte_count)
+                rest_count += repeats.count_lost_bytes(
+                    transfer.byte_count - transfer.remaining_bytes
+                )
+            count = len(part.data) - max(math.ceil(rest_count), 1)
             if count > 0 and self._conditions.get_rate_factor(
                 transfer.source, transfer.destination
             ):
@@ -279,15 +298,16 @@ class SatelliteLinks(Links):
             source, destination = transfer.source, transfer.destination
             crossed, rest = (transfer.message, None) if is_complete else self._split_part(transfer)
             quality = self._get_quality(source, destination)
+            if transfer.repeats:
+                self._log_lost_frames(transfer, finish_us)
+                quality = dataclasses.replace(quality, loss_fraction=0.0)
             delays_us = quality.draw_delays_us(self._generator) if crossed else []
             if undelivered := rest if delays_us else transfer.message:
                 self._report_undelivered(now_us, source, destination, undelivered)
             if crossed is None:
                 continue
             if not delays_us:
-                airtime_us = compute_transmission_us(measure_message(crossed), transfer.link_kbit_s)
-                start_us = max(finish_us - airtime_us, 0)
-                self._log_loss(start_us, finish_us, source, destination, transfer.kind)
+                self._log_loss(transfer, finish_us, measure_message(crossed))
             is_polled = transfer.kind == "upload" and source >= self._satellite_count
             period_us = self._get_poll_us(finish_us) if is_polled else self._slot_us
             if transfer.is_polled:

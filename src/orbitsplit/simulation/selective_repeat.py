@@ -1,0 +1,47 @@
+"""The link layer's frames, of which it repeats only those that were lost.
+
+A message's frames are one transfer in the link model, so a link without loss pays nothing for
+them. Each repeat costs its frame and a header, and follows a missing acknowledgement.
+"""
+
+import random
+from typing import NamedTuple
+
+from orbitsplit.protocol.messages import FRAME_OVERHEAD_BYTES
+from orbitsplit.protocol.timing import Timing
+from orbitsplit.units import compute_transmission_us
+
+FRAMES_PER_PASS_WINDOW = 128
+MIN_FRAME_BYTE_COUNT = 64
+MAX_FRAME_BYTE_COUNT = 32768
+
+
+class Repeats(NamedTuple):
+    # The end and the size of each lost frame, in bytes of link time since the transfer's start.
+    lost_frames: tuple[tuple[int, int], ...]
+    delay_us: int  # for which the receiver waits for repeats after the link has fallen idle
+
+    def count_lost_bytes(self, sent_count: float) -> float:
+        """Return how many of the first `sent_count` bytes on the link belong to lost frames."""
+        return sum(min(max(sent_count - end + size, 0), size) for end, size in self.lost_frames)
+
+
+def compute_frame_byte_count(timing: Timing, kbit_s: float) -> int:
+    byte_count = int(kbit_s * timing.pass_window_us / FRAMES_PER_PASS_WINDOW / 8000)
+    return min(max(byte_count, MIN_FRAME_BYTE_COUNT), MAX_FRAME_BYTE_COUNT)
+
+
+def draw_repeats(
+    generator: random.Random, timing: Timing, loss_fraction: float, kbit_s: float, byte_count: int
+) -> Repeats:
+    frame_size = compute_frame_byte_count(timing, kbit_s)
+    lost_frames, lost_count, delay_us = [], 0, 0
+    for offset in range(0, byte_count, frame_size):
+        size = min(frame_size, byte_count - offset)
+        wait_us = -compute_transmission_us(byte_count - offset - size, kbit_s)
+        while generator.random() < loss_fraction:
+            lost_count += size + FRAME_OVERHEAD_BYTES
+            lost_frames.append((offset + lost_count, size + FRAME_OVERHEAD_BYTES))
+            wait_us += timing.link_timeout_us
+        delay_us = max(delay_us, wait_us)
+    return Repeats(tuple(lost_frames), delay_us)
