@@ -308,7 +308,7 @@ def test_relay_keeps_its_contribution_across_a_restart(world):
     relay.finish_training(TrainingResult(update, 8, compute_digest(update.payload)))
     files.commit(node, 0, context.take_effects().stores, True)
     restarted = Relay(create_context(world, files, node, SECOND_US), is_provisioned=False)
-    assert restarted.contribution.header.payload_digest == compute_digest(update.payload)
+    assert restarted.upload.header.payload_digest == compute_digest(update.payload)
 
 
 def test_relay_uploads_nothing_before_it_has_asked_to(world, monkeypatch):

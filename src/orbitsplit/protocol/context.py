@@ -64,6 +64,9 @@ class Device(Protocol):
     def get_link_backlog(self) -> Mapping[int, int]:
         """Return, for each crosslink with a queue, the time at which the queue is empty."""
 
+    def is_transmitting(self, relay_node: int) -> bool:
+        """Return whether the downlink has a transfer to `relay_node` in its queue."""
+
 
 class TrainingJob(NamedTuple):
     info: VersionInfo

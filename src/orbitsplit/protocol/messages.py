@@ -36,6 +36,9 @@ class Message(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=True):
     pass
 
 
+DIGEST_PREFIX_BYTE_COUNT = 8  # On the slowest links, a whole digest delays an upload by a slot.
+
+
 class ContributionHeader(Value, frozen=True):
     relay: int
     base_version: int
@@ -43,6 +46,9 @@ class ContributionHeader(Value, frozen=True):
     byte_count: int
     clip_count: int
     defect: str | None  # the relay found non-finite or out-of-range values
+
+    def has_prefix(self, digest_prefix: bytes) -> bool:
+        return self.payload_digest.startswith(digest_prefix)
 
 
 # Relay to gateway. A gateway holds one request per relay, until the pass ends.
@@ -69,23 +75,15 @@ class CancelRequest(Message, frozen=True):
 
 class UploadPart(Message, frozen=True):
     header: ContributionHeader
-    assembler: int
     offset: int
     data: bytes
-
-
-class CancelUpload(Message, frozen=True):
-    """The contribution has its outcome, so `assembler` can drop the parts that it has."""
-
-    header: ContributionHeader
-    assembler: int
 
 
 # Relay to aggregator, through a gateway.
 
 
 class Submission(Message, frozen=True):
-    """A whole contribution or, without `payload`, a query for its outcome."""
+    """A query for a contribution's outcome or, with `payload`, an upload that is assembled."""
 
     header: ContributionHeader
     payload: bytes | None
@@ -107,22 +105,19 @@ class VersionPart(Message, frozen=True):
     next_version_us: int  # no later version is scheduled before this time
 
 
-class VersionTail(Message, frozen=True):
-    """The last bytes of the version whose part came just before. It omits that part's header."""
-
-    number: int
-    data: bytes
-
-
-GRANT_DIGEST_BYTE_COUNT = 8  # On the slowest links, a whole digest delays an upload by a slot.
-
-
 class UploadGrant(Message, frozen=True):
     digest_prefix: bytes  # of the payload
-    offset: int
     byte_count: int
     finish_us: int  # the gateway's estimate
-    tail_byte_count: int = 0  # a second part, which may not fit the pass
+
+
+class MissingBytes(Message, frozen=True):
+    """A contribution has no outcome yet, because the aggregator lacks bytes in this range."""
+
+    relay: int
+    digest_prefix: bytes
+    start: int
+    end: int
 
 
 class OutcomeReply(Message, frozen=True):
@@ -141,8 +136,11 @@ class BootReply(Message, frozen=True):
 # Between gateways and the aggregator.
 
 
+Reply = OutcomeReply | BootReply | MissingBytes
+
+
 class Replies(Message, frozen=True):
-    replies: tuple[OutcomeReply | BootReply, ...]
+    replies: tuple[Reply, ...]
 
 
 class VersionQuery(Message, frozen=True):
@@ -308,7 +306,7 @@ HolderMessage = ArchivePoll | ArchiveQuery | ArchiveCopy | ArchiveMiss | Manifes
 
 
 SatelliteMessage = (
-    UploadPart | CancelUpload | Submission | BootQuery | Replies | VersionQuery | VersionReply
+    UploadPart | Submission | BootQuery | Replies | VersionQuery | VersionReply
     | Announcement | AggregatorQuery
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
     | BlobPart | BlobQuery | LinkTest | LinkTestReply | Resignation | Handoff
@@ -337,11 +335,8 @@ class Packet(Message, frozen=True):
     hop_id: int = 0  # unique among all packets that the sender of this hop transmits
 
 
-RelayMessage = (
-    DownloadRequest | UploadRequest | CancelRequest | UploadPart | CancelUpload
-    | Submission | BootQuery
-)  # fmt: skip
-GatewayMessage = VersionPart | VersionTail | UploadGrant | OutcomeReply | BootReply
+RelayMessage = DownloadRequest | UploadRequest | CancelRequest | UploadPart | Submission | BootQuery
+GatewayMessage = VersionPart | UploadGrant | Reply
 LinkMessage = RelayMessage | GatewayMessage | Packet
 
 FRAME_OVERHEAD_BYTES = 24

@@ -79,6 +79,8 @@ class Satellite:
                     self._step_down()
             case m.Submission() if aggregator:
                 aggregator.handle_submission(source, message)
+            case m.UploadPart() if aggregator:
+                aggregator.handle_upload_part(source, message)
             case m.VersionQuery() if aggregator:
                 aggregator.responder.handle_version_query(source, message)
             case m.BootQuery() if aggregator:
@@ -102,9 +104,7 @@ class Satellite:
             case m.VersionReply():
                 self._gateway.handle_version(message)
             case m.UploadPart():
-                self._submitter.assemble_part(source, message)
-            case m.CancelUpload():
-                self._submitter.cancel_upload(message)
+                self._submitter.handle_copy(source, message)
             case _ if isinstance(message, m.HolderMessage):
                 self._holder.handle_message(source, message)
             case _:

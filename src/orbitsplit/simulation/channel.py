@@ -73,6 +73,20 @@ class Channel:
         bisect.insort(self._queue, transfer, key=_get_priority)
         self.next_event_us = time_us
 
+    def list_transfers(self, source: int, destination: int) -> list[Transfer]:
+        return [
+            transfer
+            for transfer in self._queue
+            if transfer.source == source and transfer.destination == destination
+        ]
+
+    def cancel_transfer(self, time_us: int, transfer: Transfer) -> None:
+        """Drop `transfer` without a completion. The channel must have been advanced to `time_us`."""
+        self._set_rate(transfer, time_us, 0.0)
+        self._queue.remove(transfer)
+        self._active = [other for other in self._active if other is not transfer]
+        self.next_event_us = time_us
+
     def update_rates(self, time_us: int, get_rate_factor: Callable[[int, int], float]) -> None:
         """Apply a change of the links' rates. A transfer whose link is cut fails."""
         for transfer in self._queue:

@@ -51,6 +51,9 @@ class Driver:
     def get_link_backlog(self) -> Mapping[int, int]:
         return self.links.get_backlog()
 
+    def is_transmitting(self, relay_node: int) -> bool:
+        return self.links.is_transmitting(relay_node)
+
     def add_envelope(self, envelope: AnyEnvelope) -> None:
         if envelope.created_us >= self._boot_us:  # otherwise it was in flight to a crashed node
             entry = (
@@ -166,15 +169,14 @@ class RelayDriver(Driver):
         self._records_payloads = world.scenario.record.payloads
         self.machine.is_stopped = conditions.is_training_stopped
         if boot_us:
-            contribution = self.machine.contribution
-            retained = contribution.header if contribution else None
+            retained = self.machine.upload.header if self.machine.upload else None
             close_contributions(storage, self._history_name, boot_us, "crash", retained)
 
     def get_wake_us(self, now_us: int) -> int:
         return min(super().get_wake_us(now_us), self.cell.get_wake_us(now_us))
 
     def has_open_work(self) -> bool:
-        return bool(self.machine.contribution or self._job)
+        return bool(self.machine.upload or self._job)
 
     def run_slot(self, now_us: int, horizon_us: int) -> Effects:
         if self.cell.result_us <= now_us:

@@ -8,7 +8,10 @@ does a download from a long queue at its relay. Their events then share slots.
 The link layer repeats the lost frames of a long message (`selective_repeat.py`), and acknowledges
 each message. A sender whose message of one frame was lost, or whose peer is down or cut off,
 notices the missing acknowledgement after a timeout and cannot tell which it was.
-Of a part of a version or upload whose contact ends, the bytes that had crossed are delivered.
+
+A part of a version or upload is delivered in segments as it crosses, under one header, and so are
+the bytes that had crossed when its contact ends. It replaces the link's earlier transfers, except
+those of the same upload.
 """
 
 import dataclasses
@@ -36,6 +39,8 @@ from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
 UNPOLLED_DOWNLOAD_COUNT = 4  # the first of a queue, so that some relays always start at once
+SEGMENTS_PER_PASS_WINDOW = 32
+MIN_SEGMENT_BYTE_COUNT = 256
 Send = tuple[int, LinkMessage, TrafficKind]
 
 
@@ -56,6 +61,9 @@ class Links:
 
     def get_backlog(self) -> Mapping[int, int]:
         return {}
+
+    def is_transmitting(self, relay_node: int) -> bool:
+        return False
 
     def receive_offers(self, now_us: int, offers: list[UplinkOffer]) -> None:
         """Only a satellite has an uplink."""
@@ -128,6 +136,9 @@ class SatelliteLinks(Links):
             neighbor: channel.estimate_drain_us() for neighbor, channel in self._crosslinks.items()
         }
 
+    def is_transmitting(self, relay_node: int) -> bool:
+        return bool(self._downlink.list_transfers(self._node, relay_node))
+
     def receive_offers(self, now_us: int, offers: list[UplinkOffer]) -> None:
         if self._downlink.next_event_us <= now_us:
             self._complete_transfers(now_us, self._downlink.advance_time(now_us))
@@ -142,7 +153,7 @@ class SatelliteLinks(Links):
                 if transfer is None:
                     self._report_undelivered(now_us, offer.peer, self._node, offer.message)
                 else:
-                    self._uplink.add_transfer(offered_us, transfer)
+                    self._queue_segments(self._uplink, offered_us, transfer)
         if self._uplink.next_event_us <= now_us:
             self._complete_transfers(now_us, self._uplink.advance_time(now_us))
 
@@ -169,8 +180,9 @@ class SatelliteLinks(Links):
                     and self._downlink.count_transfers() >= UNPOLLED_DOWNLOAD_COUNT
                     and self._get_poll_us(now_us) > self._slot_us
                 )
-                self._downlink.add_transfer(now_us, transfer)
+                self._queue_segments(self._downlink, now_us, transfer)
                 continue
+            self._draw_repeats(transfer)
             start_us = free_us.get(destination, now_us)
             if destination not in self._crosslinks:
                 # Most messages cross an idle link within the slot, and need no queue.
@@ -197,6 +209,45 @@ class SatelliteLinks(Links):
             if channel.next_event_us <= slot_end_us:
                 self._complete_transfers(now_us, channel.advance_time(slot_end_us))
         self._remove_empty_channels()
+
+    def _queue_segments(self, channel: Channel, time_us: int, transfer: Transfer) -> None:
+        part, segments = transfer.message, [transfer]
+        if isinstance(part, VersionPart | UploadPart):
+            for other in channel.list_transfers(transfer.source, transfer.destination):
+                if isinstance(other.message, VersionPart) or (
+                    isinstance(other.message, UploadPart)
+                    and isinstance(part, UploadPart)
+                    and other.message.header != part.header
+                ):
+                    channel.cancel_transfer(time_us, other)
+            segment_us = self._world.timing.pass_window_us // SEGMENTS_PER_PASS_WINDOW
+            size = max(int(transfer.planned_kbit_s * segment_us / 8000), MIN_SEGMENT_BYTE_COUNT)
+            if len(part.data) > size:
+                segments = []
+                for start in range(0, len(part.data), size):
+                    data = part.data[start : start + size]
+                    segment = replace(part, offset=part.offset + start, data=data)
+                    segments.append(
+                        dataclasses.replace(transfer, message=segment, remaining_bytes=len(data))
+                    )
+                segments[0].remaining_bytes += transfer.remaining_bytes - len(part.data)
+        for segment_transfer in segments:
+            self._draw_repeats(segment_transfer)
+            channel.add_transfer(time_us, segment_transfer)
+
+    def _draw_repeats(self, transfer: Transfer) -> None:
+        """A control message of one frame is not repeated: its sender notices the loss."""
+        loss_fraction = self._get_quality(transfer.source, transfer.destination).loss_fraction
+        timing, kbit_s = self._world.timing, transfer.link_kbit_s
+        byte_count = int(transfer.remaining_bytes)
+        if loss_fraction and (
+            isinstance(transfer.message, VersionPart | UploadPart)
+            or byte_count > compute_frame_byte_count(timing, kbit_s)
+        ):
+            repeats = draw_repeats(self._generator, timing, loss_fraction, kbit_s, byte_count)
+            transfer.remaining_bytes += sum(size for _, size in repeats.lost_frames)
+            transfer.repeats, transfer.byte_count = repeats, transfer.remaining_bytes
+            transfer.light_us += repeats.delay_us
 
     def _get_poll_us(self, time_us: int) -> int:
         """After a gap in all coverage a version may be overdue, so an upload waits for no poll."""
@@ -239,27 +290,17 @@ class SatelliteLinks(Links):
         close_us = plan.get_real_end_us(contact) if self._has_contact_faults else contact.end_us
         if close_us <= time_us:
             return None
-        byte_count, kbit_s, repeats = measure_message(message), contact.kbit_s * factor, None
-        timing = self._world.timing
-        if (loss_fraction := self._get_quality(source, destination).loss_fraction) and (
-            isinstance(message, VersionPart | UploadPart)
-            or byte_count > compute_frame_byte_count(timing, kbit_s)
-        ):
-            repeats = draw_repeats(self._generator, timing, loss_fraction, kbit_s, byte_count)
-            byte_count += sum(size for _, size in repeats.lost_frames)
         return Transfer(
             source,
             destination,
             message,
             LOGGED_KINDS.get(kind, kind),
             TRAFFIC_PRIORITIES[kind],
-            byte_count,
+            measure_message(message),
             contact.kbit_s,
-            kbit_s,
+            contact.kbit_s * factor,
             close_us,
-            contact.delay_us + (repeats.delay_us if repeats else 0),
-            repeats,
-            byte_count,
+            contact.delay_us,
         )
 
     def _log_loss(self, transfer: Transfer, end_us: int, byte_count: int) -> None:

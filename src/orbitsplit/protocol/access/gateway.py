@@ -19,7 +19,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.access.budget import PART_HEADER_BYTE_COUNT, Budget, WaitingRelay
+from orbitsplit.protocol.access.budget import Budget, WaitingRelay
 from orbitsplit.protocol.access.submitter import Submitter
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.context import NodeContext
@@ -29,13 +29,16 @@ from orbitsplit.protocol.policies import AdmissionRequest, Policies, rank_option
 from orbitsplit.units import compute_transmission_us, to_seconds
 
 CACHED_VERSION_COUNT = 2
+PART_HEADER_BYTE_COUNT = 192  # at most
 MAX_REPEAT_COUNT = 2  # of lost messages to a relay, until it is heard from
 
 
 class ActiveDownload(NamedTuple):
     request: m.DownloadRequest
     version: int
-    end_offset: int
+    offset: int
+    started_us: int
+    kbit_s: float
     finish_us: int
 
 
@@ -55,7 +58,6 @@ class Gateway:
         self._current_until_us = 0  # until then, the aggregator has no later version
         self._due_version = -1  # its round held a contribution when the aggregator last replied
         self._next_query_us = 0
-        self._is_query_unanswered = False
         self._downloads: dict[int, ActiveDownload] = {}  # by node
         self._expected_uploads_us: deque[int] = deque()  # from relays that are training
         self._loss_counts: dict[int, int] = {}  # by node
@@ -64,7 +66,6 @@ class Gateway:
         self._known_version = -1  # the latest known to exist; a fork changes admission by version
 
     def handle_message(self, node: int, message: m.RelayMessage) -> None:
-        context = self._context
         self._postpone_eviction()
         self._loss_counts.pop(node, None)
         if isinstance(message, m.DownloadRequest):
@@ -80,13 +81,12 @@ class Gateway:
                 self._add_request(self._downlink.waiting, node, message, previous)
             case m.UploadRequest():
                 self._add_request(self._uplink.waiting, node, message, previous)
-            case m.UploadPart() if message.assembler == context.node:
-                self._submitter.assemble_part(context.node, message)
+            case m.UploadPart() if self._is_stale(message.header):
+                self._submitter.submit_request(
+                    message.header.relay, m.Submission(message.header, None)
+                )
             case m.UploadPart():
-                self._submitter.expect_outcome(message)
-                self._network.send(message.assembler, message, "upload")
-            case m.CancelUpload():
-                self._network.send(message.assembler, message)
+                self._submitter.submit_part(message)
             case m.Submission():
                 self._submitter.submit_request(message.header.relay, message)
             case m.BootQuery():
@@ -95,18 +95,20 @@ class Gateway:
     def handle_undelivered(self, node: int, message: m.GatewayMessage) -> None:
         """Repeat a lost message, because the relay would notice only at its request's timeout."""
         context = self._context
+        if isinstance(message, m.VersionPart) and node not in self._downloads:
+            return  # An earlier segment has reported the loss.
         loss_count = self._loss_counts[node] = self._loss_counts.get(node, 0) + 1
         is_repeated = loss_count <= MAX_REPEAT_COUNT and self._environment.plan.get_contact(
             context.node, node, context.now_us
         )
-        if not isinstance(message, m.VersionPart | m.VersionTail):
+        if not isinstance(message, m.VersionPart):
             if is_repeated:
                 context.send(node, message)
             return
         self._delivered_version = -1
-        download = self._downloads.pop(node, None)
-        if download and is_repeated and isinstance(message, m.VersionPart):
-            request = download.request
+        request = self._downloads.pop(node).request
+        if is_repeated:
+            request = replace(request, partial_version=message.info.number, offset=message.offset)
             waiting = self._prefetches if request.is_prefetch else self._downlink.waiting
             if node not in waiting:
                 self._add_request(waiting, node, request, None)
@@ -116,12 +118,10 @@ class Gateway:
     def handle_replies(self, replies: m.Replies) -> None:
         context, plan = self._context, self._environment.plan
         for reply in replies.replies:
-            relay = reply.relay if isinstance(reply, m.BootReply) else reply.outcome.relay
-            node = plan.satellite_count + relay
-            if self._submitter.complete_request(reply) and plan.get_contact(
-                context.node, node, context.now_us
-            ):
-                context.send(node, reply)
+            relay = reply.outcome.relay if isinstance(reply, m.OutcomeReply) else reply.relay
+            node, message = plan.satellite_count + relay, self._submitter.handle_reply(reply)
+            if message and plan.get_contact(context.node, node, context.now_us):
+                context.send(node, message)
 
     def handle_version(self, reply: m.VersionReply) -> None:
         number = reply.info.number
@@ -129,7 +129,7 @@ class Gateway:
             self._versions.get(number, (reply.info,))[0] == reply.info,
             "two different versions were announced under one number",
         )
-        self._is_query_unanswered = False
+        self._submitter.cancel_search()
         self._postpone_eviction()
         self._observe_version(number)
         if reply.file is not None and number > self._latest_version:
@@ -145,24 +145,29 @@ class Gateway:
 
     def restart_version_query(self) -> None:
         """Ask a new aggregator again, because it has not inherited this gateway's query."""
-        self._next_query_us, self._is_query_unanswered = 0, False
+        self._next_query_us = 0
         if not self._environment.is_close_scheduled(self._latest_version):
             self._current_until_us = 0
         if self._downlink.waiting or self._uplink.waiting or self._prefetches:
             self._context.set_timer(self._serve_relays, self._context.now_us)
 
     def _is_in_progress(self, node: int, request: m.DownloadRequest) -> bool:
-        """Return whether a part that answers `request` is already on its way to `node`."""
-        download = self._downloads.get(node)
-        if (
-            download is None
-            or self._context.now_us >= download.finish_us + self._context.timing.link_timeout_us
-            or download.version < request.minimum_version
-        ):
+        """Return whether the bytes that `request` asks for are already on their way to `node`."""
+        context, download = self._context, self._downloads.get(node)
+        if download is None or download.version < request.minimum_version:
             return False
-        if request.partial_version == download.version:
-            return request.offset < download.end_offset
-        return request.partial_version == download.request.partial_version
+        is_arriving = context.now_us < download.finish_us + context.timing.link_timeout_us
+        if not (is_arriving or context.device.is_transmitting(node)):
+            return False
+        if request.partial_version != download.version:
+            return request.partial_version == download.request.partial_version
+        # Another gateway may have sent the relay more than this one has.
+        sent_count = (context.now_us - download.started_us) * download.kbit_s / 8000
+        return 0 <= request.offset - download.offset <= sent_count + PART_HEADER_BYTE_COUNT
+
+    def _is_stale(self, header: m.ContributionHeader) -> bool:
+        max_staleness = self._environment.scenario.round.max_staleness_versions
+        return self._latest_version - header.base_version > max_staleness
 
     def _postpone_eviction(self) -> None:
         context = self._context
@@ -331,42 +336,26 @@ class Gateway:
         return arrival_us < latest_start_us < finish_us
 
     def _query_version(self) -> None:
-        context = self._context
+        context, timing = self._context, self._context.timing
         if context.now_us >= self._next_query_us:
-            if self._is_query_unanswered:
-                self._submitter.search_aggregator()
-            self._is_query_unanswered = True
-            self._next_query_us = (
-                context.now_us + context.timing.round_trip_us + context.timing.tick_us
-            )
-            self._submitter.send_message(m.VersionQuery(self._latest_version))
+            self._next_query_us = context.now_us + timing.round_trip_us + timing.tick_us
+            # A gateway that missed the announcement of a term gets no reply.
+            reply_us = context.now_us + timing.control_round_trip_us + timing.link_timeout_us
+            self._submitter.send_message(m.VersionQuery(self._latest_version), "control", reply_us)
         context.advance_timer(self._serve_relays, self._next_query_us)
 
     def _grant_upload(self, relay: WaitingRelay, request: m.UploadRequest) -> None:
         header = request.header
         del self._uplink.waiting[relay.node]
-        max_staleness = self._environment.scenario.round.max_staleness_versions
-        if self._latest_version - header.base_version > max_staleness:
+        if self._is_stale(header):
             # Only the aggregator refuses, but it needs no payload for that.
             self._context.count_branch("stale_before_upload")
             self._submitter.submit_request(header.relay, m.Submission(header, None))
             return
-        rest_count = header.byte_count - request.offset
-        byte_count, finish_us = self._uplink.book_transfer(relay, rest_count)
-        tail_count = 0
-        for total_count in (rest_count, self._uplink.add_margin_bytes(relay, byte_count)):
-            if byte_count < total_count <= rest_count and (
-                tail_us := self._uplink.book_margin(relay, byte_count, total_count, 0)
-            ):
-                if not byte_count or self._uplink.has_time_for_one_header(relay, tail_us):
-                    byte_count = total_count
-                tail_count, finish_us = total_count - byte_count, tail_us
-                break
-        if byte_count:
-            digest, offset = header.payload_digest[: m.GRANT_DIGEST_BYTE_COUNT], request.offset
-            self._context.send(
-                relay.node, m.UploadGrant(digest, offset, byte_count, finish_us, tail_count)
-            )
+        count, finish_us = self._uplink.book_transfer(relay, header.byte_count - request.offset)
+        if count:
+            digest_prefix = header.payload_digest[: m.DIGEST_PREFIX_BYTE_COUNT]
+            self._context.send(relay.node, m.UploadGrant(digest_prefix, count, finish_us))
 
     def _is_uplink_oversubscribed(self) -> bool:
         if not self._get_policies().is_just_in_time:
@@ -390,34 +379,22 @@ class Gateway:
         return self._latest_version, 0
 
     def _start_download(self, relay: WaitingRelay, request: m.DownloadRequest) -> int:
-        """Return when the transfer ends, or 0 if too little of the pass is left."""
-        number, offset = self._choose_version(request)
+        """Send the version's whole rest. Return when that ends, or 0 if the pass is booked."""
+        context, (number, offset) = self._context, self._choose_version(request)
         info, file = self._versions[number]
-        context, previous = self._context, self._downloads.get(relay.node)
-        link_free_us = previous.finish_us if previous else 0
-        rest_count = len(file) - offset
-        byte_count, finish_us = self._downlink.book_transfer(relay, rest_count, link_free_us)
-        end_offset, tail = offset + byte_count, b""
-        if byte_count < rest_count and (
-            tail_us := self._downlink.book_margin(relay, byte_count, rest_count, link_free_us)
-        ):
-            # The tail may not fit the pass, so it is a message of its own.
-            end_offset, finish_us = end_offset if byte_count else len(file), tail_us
-            tail = file[end_offset:]
-        if end_offset == offset:
+        rest_count = len(file) - offset + PART_HEADER_BYTE_COUNT
+        byte_count, finish_us = self._downlink.book_transfer(relay, rest_count)
+        if not byte_count:
             return 0
-        sent_offset = end_offset + len(tail)
-        if sent_offset == len(file):
+        if byte_count == rest_count:
             self._delivered_version = max(self._delivered_version, number)
         is_scheduled = number == self._latest_version and self._environment.is_close_scheduled(
             number
         )
         next_version_us = self._current_until_us if is_scheduled else 0
-        part = m.VersionPart(info, len(file), offset, file[offset:end_offset], next_version_us)
-        header_count = m.measure_message(replace(part, data=b""))
-        link_free_us = finish_us + compute_transmission_us(header_count, relay.kbit_s)
-        self._downloads[relay.node] = ActiveDownload(request, number, sent_offset, link_free_us)
+        self._downloads[relay.node] = ActiveDownload(
+            request, number, offset, context.now_us, relay.kbit_s, finish_us
+        )
+        part = m.VersionPart(info, len(file), offset, file[offset:], next_version_us)
         context.send(relay.node, part, "version")
-        if tail:
-            context.send(relay.node, m.VersionTail(number, tail), "version")
         return finish_us

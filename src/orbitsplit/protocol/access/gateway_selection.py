@@ -1,60 +1,69 @@
-"""Which of the satellites in view a relay sends its request to."""
+"""Which of the satellites in view a relay sends its request to.
+
+A link is uncontended if all relays together, at its rate, could not fill a satellite's budget.
+Admission has nothing to decide there, so the relay asks every gateway and needs no grant.
+"""
 
 import zlib
+from typing import NamedTuple
 
 from orbitsplit.contacts.plan import Contact
+from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.units import NEVER_US, round_up
+
+
+class Selection(NamedTuple):
+    contacts: list[Contact]  # the best first
+    is_uncontended: bool
+    retry_us: int  # when to choose again, if there is no reply by then
 
 
 class GatewaySelector:
-    """Avoids a satellite for half of `request_timeout_us` after two consecutive undelivered messages.
-
-    With no other in view it tries again at every poll, because the pass may end soon after it returns.
-    """
-
     def __init__(self, context: NodeContext, relay: int) -> None:
         self._context = context
         self._plan = context.environment.plan
         self._relay = relay
-        self._silent_until_us: dict[int, int] = {}
-        self._failed_gateway: int | None = None
+        self.backoff = Backoff[int](context, context.timing.slot_us)
 
-    def record_reply(self, satellite: int) -> None:
-        self._silent_until_us.pop(satellite, None)
-        self._failed_gateway = None
-
-    def record_undelivered(self, satellite: int) -> None:
-        context = self._context
-        if self._failed_gateway == satellite or satellite in self._silent_until_us:
-            self._silent_until_us[satellite] = (
-                context.now_us + context.timing.request_timeout_us // 2
-            )
-        self._failed_gateway = satellite
-
-    def choose_gateway(self) -> tuple[Contact | None, int]:
-        """Return a satellite in view, or else the time at which to look again."""
-        context = self._context
+    def choose_gateways(self, is_download: bool) -> Selection:
+        context, backoff = self._context, self.backoff
         now_us, timing = context.now_us, context.timing
-        usable, setting, silent = [], [], []
+        contacts, retries_us = [], []
         for contact in self._plan.list_relay_contacts(self._relay, now_us):
-            silent_until_us = self._silent_until_us.get(contact.destination, 0)
-            if silent_until_us > now_us:
-                silent.append(contact)
-            elif contact.end_us - now_us > 3 * timing.link_timeout_us:
-                usable.append(contact)
-            elif contact.end_us - now_us > 2 * timing.slot_us:  # a request, a grant and a part
-                setting.append(contact)
-        usable = usable or setting
-        if not usable and silent and now_us % timing.poll_us == 0:
-            return silent[now_us // timing.poll_us % len(silent)], NEVER_US
-        if not usable:
-            retry_us = round_up(now_us, timing.poll_us) if silent else NEVER_US
-            return None, min(retry_us, self._plan.find_next_rise_us(self._relay, now_us))
+            satellite = contact.destination
+            if backoff.is_delayed(satellite) and backoff.count_timeouts(satellite) > 1:
+                retries_us.append(backoff.get_retry_us(satellite))
+            else:
+                contacts.append(contact)
+        is_uncontended = all(self._is_uncontended(contact, is_download) for contact in contacts)
+        if is_uncontended:
+            contacts.sort(key=lambda item: (backoff.count_timeouts(item.destination), -item.end_us))
+            if contacts:
+                retries_us = [now_us + timing.tick_us]
+            retries_us.append(self._plan.find_next_rise_us(self._relay, now_us))
+        else:
+            contacts = [max(contacts, key=self._rank_contact)]
+            retries_us = [now_us + timing.request_timeout_us]
+        # The last bytes of a download arrive one slot after the end of its contact.
+        retries_us += [contact.end_us + is_download * timing.slot_us for contact in contacts]
+        return Selection(contacts, is_uncontended, min(retries_us))
 
-        def get_rank(contact: Contact) -> tuple[bool, int]:
-            # Rendezvous hashing spreads a region's relays over the satellites in view.
-            key = zlib.crc32(b"%d/%d" % (self._relay, contact.destination))
-            return contact.end_us - now_us > timing.tick_us, key * 2654435761 % 2**32
+    def _is_uncontended(self, uplink: Contact, is_download: bool) -> bool:
+        context, environment = self._context, self._context.environment
+        links = environment.scenario.links
+        if not is_download:
+            return uplink.kbit_s * environment.relays.count <= links.satellite_uplink_kbit_s
+        downlink = self._plan.get_contact(uplink.destination, context.node, context.now_us)
+        return not downlink or (
+            downlink.kbit_s * environment.relays.count <= links.satellite_downlink_kbit_s
+        )
 
-        return max(usable, key=get_rank), NEVER_US
+    def _rank_contact(self, contact: Contact) -> tuple[bool, bool, int]:
+        """Rendezvous hashing spreads a region's relays over the satellites that answer."""
+        context, satellite = self._context, contact.destination
+        key = zlib.crc32(b"%d/%d" % (self._relay, satellite))
+        return (
+            self.backoff.count_timeouts(satellite) < 2,
+            contact.end_us - context.now_us > context.timing.tick_us,
+            key * 2654435761 % 2**32,
+        )

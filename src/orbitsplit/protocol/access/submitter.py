@@ -1,24 +1,19 @@
-"""A satellite as the aggregator's client: it finds the aggregator and repeats unanswered requests."""
+"""A satellite as the aggregator's client: it finds the aggregator and repeats unanswered requests.
 
-from dataclasses import dataclass
+It forwards the parts of an upload as they arrive, and keeps them until the outcome. So the parts
+are on two satellites, and a new aggregator gets them without the relay.
+"""
 
-from orbitsplit.protocol.aggregation.ledger import UNKNOWN
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.access.parts import Parts
 from orbitsplit.protocol.consensus.record import NO_TERM
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.invariants import check_invariant
-from orbitsplit.protocol.messages import (
-    AggregatorQuery,
-    Announcement,
-    BootQuery,
-    BootReply,
-    CancelUpload,
-    OutcomeReply,
-    Replies,
-    Submission,
-    UploadPart,
-    VersionQuery,
-)
 from orbitsplit.protocol.network import Network
+from orbitsplit.units import NEVER_US
 
 MAX_ATTEMPT_COUNT = 4  # the relay keeps its contribution, so dropping a request only costs time
 QUERIED_NEIGHBOR_COUNT = 3
@@ -26,37 +21,39 @@ QUERIED_NEIGHBOR_COUNT = 3
 
 @dataclass
 class PendingRequest:
-    message: Submission | BootQuery
-    gateway: int | None = None  # another satellite, through which the upload's last part came
-    timeout_us: int = 0
+    message: m.Submission | m.BootQuery
+    parts: Parts = field(default_factory=Parts)
+    arrival_us: int = 0  # until then, the parts may be on their way
+    timeout_us: int = NEVER_US  # no reply is due before the upload's last byte has arrived
     attempt_count: int = 0
-
-    def has_payload(self) -> bool:
-        return isinstance(self.message, Submission) and self.message.payload is not None
 
 
 class Submitter:
     def __init__(self, context: NodeContext, network: Network) -> None:
         self._context = context
         self._network = network
-        self._announcement = Announcement(NO_TERM, ())
+        self._announcement = m.Announcement(NO_TERM, ())
         self._pending: dict[int, PendingRequest] = {}  # by relay
-        self._assemblies: dict[int, tuple[bytes, dict[int, bytes]]] = {}  # by relay
-        self._forwarded_digests: dict[int, bytes] = {}  # by relay
         self._next_search_us = 0
         self._search_count = 0
 
-    def handle_announcement(self, announcement: Announcement) -> bool:
+    def handle_announcement(self, announcement: m.Announcement) -> bool:
         """Return whether `announcement` names a new aggregator, which gets the open requests."""
         if announcement.term <= self._announcement.term:
             return False
         self._announcement = announcement
+        self.cancel_search()
         for request in self._pending.values():
-            request.attempt_count = 0
-            self._send_request(request)
+            message, is_complete = request.message, False
+            if isinstance(message, m.Submission):
+                self._send_parts(request, message.header, 0, message.header.byte_count)
+                is_complete = len(request.parts.get_prefix()) == message.header.byte_count
+            if request.timeout_us != NEVER_US:
+                request.attempt_count = 0
+                self._await_reply(request, needs_query=not is_complete)
         return True
 
-    def handle_redirection(self, source: int, announcement: Announcement) -> None:
+    def handle_redirection(self, source: int, announcement: m.Announcement) -> None:
         """Search at once if the presumed aggregator has stepped down and knows no later one."""
         if source == announcement.term.satellite == self._announcement.term.satellite:
             self.search_aggregator()
@@ -65,22 +62,25 @@ class Submitter:
         if self._announcement.term != NO_TERM and source != self._context.node:
             self._network.send(source, self._announcement)
 
-    def send_message(self, message: Submission | BootQuery | VersionQuery) -> None:
-        """Send `message` once to the last known aggregator."""
+    def send_message(
+        self, message: m.SatelliteMessage, kind: m.TrafficKind, reply_us: int = NEVER_US
+    ) -> None:
+        """Send `message` to the last known aggregator. Search if none replies by `reply_us`."""
         if self._announcement.term == NO_TERM:
             self.search_aggregator()
-            return
-        is_bulk = isinstance(message, Submission) and message.payload is not None
-        self._network.send(
-            self._announcement.term.satellite, message, "upload" if is_bulk else "control"
-        )
+        else:
+            self._network.send(self._announcement.term.satellite, message, kind)
+        self._context.advance_timer(self.search_aggregator, reply_us)
+
+    def cancel_search(self) -> None:
+        self._context.cancel_timers(self.search_aggregator)
 
     def search_aggregator(self) -> None:
         """Ask the last known replicas and some neighbors whether they know a later term."""
         context = self._context
         if context.now_us < self._next_search_us:
             return
-        self._next_search_us = context.now_us + context.timing.round_trip_us
+        self._next_search_us = context.now_us + context.timing.control_round_trip_us
         neighbors = context.environment.plan.list_neighbors(context.node, context.now_us)
         first = self._search_count * QUERIED_NEIGHBOR_COUNT
         self._search_count += 1
@@ -89,103 +89,89 @@ class Submitter:
             for index in range(QUERIED_NEIGHBOR_COUNT)
             if neighbors
         }
-        self._network.multicast(queried.union(self._announcement.replicas), AggregatorQuery())
+        self._network.multicast(queried.union(self._announcement.replicas), m.AggregatorQuery())
 
-    def submit_request(
-        self, relay: int, message: Submission | BootQuery, gateway: int | None = None
-    ) -> None:
-        request, held = PendingRequest(message, gateway), self._pending.get(relay)
-        if (
-            held
-            and isinstance(held.message, Submission)
-            and isinstance(message, Submission)
-            and held.message.payload is not None
-            and held.message.header == message.header
-        ):
-            return
-        self._pending[relay] = request
-        self._send_request(request)
+    def submit_request(self, relay: int, message: m.Submission | m.BootQuery) -> None:
+        request = self._get_request(relay, message)
+        request.attempt_count = 0
+        self._await_reply(request, needs_query=True)
 
-    def complete_request(self, reply: OutcomeReply | BootReply) -> bool:
-        """Forget the request that `reply` answers. Return whether its relay should get `reply`."""
-        relay = reply.relay if isinstance(reply, BootReply) else reply.outcome.relay
+    def submit_part(self, part: m.UploadPart) -> None:
+        header, end = part.header, part.offset + len(part.data)
+        request = self._store_part(part)
+        self._send_parts(request, header, part.offset, end)
+        if end == header.byte_count:
+            self._await_reply(request, needs_query=False)
+
+    def handle_copy(self, source: int, part: m.UploadPart) -> None:
+        """Keep the aggregator's second copy of `part`. Any other sender has an old term."""
+        if source == self._announcement.term.satellite != self._context.node:
+            self._store_part(part)
+        else:
+            self.redirect_sender(source)
+
+    def handle_reply(self, reply: m.Reply) -> m.Reply | None:
+        """Return what the relay should get of `reply`."""
+        self.cancel_search()
+        relay = reply.outcome.relay if isinstance(reply, m.OutcomeReply) else reply.relay
         request = self._pending.get(relay)
         if request is None:
-            return isinstance(reply, OutcomeReply) and self._complete_forwarded_upload(reply)
-        message = request.message
-        if isinstance(reply, BootReply):
-            is_answer = isinstance(message, BootQuery) and message.nonce == reply.nonce
-        else:
-            is_answer = (
-                isinstance(message, Submission)
-                and message.header.base_version == reply.outcome.base_version
-                and message.header.payload_digest == reply.outcome.payload_digest
-                and not (reply.outcome.reason == UNKNOWN and request.has_payload())
-            )
-        if is_answer:
-            del self._pending[relay]
-            if request.gateway is not None:
-                self._network.send(request.gateway, Replies((reply,)))
-            if not self._pending:
-                self._context.cancel_timers(self._repeat_requests)
-        return is_answer
+            return None
+        match request.message, reply:
+            case m.BootQuery(nonce=nonce), m.BootReply() if reply.nonce == nonce:
+                pass
+            case m.Submission(header), m.OutcomeReply(outcome) if (
+                header.base_version == outcome.base_version
+                and header.payload_digest == outcome.payload_digest
+            ):
+                pass
+            case m.Submission(header), m.MissingBytes() if header.has_prefix(reply.digest_prefix):
+                if self._context.now_us >= request.arrival_us:
+                    self._send_parts(request, header, reply.start, reply.end)
+                start, end = request.parts.find_missing(reply.start, reply.end)
+                return replace(reply, start=start, end=end) if start < end else None
+            case _:
+                return None
+        del self._pending[relay]
+        if all(other.timeout_us == NEVER_US for other in self._pending.values()):
+            self._context.cancel_timers(self._repeat_requests)
+        return reply
 
-    def expect_outcome(self, part: UploadPart) -> None:
-        """Accept the outcome from the assembler of `part`, which may have left the relay."""
-        self._forwarded_digests[part.header.relay] = part.header.payload_digest
+    def _get_request(self, relay: int, message: m.Submission | m.BootQuery) -> PendingRequest:
+        request = self._pending.get(relay)
+        if request is None or request.message != message:
+            request = self._pending[relay] = PendingRequest(message)
+        return request
 
-    def _complete_forwarded_upload(self, reply: OutcomeReply) -> bool:
-        outcome = reply.outcome
-        if outcome.reason == UNKNOWN:
-            return False
-        return self._forwarded_digests.pop(outcome.relay, None) == outcome.payload_digest
+    def _store_part(self, part: m.UploadPart) -> PendingRequest:
+        request = self._get_request(part.header.relay, m.Submission(part.header, None))
+        request.parts.add_part(part.offset, part.data)
+        return request
 
-    def assemble_part(self, gateway: int, part: UploadPart) -> None:
-        """Collect the parts of an upload, which may come through several gateways."""
-        header = part.header
-        check_invariant(
-            part.offset + len(part.data) <= header.byte_count, "a part ends after its upload"
-        )
-        digest, parts = self._assemblies.get(header.relay, (b"", {}))
-        if digest != header.payload_digest:
-            parts = {}
-            self._assemblies[header.relay] = (header.payload_digest, parts)
-        if len(part.data) > len(parts.get(part.offset, b"")):
-            parts[part.offset] = part.data
-        pieces, byte_count = [], 0
-        for offset in sorted(parts):
-            if offset <= byte_count:
-                pieces.append(parts[offset][byte_count - offset :])
-                byte_count += len(pieces[-1])
-        if byte_count == header.byte_count:
-            if len(parts) > 1:
-                self._context.count_branch("upload_assembled_from_parts")
-            del self._assemblies[header.relay]
-            submission = Submission(header, b"".join(pieces))
-            is_forwarded = gateway != self._context.node
-            self.submit_request(header.relay, submission, gateway if is_forwarded else None)
+    def _send_parts(
+        self, request: PendingRequest, header: m.ContributionHeader, start: int, end: int
+    ) -> None:
+        context, timing = self._context, self._context.timing
+        for offset, data in request.parts.iterate_parts(start, end, timing.part_byte_count):
+            self.send_message(m.UploadPart(header, offset, data), "upload")
+            request.arrival_us = context.now_us + timing.write_us
 
-    def cancel_upload(self, message: CancelUpload) -> None:
-        header = message.header
-        if self._assemblies.get(header.relay, (b"",))[0] == header.payload_digest:
-            del self._assemblies[header.relay]
-
-    def _send_request(self, request: PendingRequest) -> None:
-        context = self._context
+    def _await_reply(self, request: PendingRequest, needs_query: bool) -> None:
+        context, timing = self._context, self._context.timing
+        request.timeout_us = context.now_us + (timing.outcome_timeout_us << request.attempt_count)
         request.attempt_count += 1
-        request.timeout_us = (
-            context.now_us + request.attempt_count * context.timing.outcome_timeout_us
-        )
-        self.send_message(request.message)
+        reply_us = context.now_us + timing.failure_timeout_us
+        if needs_query:
+            self.send_message(request.message, "control", reply_us)
+        context.advance_timer(self.search_aggregator, reply_us)
         context.advance_timer(self._repeat_requests, request.timeout_us)
 
     def _repeat_requests(self) -> None:
         context = self._context
-        for relay, request in list(self._pending.items()):
+        for request in self._pending.values():
             if request.timeout_us > context.now_us:
                 context.advance_timer(self._repeat_requests, request.timeout_us)
             elif request.attempt_count >= MAX_ATTEMPT_COUNT:
-                del self._pending[relay]
+                request.timeout_us = NEVER_US
             else:
-                self.search_aggregator()
-                self._send_request(request)
+                self._await_reply(request, needs_query=True)

@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from orbitsplit.protocol.aggregation.assembly import UploadAssembler
 from orbitsplit.protocol.aggregation.closing import RoundSchedule
 from orbitsplit.protocol.aggregation.commit_rules import CommitRule
 from orbitsplit.protocol.aggregation.ledger import Ledger
@@ -29,9 +30,11 @@ from orbitsplit.protocol.messages import (
     Handoff,
     ManifestReply,
     ReplicaStatus,
+    Replies,
     Resignation,
     Retire,
     Submission,
+    UploadPart,
 )
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.observations import CommitStarted, WriteObserved
@@ -79,6 +82,7 @@ class Aggregator:
         self._succession = Succession(context, self._monitor, campaign.handoff)
         self._schedule = RoundSchedule(environment)
         self.responder = Responder(context, network, self._ledger, self._schedule, self._archive)
+        self._uploads = UploadAssembler(context)
         self._uninformed_satellites = set(range(environment.plan.satellite_count))
         self._is_writing = False
         self._is_dirty = False  # the ledger, or a nonce, needs a write
@@ -93,14 +97,34 @@ class Aggregator:
     def cancel_timers(self) -> None:
         self._context.cancel_timers(self._handle_tick, self._advance_round)
 
+    def handle_upload_part(self, gateway: int, part: UploadPart) -> None:
+        header, is_needed = part.header, self._ledger.needs_payload(part.header)
+        payload = self._uploads.add_part(part) if is_needed else None
+        if payload is not None or not is_needed:
+            self.handle_submission(gateway, Submission(header, payload))
+            return
+        self._uploads.add_holder(header, gateway)
+        node, successor = self._context.node, self._replicator.successor
+        if gateway == node:  # No other satellite has this part.
+            members = [member.satellite for member in self._replicator.record.members]
+            preferred = members if successor is None else [successor, *members]
+            holder = self._monitor.fill_domains([node], preferred, 2)[-1]
+            if holder != node:
+                self._uploads.add_holder(header, holder)
+                self._network.send(holder, part, "upload")
+
     def handle_submission(self, gateway: int, submission: Submission) -> None:
-        if submission.header.base_version > self._ledger.get_latest().number:
+        header = submission.header
+        if header.base_version > self._ledger.get_latest().number:
             # Only a later term can have committed that version.
             self._context.count_branch("deposed_aggregator_sees_later_base")
             self._step_down()
             return
         if self._commit_rule.defer_submission(gateway, submission):
             self._context.count_branch("submission_deferred")
+            return
+        if submission.payload is None and self._ledger.needs_payload(header):
+            self._network.send(gateway, Replies((self._uploads.find_missing(header),)))
             return
         was_empty = not self._ledger.manifest
         self._apply_submission(gateway, submission)
@@ -112,7 +136,8 @@ class Aggregator:
     def _apply_submission(self, gateway: int, submission: Submission) -> None:
         was_empty = not self._ledger.manifest
         self._is_dirty |= self._ledger.apply_submission(submission)
-        self.responder.add_request(gateway, submission.header)
+        for satellite in sorted({gateway, *self._uploads.remove_upload(submission.header)}):
+            self.responder.add_request(satellite, submission.header)
         if was_empty and self._ledger.manifest:
             self._schedule.record_first_merge(self._ledger.get_latest(), self._context.now_us)
 

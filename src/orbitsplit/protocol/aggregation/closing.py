@@ -20,7 +20,6 @@ from numpy.typing import NDArray
 from orbitsplit.contacts.capacity import GroundLinks
 from orbitsplit.contacts.rows import Rows, select_rows
 from orbitsplit.fleet.geodesy import FloatArray
-from orbitsplit.protocol.access.budget import has_lossy_links
 from orbitsplit.protocol.aggregation.long_rounds import compute_deadline_us
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.context import Environment
@@ -203,7 +202,7 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
     covered_counts, has_cycle = np.zeros(len(times_s)), np.zeros(len(times_s), dtype=bool)
     first_merge_s = np.full(len(times_s), np.inf)
     delivery_s = np.full((RECEIVER_COUNT + 1, len(times_s)), np.inf)
-    attempt_counts = (1, 2) if has_lossy_links(environment.scenario) else (1,)
+    attempt_counts = (1,)
     ideal_fetches_s, first_fetch_s = [], np.full((len(attempt_counts), len(times_s)), np.inf)
     for relay in range(relay_count):
         uplink, downlink = (links.build_capacity(relay) for links in ideal_links)

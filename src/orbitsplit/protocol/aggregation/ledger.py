@@ -72,6 +72,13 @@ class Ledger:
         number = self.get_latest().number
         return sum(outcome.version == number for outcome in self._outcomes.values())
 
+    def needs_payload(self, header: ContributionHeader) -> bool:
+        """Return whether only its payload can decide the contribution of `header`."""
+        recorded = self._outcomes.get(header.relay)
+        recorded_base = recorded.base_version if recorded else -1
+        is_new = recorded_base < header.base_version <= self.get_latest().number
+        return is_new and self._find_header_refusal(header) is None
+
     def apply_submission(self, submission: Submission) -> bool:
         """Merge or refuse a new contribution. Return whether the round's state changed.
 

@@ -8,7 +8,7 @@ contradicts.
 from msgspec.structs import replace
 
 from orbitsplit.protocol.aggregation.closing import RoundSchedule
-from orbitsplit.protocol.aggregation.ledger import Ledger
+from orbitsplit.protocol.aggregation.ledger import UNKNOWN, Ledger
 from orbitsplit.protocol.aggregation.long_rounds import PENDING
 from orbitsplit.protocol.archive.index import ArchiveIndex
 from orbitsplit.protocol.archive.outcome_lookup import OutcomeLookup
@@ -144,9 +144,9 @@ class Responder:
     def _create_outcome_reply(
         self, gateway: int, header: ContributionHeader
     ) -> OutcomeReply | None:
-        """Return None while the archive is searched for the outcome."""
+        """Return None without an outcome, as while the archive is searched for it."""
         outcome = self._ledger.get_outcome(header) or self.lookup.find_outcome(gateway, header)
-        if outcome is None:
+        if outcome is None or outcome.reason == UNKNOWN:
             return None
         latest = self._ledger.get_latest()
         is_current = header.base_version == latest.number

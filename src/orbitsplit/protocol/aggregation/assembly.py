@@ -1,0 +1,60 @@
+"""The uploads that have reached the aggregator in part, through any number of gateways."""
+
+from dataclasses import dataclass, field
+
+from orbitsplit.protocol.access.parts import Parts
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.invariants import check_invariant
+from orbitsplit.protocol.messages import (
+    DIGEST_PREFIX_BYTE_COUNT,
+    ContributionHeader,
+    MissingBytes,
+    UploadPart,
+)
+
+
+@dataclass
+class Assembly:
+    header: ContributionHeader
+    parts: Parts = field(default_factory=Parts)
+    holders: set[int] = field(default_factory=set)  # they keep their parts until the outcome
+
+
+class UploadAssembler:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._assemblies: dict[int, Assembly] = {}  # by relay
+
+    def add_part(self, part: UploadPart) -> bytes | None:
+        """Return the payload if `part` completes it."""
+        header = part.header
+        check_invariant(
+            part.offset + len(part.data) <= header.byte_count, "a part ends after its upload"
+        )
+        assembly = self._assemblies[header.relay] = self._get_assembly(header)
+        assembly.parts.add_part(part.offset, part.data)
+        payload = assembly.parts.get_prefix()
+        if len(payload) < header.byte_count:
+            return None
+        if len(part.data) < header.byte_count:
+            self._context.count_branch("upload_assembled_from_parts")
+        return payload
+
+    def add_holder(self, header: ContributionHeader, satellite: int) -> None:
+        self._get_assembly(header).holders.add(satellite)
+
+    def find_missing(self, header: ContributionHeader) -> MissingBytes:
+        start, end = self._get_assembly(header).parts.find_missing(0, header.byte_count)
+        digest_prefix = header.payload_digest[:DIGEST_PREFIX_BYTE_COUNT]
+        return MissingBytes(header.relay, digest_prefix, start, end)
+
+    def remove_upload(self, header: ContributionHeader) -> set[int]:
+        """Return the holders of its parts."""
+        assembly = self._get_assembly(header)
+        if self._assemblies.get(header.relay) is assembly:
+            del self._assemblies[header.relay]
+        return assembly.holders
+
+    def _get_assembly(self, header: ContributionHeader) -> Assembly:
+        assembly = self._assemblies.get(header.relay)
+        return assembly if assembly and assembly.header == header else Assembly(header)
