@@ -120,7 +120,7 @@ MUTATIONS = {
         "if False:",
     ),
     "campaign_timeout_is_fixed": (
-        "protocol/consensus/election.py",
+        "protocol/backoff.py",
         "MAX_BACKOFF_FACTOR = 8",
         "MAX_BACKOFF_FACTOR = 1",
     ),

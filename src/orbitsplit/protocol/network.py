@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
+from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
@@ -40,7 +41,7 @@ class Network:
         self._plan = context.environment.plan
         self._here = Branch(context.node, is_destination=False, children=())
         self.loopback: deque[SatelliteMessage] = deque()
-        self._silent_until_us: dict[int, int] = {}
+        self._backoff = Backoff[int](context, context.timing.tick_us)  # of the neighbors
         self._planned_drain_us: dict[int, int] = {}  # of the bulk sent to each neighbor
         self._routes: dict[RouteKey, tuple[Departures, int]] = {}
         self._held: list[tuple[int, Packet]] = []
@@ -72,7 +73,7 @@ class Network:
             packet.branch.satellite == self._context.node,
             "a packet arrived at another satellite than the root of its branch",
         )
-        self._silent_until_us.pop(neighbor, None)
+        self._backoff.record_reply(neighbor)
         if self._context.now_us >= self._period_end_us:
             self._start_period()
         key = (neighbor, packet.hop_id)
@@ -93,7 +94,7 @@ class Network:
     def _forward_packet(self, packet: Packet) -> None:
         context = self._context
         for child in packet.branch.children:
-            if self._silent_until_us.get(child.satellite, 0) > context.now_us:
+            if self._backoff.is_delayed(child.satellite):
                 self._start_detour(packet, child)
             elif self._plan.get_contact(context.node, child.satellite, context.now_us) is None:
                 self._route_packet(packet, _list_destinations(child))
@@ -110,7 +111,7 @@ class Network:
         elif not packet.is_retry:
             context.send(neighbor, replace(packet, is_retry=True), packet.kind)
         else:
-            self._silent_until_us[neighbor] = context.now_us + context.timing.tick_us
+            self._backoff.record_timeout(neighbor)
             self._start_detour(packet, packet.branch)
 
     def list_by_distance(self) -> list[int]:
@@ -213,9 +214,8 @@ class Network:
             and time_us > now_us + 2 * context.timing.link_timeout_us
             and not self._is_slow(neighbor)  # then all its links may be, so it is bypassed whole
         }
-        for neighbor, until_us in self._silent_until_us.items():
-            if until_us > now_us:
-                busy_until_us[neighbor] = NEVER_US // 2
+        for neighbor in self._backoff.list_delayed():
+            busy_until_us[neighbor] = NEVER_US // 2
         departures, valid_until_us = self._routes.get(key, ([], -1))
         if now_us <= valid_until_us and not any(
             branch.satellite in busy_until_us for branch, _ in departures

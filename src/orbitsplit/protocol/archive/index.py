@@ -146,6 +146,10 @@ class ArchiveIndex:
             satellites = [holder.satellite for holder in shard.holders]
             self._silent.update(filter(self._monitor.is_suspected, satellites))
             live = [satellite for satellite in satellites if satellite not in self._silent]
+            if overdue := set(filter(self._monitor.is_overdue, live)):
+                # The last holder may soon be cut off, so its new partners are found meanwhile.
+                partners = [satellite for satellite in live if satellite not in overdue]
+                polled.update(self._rank_candidates(partners, satellites)[:CANDIDATE_COUNT])
             for silent in sorted(self._silent.intersection(satellites)):
                 candidates = self._rank_candidates(live, excluded=[*satellites, *live])
                 candidates = candidates[:CANDIDATE_COUNT]

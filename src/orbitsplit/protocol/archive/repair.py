@@ -7,13 +7,13 @@ the links' rate however many hops it takes.
 from dataclasses import dataclass, field
 
 from orbitsplit.protocol.archive.layout import compute_hop_us, get_shard_index, list_sources
+from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import ArchivePoll, ArchiveQuery
 from orbitsplit.protocol.network import Network
 
 MAX_WINDOW_SIZE = 64
 SEARCHED_SATELLITE_COUNT = 4  # in each attempt, beyond those that the record names
-MAX_BACKOFF_FACTOR = 8
 
 
 @dataclass
@@ -34,24 +34,23 @@ class Repair:
         self.poll: ArchivePoll | None = None
         self._missing: dict[int, set[int]] = {}  # with the sources that lack each version
         self._streams: dict[int, Stream] = {}  # by source
-        self._timed_out: set[int] = set()  # the sources that this attempt no longer asks
         self._attempt_count = 0
         # Archive traffic has the lowest priority, so a timeout may only mean that a link is busy.
-        self._backoff_factor = 1
+        self._backoff = Backoff[int](context, context.timing.tick_us)
 
     def set_missing(self, aggregator: int, poll: ArchivePoll, missing: list[int]) -> None:
         """Fetch the versions `missing`. Begin a new attempt if the last one has no source left."""
         if self.poll and self._streams:
             for source in sorted(_list_holders(self.poll) - _list_holders(poll)):
                 if self._streams.pop(source, None):  # it was replaced for its silence
-                    self._timed_out.add(source)
+                    self._backoff.record_timeout(source)
         self.aggregator, self.poll = (
             aggregator,
             ArchivePoll(poll.archive, poll.version_count, poll.first_recorded_version, None),
         )
         if missing and not self._streams:
             self._attempt_count += 1
-            self._missing, self._timed_out = {}, set()
+            self._missing = {}
         # The record can drop a version only once it is archived, so the record's versions go first.
         missing = sorted(missing, key=lambda number: number < poll.first_recorded_version)
         self._missing = {number: self._missing.get(number, set()) for number in missing}
@@ -60,10 +59,7 @@ class Repair:
     def handle_copy(self, source: int, number: int) -> bool:
         """Record that version `number` is stored. Return whether it was the last missing one."""
         was_missing = self._missing.pop(number, None) is not None
-        self._timed_out.discard(source)
         self._complete_requests(source, (number,))
-        if not self._missing:
-            self._backoff_factor = 1
         return was_missing and not self._missing
 
     def handle_miss(self, source: int, numbers: tuple[int, ...]) -> None:
@@ -73,6 +69,7 @@ class Repair:
         self._complete_requests(source, numbers)
 
     def _complete_requests(self, source: int, numbers: tuple[int, ...]) -> None:
+        self._backoff.record_reply(source)
         if stream := self._streams.get(source):
             stream.numbers.difference_update(numbers)
             stream.replied_us = self._context.now_us
@@ -83,8 +80,7 @@ class Repair:
             if stream.replied_us + stream.timeout_us <= self._context.now_us:
                 self._context.count_branch("archive_source_timed_out")
                 del self._streams[source]
-                self._timed_out.add(source)
-                self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
+                self._backoff.record_timeout(source)
         self._request_versions()
 
     def _request_versions(self) -> None:
@@ -120,7 +116,8 @@ class Repair:
 
     def _select_sources(self, poll: ArchivePoll, number: int) -> list[int]:
         """Return the holders that are known to have version `number`, or else one other source."""
-        excluded = {self._context.node, *self._missing[number], *self._timed_out}
+        unavailable = {*self._missing[number], *self._backoff.list_delayed()}
+        excluded = {self._context.node, *unavailable}
         holders = poll.archive.shards[get_shard_index(poll.archive, number)].holders
         if known := [
             holder.satellite
@@ -136,7 +133,8 @@ class Repair:
             *((first + offset) % satellite_count for offset in range(SEARCHED_SATELLITE_COUNT)),
         ]
         if number >= poll.first_recorded_version and self.aggregator == self._context.node:
-            excluded = self._missing[number] | self._timed_out
+            excluded = unavailable
+        others.sort(key=self._backoff.count_timeouts)
         return [source for source in others if source not in excluded][:1]
 
     def _open_stream(self, source: int) -> Stream:
@@ -152,7 +150,7 @@ class Repair:
         transfer_us = route.arrival_us - context.now_us if route else 0
         # A request returns along the route too, in at most the same time.
         window_size = min(2 * transfer_us // hop_us + 2, MAX_WINDOW_SIZE)
-        timeout_us = (3 * transfer_us + 2 * timing.tick_us) * self._backoff_factor
+        timeout_us = (3 * transfer_us + 2 * timing.tick_us) * self._backoff.get_factor(source)
         return Stream(window_size, timeout_us, context.now_us)
 
 

@@ -10,6 +10,7 @@ The election is control traffic alone. Blobs move only if the winner lacks some 
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Member, Position, Record, Term
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.context import NodeContext
@@ -26,7 +27,6 @@ from orbitsplit.protocol.messages import (
 from orbitsplit.protocol.network import Network
 
 MAX_PREPARE_REPEAT_COUNT = 2
-MAX_BACKOFF_FACTOR = 8
 
 
 @dataclass
@@ -68,7 +68,8 @@ class Election:
         self._campaign: Campaign | None = None
         self._highest_term = replica.current_term
         self._retired_at: Position | None = None
-        self._backoff: tuple[Position | None, int] = (None, 1)  # valid until the record changes
+        # Votes that cross a slow satellite arrive late, until a campaign changes the record.
+        self._backoff = Backoff[Position](context, 0)
 
     def restart_timeout(self) -> None:
         """End any campaign that a higher term has overtaken, and wait for the next silence."""
@@ -221,13 +222,9 @@ class Election:
         return True
 
     def _extend_campaign(self) -> None:
-        timeout_us = self._context.timing.control_round_trip_us * self._get_backoff_factor()
+        factor = self._backoff.get_factor(self._replica.get_position())
+        timeout_us = factor * self._context.timing.control_round_trip_us
         self._context.set_timer(self._handle_timeout, self._context.now_us + timeout_us)
-
-    def _get_backoff_factor(self) -> int:
-        """Votes that cross a slow satellite arrive late, so each timeout doubles the next wait."""
-        position, factor = self._backoff
-        return factor if position == self._replica.get_position() else 1
 
     def _abandon_campaign(self) -> None:
         self._campaign = None
@@ -264,6 +261,5 @@ class Election:
             self._extend_campaign()
         else:
             if not campaign.prepare.is_pre_vote:
-                factor = min(2 * self._get_backoff_factor(), MAX_BACKOFF_FACTOR)
-                self._backoff = (self._replica.get_position(), factor)
+                self._backoff.record_timeout(self._replica.get_position())
             self._abandon_campaign()

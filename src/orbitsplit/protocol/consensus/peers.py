@@ -61,6 +61,12 @@ class PeerMonitor:
             self._suspected_until_us.get(satellite, 0), self._slow_until_us.get(satellite, 0)
         )
 
+    def is_overdue(self, satellite: int) -> bool:
+        """Return whether `satellite` has left a request unanswered for a round trip."""
+        context = self._context
+        asked_us = self._asked_us.get(satellite, NEVER_US)
+        return context.now_us - asked_us > context.timing.control_round_trip_us
+
     def has_restarted(self, member: Member) -> bool:
         return self._incarnations.get(member.satellite, -1) > member.incarnation
 
