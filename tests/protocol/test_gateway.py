@@ -9,14 +9,13 @@ from tests.protocol.harness import (
     create_header,
     create_ring_scenario,
 )
+from tests.seeded.contact_plans import format_contact
 
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.access.budget import PART_HEADER_BYTE_COUNT
-from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.access.gateway import Gateway
 from orbitsplit.protocol.access.gateway_selection import GatewaySelector
 from orbitsplit.protocol.access.submitter import Submitter
-from orbitsplit.protocol.consensus.record import Outcome, Term, VersionInfo, compute_digest
+from orbitsplit.protocol.consensus.record import Term, VersionInfo, compute_digest
 from orbitsplit.protocol.invariants import InvariantError
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import NEVER_US, SECOND_US
@@ -74,22 +73,13 @@ def test_the_longest_unserved_relay_is_granted_first_even_if_it_asks_later(fixtu
     assert grants[-1][1].finish_us >= 60 * SECOND_US
 
 
-def test_an_upload_that_outlasts_the_pass_is_granted_in_part(fixture):
-    fixture.request_upload(0, 500 * BYTES_PER_S)
+@pytest.mark.parametrize(("upload_s", "granted_s"), [(4.5, 4.5), (5.5, 5), (500, 5)])
+def test_an_upload_is_granted_up_to_the_end_of_the_pass(fixture, upload_s, granted_s):
+    advance_time(fixture.context, WINDOW_S - 5)
+    fixture.request_upload(0, round(upload_s * BYTES_PER_S))
     ((_, grant),) = fixture.collect_replies()
-    assert 0.8 * WINDOW_S < grant.byte_count / BYTES_PER_S < WINDOW_S
+    assert grant.byte_count == granted_s * BYTES_PER_S
     assert grant.finish_us <= WINDOW_S * SECOND_US
-
-
-@pytest.mark.parametrize(("pass_fraction", "is_complete"), [(0.98, True), (5, False)])
-def test_an_upload_uses_the_rate_margin_in_a_tail(fixture, pass_fraction, is_complete):
-    byte_count = round(pass_fraction * WINDOW_S * BYTES_PER_S)
-    fixture.request_upload(0, byte_count)
-    ((_, grant),) = fixture.collect_replies()
-    granted_count = grant.byte_count + grant.tail_byte_count
-    assert grant.byte_count < 0.9 * WINDOW_S * BYTES_PER_S < granted_count
-    assert (granted_count == byte_count) == is_complete
-    assert grant.finish_us < WINDOW_S * SECOND_US
 
 
 @pytest.mark.parametrize(("byte_count", "grant_count"), [(100, 1), (60 * BYTES_PER_S, 0)])
@@ -104,32 +94,6 @@ def test_each_relay_with_stale_work_gets_its_prefetch(fixture, world):
     for relay, minimum_version in enumerate((3, 3, 2)):
         fixture.request_download(relay, minimum_version, is_prefetch=True)
     assert [relay for relay, _ in fixture.collect_replies(5)] == [0, 2]
-
-
-def test_an_outcome_returns_through_the_gateway_of_the_last_part(world):
-    assembler, gateway, payload = GatewayFixture(world), GatewayFixture(world), bytes(10)
-    header = create_header(0, payload)
-    part = m.UploadPart(header, 11, 0, payload)
-    gateway.gateway.handle_message(FIRST_RELAY, part)
-    assembler.submitter.assemble_part(7, part)
-    assembler.network.take_sent()
-    outcome = Outcome(0, header.base_version, header.payload_digest, 1, None)
-    replies = m.Replies((m.OutcomeReply(outcome, 0, 0),))
-    assembler.gateway.handle_replies(replies)
-    assert assembler.network.take_sent() == [(7, replies)]
-    gateway.gateway.handle_replies(replies)
-    assert gateway.collect_replies() == [(0, replies.replies[0])]
-
-
-@pytest.mark.parametrize(("upload_s", "granted_s"), [(4.5, 4.5), (5.5, 2.7)])
-def test_the_last_seconds_of_a_pass_take_a_whole_upload_only_if_it_fits(
-    fixture, upload_s, granted_s
-):
-    advance_time(fixture.context, WINDOW_S - 5)
-    fixture.request_upload(0, round(upload_s * BYTES_PER_S))
-    ((_, grant),) = fixture.collect_replies()
-    header_byte_count = 0 if granted_s == upload_s else PART_HEADER_BYTE_COUNT
-    assert grant.byte_count == pytest.approx(granted_s * BYTES_PER_S - header_byte_count, abs=1)
 
 
 @pytest.mark.parametrize(
@@ -147,15 +111,50 @@ def test_a_pass_with_time_for_one_download_waits_for_the_version_that_is_due(
     assert [part.info.number for _, part in replies] == [expected_version]
 
 
-def test_a_relay_tries_its_only_silent_gateway_again_at_the_next_poll(world):
+def test_a_relay_retries_its_only_silent_gateway_at_once_and_then_backs_off(world):
     context = create_context(world, FIRST_RELAY)
-    selector = GatewaySelector(context, 0)
-    advance_time(context, 1)
-    for _ in range(2):
-        selector.record_undelivered(0)
-    assert selector.choose_gateway() == (None, world.timing.poll_us)
-    context.now_us = world.timing.poll_us
-    assert selector.choose_gateway()[0].destination == 0
+    selector, delays_us = GatewaySelector(context, 0), []
+    for _ in range(6):
+        selector.backoff.record_timeout(0)
+        contacts, _, retry_us = selector.choose_gateways(is_download=False)
+        delays_us.append(0 if contacts else retry_us - context.now_us)
+        context.now_us = selector.backoff.get_retry_us(0)
+        assert selector.choose_gateways(is_download=False).contacts[0].destination == 0
+    assert [delay_us // world.timing.slot_us for delay_us in delays_us] == [0, 2, 4, 8, 8, 8]
+
+
+@pytest.mark.parametrize(("satellite_kbit_s", "gateway_count"), [(768, 2), (100, 1)])
+def test_a_relay_asks_every_gateway_in_view_only_on_an_uncontended_link(
+    tmp_path, satellite_kbit_s, gateway_count
+):
+    overrides = {"links.satellite_uplink_kbit_s": satellite_kbit_s}
+    scenario = create_ring_scenario(tmp_path, overrides=overrides)
+    with (tmp_path / "plan.csv").open("a") as file:
+        file.write("\n" + "\n".join(format_contact("satellite-7", "relay-0", 0, 90, 64)))
+    selector = GatewaySelector(create_context(build_world(scenario), FIRST_RELAY), 0)
+    assert len(selector.choose_gateways(is_download=True).contacts) == gateway_count
+
+
+def test_a_gateway_searches_for_an_aggregator_that_does_not_answer_its_query(fixture, world):
+    fixture.request_download(0)
+    fixture.collect_replies()
+    assert fixture.network.take_sent() == [(AGGREGATOR, m.VersionQuery(-1))]
+    fixture.collect_replies(world.timing.control_round_trip_us / SECOND_US + 1)
+    assert fixture.network.take_sent(m.AggregatorQuery)
+
+
+@pytest.mark.parametrize(("download_s", "expected_versions"), [(70, [1, 2]), (40, [1]), (110, [1])])
+def test_a_later_version_replaces_a_download_only_if_the_pass_has_time_for_it_alone(
+    tmp_path, download_s, expected_versions
+):
+    fixture = GatewayFixture(build_world(create_ring_scenario(tmp_path, ground_kbit_s=8)))
+    file = bytes(download_s * BYTES_PER_S)
+    fixture.announce_version(1, file, current_until_s=20)
+    fixture.request_download(0)
+    replies = fixture.collect_replies(21)
+    fixture.announce_version(2, file)
+    replies += fixture.collect_replies(1)
+    assert [part.info.number for _, part in replies] == expected_versions
 
 
 def test_a_cancelled_request_is_not_granted(fixture):
@@ -171,10 +170,13 @@ def test_stale_work_is_submitted_without_its_payload(fixture, world):
     assert fixture.network.take_sent() == [(AGGREGATOR, m.Submission(header, None))]
 
 
-def test_a_part_is_forwarded_to_the_assembler_that_it_names(fixture):
-    part = m.UploadPart(create_header(0, bytes(10)), 11, 5, bytes(5))
+@pytest.mark.parametrize("is_stale", [False, True])
+def test_a_part_is_forwarded_at_once_unless_it_is_stale(fixture, world, is_stale):
+    fixture.announce_version(world.scenario.round.max_staleness_versions + is_stale)
+    part = m.UploadPart(create_header(0, bytes(10)), 0, bytes(5))
     fixture.gateway.handle_message(FIRST_RELAY, part)
-    assert fixture.network.take_sent() == [(11, part)]
+    expected = m.Submission(part.header, None) if is_stale else part
+    assert fixture.network.take_sent() == [(AGGREGATOR, expected)]
 
 
 @pytest.mark.parametrize(("minimum_version", "current_until_s"), [(4, WINDOW_S), (3, 0)])
@@ -197,17 +199,15 @@ def test_a_partial_download_resumes_with_its_own_version(fixture):
     assert (part.info.number, part.offset, part.data) == (3, 2, b"ird")
 
 
-@pytest.mark.parametrize(("pass_fraction", "part_count"), [(0.8, 1), (0.98, 2)])
-def test_a_version_that_barely_fits_the_pass_is_sent_whole(fixture, pass_fraction, part_count):
-    file = bytes(round(pass_fraction * WINDOW_S * BYTES_PER_S))
-    fixture.announce_version(3, file)
+@pytest.mark.parametrize(("offset_s", "is_restarted"), [(9, False), (30, True)])
+def test_a_download_skips_what_another_gateway_has_delivered(fixture, offset_s, is_restarted):
+    fixture.announce_version(3, bytes(100 * BYTES_PER_S))
     fixture.request_download(0)
-    download = Download()
-    results = [
-        download.add_part(download.convert_tail(part) if isinstance(part, m.VersionTail) else part)
-        for _, part in fixture.collect_replies()
-    ]
-    assert results == [None] * (part_count - 1) + [file]
+    fixture.collect_replies(10)
+    offset = offset_s * 8 * BYTES_PER_S  # at the link's own rate
+    fixture.request_download(0, partial=(3, min(offset, 99 * BYTES_PER_S)))
+    offsets = [part.offset for _, part in fixture.collect_replies(100)]
+    assert offsets == [99 * BYTES_PER_S] * is_restarted
 
 
 def test_a_repeated_request_is_served_again_only_after_a_loss(fixture):

@@ -104,5 +104,52 @@ def test_an_upload_needs_a_grant_only_if_the_relays_can_fill_the_uplink(
     parts = select_rows(trial.read_history(), events.UploadSent)
     assert bool(trial.world.branch_counts["upload_without_grant"]) == is_direct
     assert any(part.offset for part in parts)
-    if is_direct:  # No part missed the end of its pass.
-        assert len({(part.base_version, part.offset) for part in parts}) == len(parts)
+    byte_count = trial.world.learner.update_byte_count
+    sent_counts = Counter()
+    for part in parts:
+        sent_counts[part.base_version] += part.byte_count
+    assert max(sent_counts.values()) < 1.25 * byte_count  # Only what missed a pass is repeated.
+
+
+def test_a_relay_abandons_a_training_that_has_gone_stale(tmp_path):
+    overrides = {
+        "training.sensor_step_s": 0.4 * WINDOW_S,
+        "sensors.step_time_sigma": 0.8,
+        "round.max_staleness_versions": 0,
+    }
+    histories = []
+    for has_lookahead in (True, False):
+        settings = overrides | {"runtime.cell_lookahead": has_lookahead}
+        trial = run_job(create_ring_scenario(tmp_path, overrides=settings), 1500)
+        histories.append(select_rows(trial.read_history(), events.TrainingFinished))
+    assert sorted(histories[0], key=repr) == sorted(histories[1], key=repr)
+    adoptions = select_rows(trial.read_history(), events.RelayAdopted)
+    assert trial.world.branch_counts["stale_training_abandoned"]
+    for row in histories[0]:
+        later = [item for item in adoptions if item.relay == row.relay]
+        later_us = [item.time_us for item in later if item.version > row.base_version]
+        assert row.time_us <= min(later_us, default=row.time_us) + SECOND_US
+
+
+@pytest.mark.parametrize(("kind", "max_delay_s"), [("pause", 0.5), ("crash", 4)])
+@pytest.mark.parametrize("duration_s", [100, 102, 104, 106])
+def test_a_relay_trains_as_soon_as_its_sensors_return(tmp_path, kind, max_delay_s, duration_s):
+    fault = {"kind": kind, "at_s": 0, "targets": ["sensors"], "duration_s": duration_s}
+    scenario = create_ring_scenario(tmp_path, relay_count=1, overrides={"faults": [fault]})
+    history = run_job(scenario, 150).read_history()
+    step_us = select_rows(history, events.GradientsSent)[0].time_us
+    starts_us = [row.time_us for row in select_rows(history, events.TrainingStarted)]
+    start_us = max(time_us for time_us in starts_us if time_us < step_us)
+    assert start_us <= (duration_s + max_delay_s) * SECOND_US
+
+
+def test_an_upload_survives_the_loss_of_an_aggregator_that_was_its_gateway(tmp_path):
+    fault = {"at_s": 105, "targets": ["satellite-0"], "disk": "empty", "duration_s": 500}
+    scenario = create_ring_scenario(
+        tmp_path, relay_count=1, overrides={"faults": [fault]}, ground_kbit_s=0.25
+    )
+    trial = run_job(scenario, 300)
+    parts = select_rows(trial.read_history(), events.UploadSent)
+    offsets = [part.offset for part in parts if part.base_version == 0 and part.satellite != 0]
+    assert parts[0].satellite == 0
+    assert min(offsets) > trial.world.learner.update_byte_count / 3

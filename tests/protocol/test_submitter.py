@@ -13,7 +13,7 @@ from tests.protocol.harness import (
 
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.submitter import MAX_ATTEMPT_COUNT, Submitter
-from orbitsplit.protocol.aggregation.ledger import UNKNOWN
+from orbitsplit.protocol.aggregation.assembly import UploadAssembler
 from orbitsplit.protocol.consensus.record import Outcome, Term
 from orbitsplit.protocol.invariants import InvariantError
 from orbitsplit.simulation.world import build_world
@@ -21,7 +21,7 @@ from orbitsplit.simulation.world import build_world
 AGGREGATOR = 5
 PAYLOAD = bytes(range(90))
 HEADER = create_header(1, PAYLOAD)
-SUBMISSION = m.Submission(HEADER, PAYLOAD)
+QUERY = m.Submission(HEADER, None)
 
 
 @pytest.fixture(scope="module")
@@ -37,78 +37,99 @@ def create_submitter(world):
 
 
 def create_part(start, end, payload=PAYLOAD):
-    return m.UploadPart(create_header(1, payload), 0, start, payload[start:end])
+    return m.UploadPart(create_header(1, payload), start, payload[start:end])
 
 
 def create_reply(version=1, reason=None, digest=HEADER.payload_digest):
     return m.OutcomeReply(Outcome(1, 0, digest, version, reason), 0, 0)
 
 
+def create_missing(start, end):
+    return m.MissingBytes(1, HEADER.payload_digest[: m.DIGEST_PREFIX_BYTE_COUNT], start, end)
+
+
+@pytest.fixture
+def assembler(world):
+    return UploadAssembler(create_context(world, AGGREGATOR))
+
+
 @pytest.mark.parametrize("ranges", list(itertools.permutations([(0, 40), (30, 60), (60, 90)])))
-def test_overlapping_parts_in_any_order_are_submitted_only_when_complete(world, ranges):
-    submitter, _, network = create_submitter(world)
-    for start, end in ranges:
-        assert not network.take_sent()
-        submitter.assemble_part(0, create_part(start, end))
-    assert network.take_sent() == [(AGGREGATOR, SUBMISSION)]
+def test_overlapping_parts_in_any_order_give_the_payload_only_when_complete(assembler, ranges):
+    results = [assembler.add_part(start, create_part(start, end)) for start, end in ranges]
+    assert results == [None, None, PAYLOAD]
+    assert assembler.remove_upload(HEADER) == {0, 30, 60}
+    assert assembler.find_missing(HEADER) == create_missing(0, 90)
 
 
-def test_parts_of_different_payloads_are_not_joined(world):
-    submitter, _, network = create_submitter(world)
-    submitter.assemble_part(0, create_part(0, 40, PAYLOAD[::-1]))
-    submitter.assemble_part(0, create_part(40, 90))
-    assert not network.take_sent()
+def test_parts_of_different_payloads_are_not_joined(assembler):
+    assembler.add_part(0, create_part(0, 40, PAYLOAD[::-1]))
+    assert assembler.add_part(0, create_part(40, 90)) is None
+    assert assembler.find_missing(HEADER) == create_missing(0, 40)
 
 
-@pytest.mark.parametrize(("payload", "submission_count"), [(PAYLOAD, 0), (PAYLOAD[::-1], 1)])
-def test_a_cancellation_drops_only_the_parts_of_its_payload(world, payload, submission_count):
-    submitter, _, network = create_submitter(world)
-    submitter.assemble_part(0, create_part(0, 40))
-    submitter.cancel_upload(m.CancelUpload(create_header(1, payload), 0))
-    submitter.assemble_part(0, create_part(40, 90))
-    assert len(network.take_sent()) == submission_count
-
-
-def test_a_part_beyond_its_upload_violates_an_invariant(world):
+def test_a_part_beyond_its_upload_violates_an_invariant(assembler):
     with pytest.raises(InvariantError, match="ends after"):
-        create_submitter(world)[0].assemble_part(0, m.UploadPart(HEADER, 0, 1, PAYLOAD))
+        assembler.add_part(0, m.UploadPart(HEADER, 1, PAYLOAD))
 
 
-def test_an_unanswered_request_is_repeated_a_bounded_number_of_times(world):
+def test_an_unanswered_upload_is_queried_a_bounded_number_of_times(world):
     submitter, context, network = create_submitter(world)
-    submitter.submit_request(1, SUBMISSION)
+    submitter.submit_part(create_part(0, 90))
     advance_time(context, 3000)
     sent = network.take_sent()
-    assert sent.count((AGGREGATOR, SUBMISSION)) == MAX_ATTEMPT_COUNT
+    assert sent.count((AGGREGATOR, create_part(0, 90))) == 1
+    assert sent.count((AGGREGATOR, QUERY)) == MAX_ATTEMPT_COUNT - 1
     assert {5, 6, 7, 8, 9} < {node for node, body in sent if body == m.AggregatorQuery()}
 
 
-def test_only_a_later_term_gets_the_open_requests(world):
+@pytest.mark.parametrize("end", [40, 90])
+def test_only_a_later_term_gets_the_parts_again(world, end):
     submitter, _, network = create_submitter(world)
-    submitter.submit_request(1, SUBMISSION)
+    submitter.submit_part(create_part(0, end))
     network.take_sent()
     assert not submitter.handle_announcement(m.Announcement(Term(0, 0, 9, 0), ()))
     assert submitter.handle_announcement(m.Announcement(Term(0, 2, 3, 0), ()))
-    assert network.take_sent() == [(3, SUBMISSION)]
+    assert network.take_sent() == [(3, create_part(0, end))]
+
+
+@pytest.mark.parametrize(("source", "part_count"), [(AGGREGATOR, 1), (6, 0)])
+def test_the_copy_of_a_lost_aggregator_goes_to_the_next_term(world, source, part_count):
+    submitter, _, network = create_submitter(world)
+    submitter.handle_copy(source, create_part(0, 40))
+    assert not network.take_sent(m.UploadPart)
+    submitter.handle_announcement(m.Announcement(Term(0, 2, 3, 0), ()))
+    assert network.take_sent() == [(3, create_part(0, 40))] * part_count
+
+
+@pytest.mark.parametrize(("delay_s", "part_count"), [(0, 0), (60, 1)])
+def test_the_relay_repeats_only_the_missing_bytes_that_its_gateway_lacks(
+    world, delay_s, part_count
+):
+    submitter, context, network = create_submitter(world)
+    submitter.submit_part(create_part(40, 80))
+    advance_time(context, delay_s)
+    network.take_sent()
+    assert submitter.handle_reply(create_missing(10, 70)) == create_missing(10, 40)
+    assert network.take_sent() == [(AGGREGATOR, create_part(40, 70))] * part_count
+    assert submitter.handle_reply(create_missing(50, 60)) is None
 
 
 def test_a_payload_stays_pending_until_its_own_outcome(world):
     submitter, context, network = create_submitter(world)
-    submitter.submit_request(1, SUBMISSION)
-    submitter.submit_request(1, m.Submission(HEADER, None))
-    assert not submitter.complete_request(create_reply(None, UNKNOWN))
-    assert not submitter.complete_request(create_reply(digest=b"other"))
-    assert submitter.complete_request(create_reply())
-    assert not submitter.complete_request(create_reply())
+    submitter.submit_part(create_part(0, 90))
+    assert not submitter.handle_reply(create_reply(digest=b"other"))
+    assert submitter.handle_reply(create_reply())
+    assert not submitter.handle_reply(create_reply())
+    submitter.handle_announcement(m.Announcement(Term(0, 2, 3, 0), ()))
     advance_time(context, 3000)
-    assert network.take_sent() == [(AGGREGATOR, SUBMISSION)]
+    assert network.take_sent() == [(AGGREGATOR, create_part(0, 90))]
 
 
 def test_a_boot_query_is_answered_only_by_its_nonce(world):
     submitter, _, _ = create_submitter(world)
     submitter.submit_request(1, m.BootQuery(1, 77))
-    assert not submitter.complete_request(m.BootReply(1, 76, 3, 2))
-    assert submitter.complete_request(m.BootReply(1, 77, 3, 2))
+    assert not submitter.handle_reply(m.BootReply(1, 76, 3, 2))
+    assert submitter.handle_reply(m.BootReply(1, 77, 3, 2))
 
 
 @pytest.mark.parametrize(("source", "is_searching"), [(AGGREGATOR, True), (6, False)])

@@ -60,8 +60,8 @@ MUTATIONS = {
     ),
     "no_joint_change": (
         "protocol/aggregation/aggregator.py",
-        "self._write_changes(members, old_members=record.members)",
-        "self._write_changes(members)",
+        "old_members=old_members,",
+        "old_members=(),",
     ),
     "restarted_replica_counts": (
         "protocol/consensus/record.py",
@@ -100,8 +100,8 @@ MUTATIONS = {
     ),
     "no_boot_nonce": (
         "protocol/relay.py",
-        "self._is_confirmed = is_provisioned",
-        "self._is_confirmed = True",
+        "        self._minimum_version = 0",
+        "        self._nonce_us, self._confirmed_us = None, context.now_us\n        self._minimum_version = 0",
     ),
     "nonce_needs_no_write": (
         "protocol/aggregation/aggregator.py",

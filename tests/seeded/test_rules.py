@@ -11,7 +11,7 @@ from tests.seeded.fakes import MemoryFiles
 from tests.seeded.trial import Trial
 
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.access.direct_upload import DirectUpload
+from orbitsplit.protocol.access.gateway_selection import GatewaySelector
 from orbitsplit.protocol.aggregation.ledger import Ledger
 from orbitsplit.protocol.archive.outcome_lookup import OutcomeLookup
 from orbitsplit.protocol.consensus.record import (
@@ -313,7 +313,9 @@ def test_relay_keeps_its_contribution_across_a_restart(world):
 
 def test_relay_uploads_nothing_before_it_has_asked_to(world, monkeypatch):
     """A late copy of a grant for an earlier, identical payload can arrive at any time."""
-    monkeypatch.setattr(DirectUpload, "is_allowed", lambda *_: False)  # the link needs grants
+    monkeypatch.setattr(
+        GatewaySelector, "_is_uncontended", lambda *_: False
+    )  # the link needs grants
     context = create_context(world, MemoryFiles(None), world.names.satellite_count, 0)
     relay = Relay(context, is_provisioned=True)
     file = world.learner.initial_version
@@ -322,13 +324,14 @@ def test_relay_uploads_nothing_before_it_has_asked_to(world, monkeypatch):
     )
     update = world.learner.merger.encode_change(np.ones(world.learner.value_count, np.float32))
     relay.finish_training(TrainingResult(update, 8, compute_digest(update.payload)))
-    grant = m.UploadGrant(compute_digest(update.payload), 0, len(update.payload), SECOND_US)
-    relay.handle_message(0, grant)
+    grant = m.UploadGrant(compute_digest(update.payload), len(update.payload), SECOND_US)
+    satellite = world.plan.list_relay_contacts(0, 0)[0].destination
+    relay.handle_message(satellite, grant)
     assert context.take_effects().sends == []
     while not context.take_effects().sends:
         context.now_us = context.get_next_timer_us()
         relay.finish_slot()
-    relay.handle_message(0, grant)
+    relay.handle_message(satellite, grant)
     assert [type(message) for _, message, _ in context.take_effects().sends] == [m.UploadPart]
 
 

@@ -82,6 +82,7 @@ class Effects:
     history: list[Row] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
     training_job: TrainingJob | None = None  # a relay starts a round with its sensors
+    ends_training: bool = False  # it abandons that round's remaining steps
 
 
 class NodeContext:

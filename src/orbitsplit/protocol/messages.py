@@ -255,6 +255,8 @@ class Handoff(Message, frozen=True):
     anchor_region: int
     pass_end_us: int
     stall_count: int
+    close_us: int = 0  # of the open round, if it holds a contribution
+    slow_satellites: tuple[tuple[int, int], ...] = ()  # each with the end of its suspicion
 
 
 # Archive.

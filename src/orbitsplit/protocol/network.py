@@ -22,7 +22,7 @@ from orbitsplit.protocol.messages import (
     TrafficKind,
     measure_message,
 )
-from orbitsplit.units import NEVER_US, compute_transmission_us, to_microseconds
+from orbitsplit.units import compute_transmission_us, to_microseconds
 
 MAX_DETOUR_COUNT = 8
 MAX_ATTEMPTS_PER_DESTINATION = 2
@@ -41,7 +41,7 @@ class Network:
         self._plan = context.environment.plan
         self._here = Branch(context.node, is_destination=False, children=())
         self.loopback: deque[SatelliteMessage] = deque()
-        self._backoff = Backoff[int](context, context.timing.tick_us)  # of the neighbors
+        self._backoff: Backoff[int] = Backoff(context, context.timing.tick_us)  # of the neighbors
         self._planned_drain_us: dict[int, int] = {}  # of the bulk sent to each neighbor
         self._routes: dict[RouteKey, tuple[Departures, int]] = {}
         self._held: list[tuple[int, Packet]] = []
@@ -214,8 +214,8 @@ class Network:
             and time_us > now_us + 2 * context.timing.link_timeout_us
             and not self._is_slow(neighbor)  # then all its links may be, so it is bypassed whole
         }
-        for neighbor in self._backoff.list_delayed():
-            busy_until_us[neighbor] = NEVER_US // 2
+        for neighbor in self._backoff.list_delayed():  # It is tried only for lack of another route.
+            busy_until_us[neighbor] = now_us + context.timing.pass_window_us // 2
         departures, valid_until_us = self._routes.get(key, ([], -1))
         if now_us <= valid_until_us and not any(
             branch.satellite in busy_until_us for branch, _ in departures

@@ -26,12 +26,11 @@ from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records import events
-from orbitsplit.units import NEVER_US, SECOND_US, compute_transmission_us
+from orbitsplit.units import NEVER_US, SECOND_US
 
 # This many relays, spread over the fleet, prefetch as soon as a version is due. The others wait
 # for half a pass window, by when most have finished their work.
 PROMPT_RELAY_COUNT = 16
-PREFETCH_PERIOD_FACTOR = 200  # times a request's airtime, so that repeats barely slow an upload
 
 
 class Relay:
@@ -41,10 +40,11 @@ class Relay:
         self._plan = context.environment.plan
         self._relay = context.node - self._plan.satellite_count
         self.is_stopped = False  # the observer has ended training
-        self._is_confirmed = is_provisioned
-        # The nonce. Once it is answered, no version above the minimum existed before this time.
-        self._confirmed_us = context.now_us
-        self._minimum_version = 0
+        self._nonce_us = None if is_provisioned else context.now_us  # while it is unanswered
+        # The last answered nonce: no version above the minimum existed before this time.
+        self._confirmed_us = context.now_us if is_provisioned else None
+        self._minimum_version = 0  # to request
+        self._adoptable_version = 0  # the lowest, which a running download may still deliver
         # Under the commit rule `all`, the version that holds its last contribution. It fetches an
         # earlier one, as P4's rule 4 requires, but has nothing to add to that one's round.
         self._first_trainable_version = 0
@@ -52,9 +52,11 @@ class Relay:
         self._gateways: list[int] = []  # they hold this relay's request
         self._selector = GatewaySelector(context, self._relay)
         self._download = Download()
+        self._prefetch_contacts: list[Contact] = []  # they hold this relay's prefetch request
         self._next_version_us = 0  # no version after the adopted one is scheduled before it
         self._job: TrainingJob | None = None
         self._job_started_us = 0
+        self.abandon_us = NEVER_US  # from then on, it ends a training that has gone stale
         self._held: TrainingJob | None = None  # an adopted version without a contribution
         contribution, payload = load_contribution(context)
         self.upload = Upload(context, contribution, payload) if contribution else None
@@ -83,11 +85,12 @@ class Relay:
                 self._receive_outcome(upload, message)
             case m.OutcomeReply() if message.outcome.version is not None and context.incarnation:
                 context.count_branch("late_acknowledgement_after_restart")
-            case m.BootReply() if not self._is_confirmed and message.nonce == self._confirmed_us:
-                self._is_confirmed = True
+            case m.BootReply() if message.nonce == self._nonce_us:
+                self._nonce_us, self._confirmed_us = None, message.nonce
                 self._minimum_version = max(
                     message.latest_version, message.recorded_base_version + 1
                 )
+                self._adoptable_version = max(self._adoptable_version, self._minimum_version)
                 self._continue_work(0)
 
     def handle_undelivered(self, destination: int, message: m.LinkMessage) -> None:
@@ -105,6 +108,17 @@ class Relay:
         elif destination in self._gateways:
             self._schedule_request(0)
 
+    def handle_association(self, have_restarted: bool) -> None:
+        """Train again at once if the last attempt failed, because silent sensors have returned."""
+        held = self._held
+        if self._nonce_us is None or self._is_busy() or held is None:
+            return
+        if have_restarted:
+            self._nonce_us = self._context.now_us
+            self._schedule_request(0)
+        else:
+            self._start_job(held)
+
     def finish_slot(self) -> None:
         self._context.run_timers()
 
@@ -113,10 +127,10 @@ class Relay:
         context, job = self._context, self._job
         if job is None:
             return
-        self._job = None
+        self._job, self.abandon_us = None, NEVER_US
         if result is None:
             # Sensors that restarted accept only a version that was confirmed since.
-            self._is_confirmed, self._confirmed_us = False, context.now_us
+            self._nonce_us = context.now_us
             self._held = self._held or job
             # An attempt that found no sensor took no time, so the next one waits for a poll.
             is_empty = context.now_us - self._job_started_us <= context.timing.slot_us
@@ -160,12 +174,7 @@ class Relay:
         )
         if not contacts:
             held = None if self._is_busy() else self._held
-            if (
-                held
-                and self._is_trainable(held)
-                and retry_us > context.now_us + context.timing.training_us
-            ):
-                self._is_confirmed, self._confirmed_us = True, held.confirmed_us
+            if held and retry_us > context.now_us + context.timing.training_us:
                 self._start_job(held)
             else:
                 self._schedule_request(retry_us)
@@ -177,13 +186,13 @@ class Relay:
             ):
                 context.send(satellite, m.CancelRequest())
         kind: m.TrafficKind = "control"
-        if self._is_confirmed and (upload := self.upload):
+        if self._nonce_us is None and (upload := self.upload):
             best = contacts[0]
             upload.announce_contribution(best.destination)
             if isinstance(request, m.Submission):
                 # Behind the parts, so that the reply does not list those that are still crossing.
                 kind = "control" if upload.is_stale or not upload.start else "upload"
-            elif is_uncontended and not self._selector.backoff.count_timeouts(best.destination):
+            elif is_uncontended and self._selector.backoff.count_timeouts(best.destination) < 2:
                 context.count_branch("upload_without_grant")
                 self._upload_part(upload, best, upload.header.byte_count, 0)
                 return
@@ -194,8 +203,8 @@ class Relay:
     def _create_request(self) -> m.RelayMessage | None:
         if self._job:
             return None
-        if not self._is_confirmed:
-            return m.BootQuery(self._relay, self._confirmed_us)
+        if self._nonce_us is not None:
+            return m.BootQuery(self._relay, self._nonce_us)
         upload = self.upload
         if upload is None:
             return None if self.is_stopped else self._create_download_request()
@@ -208,14 +217,14 @@ class Relay:
         return m.UploadRequest(self._last_served_us, upload.header, upload.start, fresh_until_us)
 
     def _detect_staleness(self) -> None:
-        """Ask for the refusal at once if the relay has seen a version that makes its work stale."""
-        upload, scenario = self.upload, self._context.environment.scenario
+        """End the training or the upload if a version that the relay has seen makes it stale."""
+        context, job, upload = self._context, self._job, self.upload
         known_version = max(self._download.version, self._held.info.number if self._held else -1)
-        if (
-            upload
-            and not upload.is_stale
-            and known_version - upload.header.base_version > scenario.round.max_staleness_versions
-        ):
+        oldest_base = known_version - context.environment.scenario.round.max_staleness_versions
+        if job and job.info.number < oldest_base and context.now_us >= self.abandon_us:
+            context.count_branch("stale_training_abandoned")
+            context.effects.ends_training = True
+        if upload and upload.header.base_version < oldest_base and not upload.is_stale:
             upload.is_stale = True
             self._schedule_request(0)
 
@@ -225,24 +234,21 @@ class Relay:
             return closed_us
         return closed_us + round_count * self._context.timing.round_us
 
-    def _is_trainable(self, job: TrainingJob) -> bool:
-        return job.info.number >= self._first_trainable_version
-
     def _is_busy(self) -> bool:
         return bool(self._job or self.upload or self.is_stopped)
 
     def _create_download_request(self) -> m.DownloadRequest:
-        download, held_version = self._download, self._held.info.number if self._held else -1
+        download = self._download
         return m.DownloadRequest(
             self._last_served_us,
-            max(self._minimum_version, held_version + 1),
+            max(self._minimum_version, self._adoptable_version, download.version),
             download.version,
             download.get_offset(),
             is_prefetch=self._is_busy(),
         )
 
     def _schedule_prefetch(self) -> None:
-        context = self._context
+        context, self._prefetch_contacts = self._context, []
         stride = -(-context.environment.relays.count // PROMPT_RELAY_COUNT)
         delay_us = context.timing.pass_window_us // 2 if self._relay % stride else 0
         context.set_timer(
@@ -251,50 +257,43 @@ class Relay:
 
     def _send_prefetch(self) -> None:
         context = self._context
-        if not (self._is_busy() and self._is_confirmed):
+        if not self._is_busy() or self._confirmed_us is None:
             return
         contacts, _, retry_us = self._selector.choose_gateways(is_download=True)
-        request = self._create_download_request()
+        # A repeated request would preempt the upload, whose last bytes could then miss the pass.
+        is_uploading = self.upload and context.now_us < self.upload.get_finish_us()
         for contact in contacts:
-            context.send(contact.destination, request)
-        if contacts and self.upload:
-            airtime_us = compute_transmission_us(m.measure_message(request), contacts[0].kbit_s)
-            repeat_us = context.now_us + airtime_us * PREFETCH_PERIOD_FACTOR
-            retry_us = max(retry_us, min(repeat_us, contacts[0].end_us))
+            if not (is_uploading and contact in self._prefetch_contacts):
+                context.send(contact.destination, self._create_download_request())
+        self._prefetch_contacts = contacts
         if retry_us != NEVER_US:  # one slot later, so that an upload's request goes first
             context.set_timer(self._send_prefetch, retry_us + context.timing.slot_us)
 
     def _receive_version(self, part: m.VersionPart) -> None:
         context, info = self._context, part.info
-        if not self._is_confirmed or info.number < self._create_download_request().minimum_version:
+        if self._confirmed_us is None or info.number < self._adoptable_version:
             return
         if file := self._download.add_part(part):
             context.append_history(
                 events.RelayAdopted(context.now_us, self._relay, info.number, info.digest)
             )
             self._held = TrainingJob(info, file, max(self._confirmed_us, info.closed_us))
-            self._next_version_us = part.next_version_us
+            self._next_version_us, self._adoptable_version = part.next_version_us, info.number + 1
             if self._is_busy():
                 self._schedule_prefetch()
-            elif self._is_trainable(self._held):
-                self._start_job(self._held)
             else:
-                self._schedule_request(0)
+                self._continue_work(0)
         self._detect_staleness()
 
     def _continue_work(self, request_us: int) -> None:
         """Train on the held version if it is recent enough. Otherwise send the next request."""
         held = self._held
-        if (
-            held
-            and held.info.number >= self._minimum_version
-            and self._is_trainable(held)
-            and not self._is_busy()
-        ):
-            self._start_job(held._replace(confirmed_us=max(held.confirmed_us, self._confirmed_us)))
+        if held and held.info.number < max(self._minimum_version, self._first_trainable_version):
+            held = self._held = None
+        if held and not self._is_busy():
+            confirmed_us = max(held.confirmed_us, self._confirmed_us or 0)
+            self._start_job(held._replace(confirmed_us=confirmed_us))
             return
-        if held and held.info.number < self._minimum_version:
-            self._held = None
         self._schedule_request(request_us)
         if self._is_busy():
             self._schedule_prefetch()
@@ -302,14 +301,18 @@ class Relay:
             self._context.cancel_timers(self._send_prefetch)
 
     def _start_job(self, job: TrainingJob) -> None:
+        """Train, even without the reply to a nonce, which only restarted sensors need."""
         check_invariant(
             self._job is None and self.upload is None,
             "a relay starts a round before its previous work has an outcome",
         )
         self._minimum_version = job.info.number + 1
-        self._gateways, self._held = [], None
+        self._gateways, self._held, self._nonce_us = [], None, None
         self._context.cancel_timers(self._send_request)
         self._job, self._job_started_us = job, self._context.now_us
+        environment = self._context.environment
+        fresh_us = environment.scenario.round.max_staleness_versions * environment.timing.round_us
+        self.abandon_us = max(job.info.closed_us + fresh_us, self._next_version_us)
         self._report_activity()
         self._schedule_prefetch()
         self._context.effects.training_job = job
@@ -319,7 +322,7 @@ class Relay:
     ) -> None:
         """Send a part, and then the next one or a query for the outcome."""
         is_whole = upload.start == 0
-        finish_us = max(finish_us, upload.send_part(contact, byte_count))
+        finish_us = upload.send_part(contact, byte_count, finish_us)
         if is_whole and not upload.has_unsent_bytes():  # Only a fault can delay the outcome.
             retry_us = self._selector.choose_gateways(is_download=False).retry_us
             timeout_us = min(retry_us - self._context.now_us, contact.end_us - finish_us)

@@ -55,6 +55,7 @@ class Cell:
         self.trainer = Trainer(world, relay)
         self._events: list[tuple[int, int, ToSensor | FromSensor]] = []
         self._departures: list[tuple[int, int]] = []  # when the link layer reports which sensor
+        self._unreached: set[int] = set()  # the round's sensors that have missed a message
         self._counter = 0
         self._links: dict[int, SensorLink] = {}
         # Before its `end_us`, this is every sensor's link, and a message is handled once for all.
@@ -78,7 +79,7 @@ class Cell:
         if not sensors:
             self.result_us = now_us + self._slot_us
             return
-        self._departures = []
+        self._departures, self._unreached = [], set()
         for sensor in sensors:
             relay, _, end_us = world.mobility.get_attachment(sensor, now_us)
             self._links[sensor] = SensorLink(
@@ -132,6 +133,19 @@ class Cell:
                 self._links[sensor] = self._links[sensor]._replace(end_us=now_us)
                 self._schedule_departure(sensor)
         return bool(linked)
+
+    def list_closed_links(self, now_us: int) -> set[int]:
+        return {sensor for sensor in self._links if not self._get_kbit_s(sensor, now_us)}
+
+    def reopen_links(self, time_us: int, sensors: set[int], have_restarted: bool) -> None:
+        """Stop waiting for those of `sensors` whose new association shows that they cannot reply."""
+        if self.trainer.is_training():
+            for sensor in sorted(sensors if have_restarted else sensors & self._unreached):
+                heapq.heappush(self._departures, (time_us, sensor))
+
+    def end_round(self, time_us: int) -> None:
+        """Stop waiting for any sensor. The round ends with the steps that it has completed."""
+        self.reopen_links(time_us, set(self._links), have_restarted=True)
 
     def run_events(self, plans_steps: bool) -> None:
         """Run until an exchange must be answered or the limit is reached.
@@ -263,6 +277,7 @@ class Cell:
             for sensor, attachment in message.attachments.items()
             if self._get_kbit_s(sensor, time_us)
         }
+        self._unreached.update(message.attachments.keys() - attachments.keys())
         return replace(message, attachments=attachments) if attachments else None
 
     def _get_kbit_s(self, sensor: int, time_us: int) -> float:
@@ -298,6 +313,7 @@ class Cell:
         cohorts: dict[tuple[int, int], dict[int, int]] = {}  # by arrival time and copy
         for sensor, attachment in message.attachments.items():
             if not (kbit_s := self._get_kbit_s(sensor, time_us)):
+                self._unreached.add(sensor)
                 continue
             end_us, _, step_us = self._links[sensor]
             finish_us = time_us + (step_us if compute_us is None else compute_us)

@@ -22,7 +22,7 @@ from orbitsplit.simulation.history import close_contributions
 from orbitsplit.simulation.links import Links, SatelliteLinks
 from orbitsplit.simulation.storage import DiskLostError, Storage
 from orbitsplit.simulation.world import World
-from orbitsplit.units import NEVER_US
+from orbitsplit.units import NEVER_US, round_up
 
 
 def format_history_name(world: World, node: int) -> str:
@@ -165,6 +165,7 @@ class RelayDriver(Driver):
         self.machine = Relay(self.context, is_provisioned=boot_us == 0)
         self._result: TrainingResult | None = None
         self._job: TrainingJob | None = None
+        self._association = (NEVER_US, False)  # when sensors are back, and whether they restarted
         self._early_stores: dict[str, bytes] = {}
         self._records_payloads = world.scenario.record.payloads
         self.machine.is_stopped = conditions.is_training_stopped
@@ -173,7 +174,12 @@ class RelayDriver(Driver):
             close_contributions(storage, self._history_name, boot_us, "crash", retained)
 
     def get_wake_us(self, now_us: int) -> int:
-        return min(super().get_wake_us(now_us), self.cell.get_wake_us(now_us))
+        return min(super().get_wake_us(now_us), self.cell.get_wake_us(now_us), self._association[0])
+
+    def associate_sensors(self, time_us: int, sensors: set[int], have_restarted: bool) -> None:
+        """The radios of `sensors`, which the relay had invited, associate again at `time_us`."""
+        self.cell.reopen_links(time_us, sensors, have_restarted)
+        self._association = (time_us, have_restarted or self._association[1])
 
     def has_open_work(self) -> bool:
         return bool(self.machine.upload or self._job)
@@ -186,11 +192,23 @@ class RelayDriver(Driver):
             if effects.stores == self._early_stores:
                 effects.stores, effects.needs_sync = {}, False
             self._job, self._result, self._early_stores = None, None, {}
+        if self._association[0] <= now_us:
+            self.context.now_us = now_us
+            self.machine.handle_association(have_restarted=self._association[1])
+            self._association = (NEVER_US, False)
         effects = super().run_slot(now_us, horizon_us)
         if effects.training_job:
             self._job = effects.training_job
+            horizon_us = self.limit_horizon_us(horizon_us, now_us)
             self.cell.start_round(now_us, horizon_us, effects.training_job)
+        elif effects.ends_training:
+            self.cell.end_round(now_us + self.context.timing.slot_us)
         return effects
+
+    def limit_horizon_us(self, horizon_us: int, now_us: int) -> int:
+        """The cell must not run ahead of a time at which the relay may end its round."""
+        slot_us = self.context.timing.slot_us
+        return min(horizon_us, round_up(max(self.machine.abandon_us, now_us), slot_us) + slot_us)
 
     def advance_cell(self, plans_steps: bool) -> bool:
         """Run the cell to its next exchange. Return whether that has produced a round's plan."""

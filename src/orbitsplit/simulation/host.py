@@ -85,7 +85,9 @@ class Host:
             _, node = heapq.heappop(self._wake_heap)
             del self._wake_times[node]
             self._due.append(driver := self.drivers[node])
-            if isinstance(driver, RelayDriver) and driver.cell.grant_slot(time_us, horizon_us):
+            if isinstance(driver, RelayDriver) and driver.cell.grant_slot(
+                time_us, driver.limit_horizon_us(horizon_us, time_us)
+            ):
                 unsettled.append(driver)
         return unsettled
 
@@ -169,7 +171,17 @@ class Host:
         if isinstance(command, control.MoveSensors):
             self._move_sensors(time_us, command)
             return
+        can_open_links = isinstance(
+            command, control.StartNodes | control.SetPaused | control.SetLinkFault
+        )
+        relays = self.list_relays() if can_open_links else []
+        closed_links = [relay.cell.list_closed_links(time_us) for relay in relays]
         self.conditions.apply_command(time_us, command)
+        for relay, closed in zip(relays, closed_links, strict=True):
+            if opened := closed - relay.cell.list_closed_links(time_us):
+                have_restarted = isinstance(command, control.StartNodes)
+                relay.associate_sensors(time_us + self._slot_us, opened, have_restarted)
+                self._schedule_node(relay.node, time_us + self._slot_us)
         match command:
             case control.InstallRecord():
                 self._installed = command.write

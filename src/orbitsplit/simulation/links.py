@@ -39,6 +39,7 @@ from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
 UNPOLLED_DOWNLOAD_COUNT = 4  # the first of a queue, so that some relays always start at once
+MIN_POLLED_RELAY_COUNT = 16  # In a smaller fleet, few events would share a poll's slot.
 SEGMENTS_PER_PASS_WINDOW = 32
 MIN_SEGMENT_BYTE_COUNT = 256
 Send = tuple[int, LinkMessage, TrafficKind]
@@ -252,6 +253,8 @@ class SatelliteLinks(Links):
     def _get_poll_us(self, time_us: int) -> int:
         """After a gap in all coverage a version may be overdue, so an upload waits for no poll."""
         world, window_us = self._world, self._world.timing.pass_window_us
+        if world.relays.count < MIN_POLLED_RELAY_COUNT:
+            return self._slot_us
         index = time_us // window_us
         if index != self._poll_period[0] and time_us < NEVER_US:
             start_us, end_us = max(index - 2, 1) * window_us, (index + 1) * window_us

@@ -15,9 +15,9 @@ class Download:
         return len(self._parts.get_prefix())
 
     def add_part(self, part: VersionPart) -> bytes | None:
-        """Return the version's file if `part` completes it. Another version starts afresh."""
+        """Return the version's file if `part` completes it. A later version starts afresh."""
         if part.info.number != self.version:
-            if part.offset and part.info.number < self.version:
+            if part.info.number < self.version:
                 return None
             self.version, self._parts = part.info.number, Parts()
         self._parts.add_part(part.offset, part.data)

@@ -69,9 +69,9 @@ class Gateway:
         self._postpone_eviction()
         self._loss_counts.pop(node, None)
         if isinstance(message, m.DownloadRequest):
-            self._prefetches.pop(node, None)
             if self._is_in_progress(node, message):
                 return
+            self._prefetches.pop(node, None)
             if message.is_prefetch:
                 self._add_request(self._prefetches, node, message, None)
                 return
@@ -81,7 +81,7 @@ class Gateway:
                 self._add_request(self._downlink.waiting, node, message, previous)
             case m.UploadRequest():
                 self._add_request(self._uplink.waiting, node, message, previous)
-            case m.UploadPart() if self._is_stale(message.header):
+            case m.UploadPart() if self._is_stale(message.header.base_version):
                 self._submitter.submit_request(
                     message.header.relay, m.Submission(message.header, None)
                 )
@@ -110,7 +110,7 @@ class Gateway:
         if is_repeated:
             request = replace(request, partial_version=message.info.number, offset=message.offset)
             waiting = self._prefetches if request.is_prefetch else self._downlink.waiting
-            if node not in waiting:
+            if request.is_prefetch or node not in waiting:
                 self._add_request(waiting, node, request, None)
         if self._prefetches:
             context.set_timer(self._serve_relays, context.now_us)
@@ -153,21 +153,26 @@ class Gateway:
 
     def _is_in_progress(self, node: int, request: m.DownloadRequest) -> bool:
         """Return whether the bytes that `request` asks for are already on their way to `node`."""
-        context, download = self._context, self._downloads.get(node)
+        context, download = self._context, self._get_running_download(node)
         if download is None or download.version < request.minimum_version:
             return False
-        is_arriving = context.now_us < download.finish_us + context.timing.link_timeout_us
-        if not (is_arriving or context.device.is_transmitting(node)):
-            return False
         if request.partial_version != download.version:
-            return request.partial_version == download.request.partial_version
+            return request.partial_version < download.version
         # Another gateway may have sent the relay more than this one has.
         sent_count = (context.now_us - download.started_us) * download.kbit_s / 8000
         return 0 <= request.offset - download.offset <= sent_count + PART_HEADER_BYTE_COUNT
 
-    def _is_stale(self, header: m.ContributionHeader) -> bool:
+    def _get_running_download(self, node: int) -> ActiveDownload | None:
+        context, download = self._context, self._downloads.get(node)
+        is_running = download and (
+            context.now_us < download.finish_us + context.timing.link_timeout_us
+            or context.device.is_transmitting(node)
+        )
+        return download if is_running else None
+
+    def _is_stale(self, base_version: int) -> bool:
         max_staleness = self._environment.scenario.round.max_staleness_versions
-        return self._latest_version - header.base_version > max_staleness
+        return self._latest_version - base_version > max_staleness
 
     def _postpone_eviction(self) -> None:
         context = self._context
@@ -299,13 +304,31 @@ class Gateway:
             if self._downlink.is_full():
                 context.advance_timer(self._serve_relays, self._downlink.get_refill_us())
                 break
-            if self._has_version_for(request) and not self._is_next_version_better(relay, request):
-                context.count_branch("version_prefetched")
-                del self._prefetches[relay.node]
-                self._start_download(relay, request)
+            if not self._has_version_for(request) or self._is_next_version_better(relay, request):
+                continue
+            running = self._get_running_download(relay.node)
+            if running and not self._should_replace_download(relay, running, byte_count):
+                retry_us = max(running.finish_us, context.now_us) + context.timing.link_timeout_us
+                context.advance_timer(self._serve_relays, retry_us)
+                continue
+            context.count_branch("version_prefetched")
+            del self._prefetches[relay.node]
+            self._start_download(relay, request)
         if self._prefetches:
             context.advance_timer(self._serve_relays, self._current_until_us)
         return False
+
+    def _should_replace_download(
+        self, relay: WaitingRelay, download: ActiveDownload, byte_count: int
+    ) -> bool:
+        """A running download yields to one that fits the pass, if it is stale or both do not."""
+        kbit_s = min(relay.kbit_s, self._downlink.kbit_s)
+        transfer_us = compute_transmission_us(byte_count + PART_HEADER_BYTE_COUNT, kbit_s)
+        restart_us = download.finish_us + self._context.timing.tick_us
+        latest_start_us = relay.pass_end_us - transfer_us
+        return self._context.now_us <= latest_start_us and (
+            latest_start_us < restart_us or self._is_stale(download.version)
+        )
 
     def _has_version_for(self, request: m.DownloadRequest | m.UploadRequest) -> bool:
         now_us = self._context.now_us
@@ -347,7 +370,7 @@ class Gateway:
     def _grant_upload(self, relay: WaitingRelay, request: m.UploadRequest) -> None:
         header = request.header
         del self._uplink.waiting[relay.node]
-        if self._is_stale(header):
+        if self._is_stale(header.base_version):
             # Only the aggregator refuses, but it needs no payload for that.
             self._context.count_branch("stale_before_upload")
             self._submitter.submit_request(header.relay, m.Submission(header, None))
@@ -397,4 +420,9 @@ class Gateway:
         )
         part = m.VersionPart(info, len(file), offset, file[offset:], next_version_us)
         context.send(relay.node, part, "version")
+        kbit_s = min(relay.kbit_s, self._downlink.kbit_s)
+        if compute_transmission_us(rest_count, kbit_s) > context.timing.tick_us:
+            # The next version may commit during so long a download.
+            prefetch = m.DownloadRequest(request.last_served_us, number + 1, -1, 0, True)
+            self._add_request(self._prefetches, relay.node, prefetch, None)
         return finish_us

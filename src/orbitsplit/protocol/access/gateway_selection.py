@@ -23,7 +23,7 @@ class GatewaySelector:
         self._context = context
         self._plan = context.environment.plan
         self._relay = relay
-        self.backoff = Backoff[int](context, context.timing.slot_us)
+        self.backoff: Backoff[int] = Backoff(context, context.timing.slot_us)
 
     def choose_gateways(self, is_download: bool) -> Selection:
         context, backoff = self._context, self.backoff
@@ -51,12 +51,12 @@ class GatewaySelector:
     def _is_uncontended(self, uplink: Contact, is_download: bool) -> bool:
         context, environment = self._context, self._context.environment
         links = environment.scenario.links
-        if not is_download:
-            return uplink.kbit_s * environment.relays.count <= links.satellite_uplink_kbit_s
+        relay_count = environment.relays.count
+        if uplink.kbit_s * relay_count > links.satellite_uplink_kbit_s:
+            return False
         downlink = self._plan.get_contact(uplink.destination, context.node, context.now_us)
-        return not downlink or (
-            downlink.kbit_s * environment.relays.count <= links.satellite_downlink_kbit_s
-        )
+        is_shared = downlink and downlink.kbit_s * relay_count > links.satellite_downlink_kbit_s
+        return not (is_download and is_shared)
 
     def _rank_contact(self, contact: Contact) -> tuple[bool, bool, int]:
         """Rendezvous hashing spreads a region's relays over the satellites that answer."""

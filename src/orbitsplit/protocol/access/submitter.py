@@ -41,16 +41,20 @@ class Submitter:
         """Return whether `announcement` names a new aggregator, which gets the open requests."""
         if announcement.term <= self._announcement.term:
             return False
+        # The successor has copies of the parts that this satellite took as the aggregator.
+        has_copies = self._announcement.term.satellite == self._context.node
         self._announcement = announcement
         self.cancel_search()
         for request in self._pending.values():
-            message, is_complete = request.message, False
-            if isinstance(message, m.Submission):
+            message, needs_query = request.message, True
+            request.attempt_count = request.arrival_us = 0
+            if isinstance(message, m.Submission) and not has_copies:
                 self._send_parts(request, message.header, 0, message.header.byte_count)
-                is_complete = len(request.parts.get_prefix()) == message.header.byte_count
+                needs_query = len(request.parts.get_prefix()) < message.header.byte_count
             if request.timeout_us != NEVER_US:
-                request.attempt_count = 0
-                self._await_reply(request, needs_query=not is_complete)
+                self._await_reply(request, needs_query)
+            elif has_copies:
+                self.send_message(message, "control")
         return True
 
     def handle_redirection(self, source: int, announcement: m.Announcement) -> None:

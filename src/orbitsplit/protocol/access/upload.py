@@ -33,6 +33,9 @@ class Upload:
     def clear_unsent_bytes(self) -> None:
         self.start = self._end
 
+    def get_finish_us(self) -> int:
+        return max(self._finish_us.values(), default=0)
+
     def handle_undelivered(self, satellite: int, part: m.UploadPart) -> None:
         self._finish_us.pop(satellite, None)
         self.add_unsent_bytes(part.offset, part.offset + len(part.data))
@@ -51,8 +54,8 @@ class Upload:
         header = self.header
         return self._context.now_us, header.relay, header.base_version, header.payload_digest
 
-    def send_part(self, contact: Contact, max_byte_count: int) -> int:
-        """Send the unsent bytes that fit `contact`. Return when they should have crossed."""
+    def send_part(self, contact: Contact, max_byte_count: int, granted_us: int) -> int:
+        """Send the unsent bytes that fit `contact`. Return their end, at least `granted_us`."""
         context, satellite = self._context, contact.destination
         start_us = max(context.now_us, self._finish_us.get(satellite, 0))
         header_count = m.measure_message(m.UploadPart(self.header, self.start, b""))
@@ -69,5 +72,5 @@ class Upload:
         part = m.UploadPart(self.header, offset, self.payload[offset : self.start])
         context.send(satellite, part, "upload")
         finish_us = start_us + compute_transmission_us(header_count + count, contact.kbit_s)
-        self._finish_us[satellite] = finish_us
+        self._finish_us[satellite] = finish_us = max(finish_us, granted_us)
         return contact.end_us if count == capacity else finish_us

@@ -70,6 +70,8 @@ class Aggregator:
         self._replicator = Replicator(context, network, self._monitor, adopted)
         if resignation:
             self._monitor.suspect_slow(resignation.term.satellite)
+        if campaign.handoff:
+            self._monitor.inherit_slow(campaign.handoff.slow_satellites)
         predecessor = campaign.handoff or resignation
         self.stall_detector = StallDetector(
             context,
@@ -81,6 +83,8 @@ class Aggregator:
         self._archive = ArchiveIndex(context, network, self._monitor, adopted)
         self._succession = Succession(context, self._monitor, campaign.handoff)
         self._schedule = RoundSchedule(environment)
+        if (handoff := campaign.handoff) and handoff.position == adopted.get_position():
+            self._schedule.inherit_close(self._ledger.get_latest(), handoff.close_us)
         self.responder = Responder(context, network, self._ledger, self._schedule, self._archive)
         self._uploads = UploadAssembler(context)
         self._uninformed_satellites = set(range(environment.plan.satellite_count))
@@ -98,20 +102,25 @@ class Aggregator:
         self._context.cancel_timers(self._handle_tick, self._advance_round)
 
     def handle_upload_part(self, gateway: int, part: UploadPart) -> None:
-        header, is_needed = part.header, self._ledger.needs_payload(part.header)
-        payload = self._uploads.add_part(part) if is_needed else None
-        if payload is not None or not is_needed:
-            self.handle_submission(gateway, Submission(header, payload))
+        header = part.header
+        if not self._ledger.needs_payload(header):
+            self.handle_submission(gateway, Submission(header, None))
             return
-        self._uploads.add_holder(header, gateway)
+        payload = self._uploads.add_part(gateway, part)
+        # A round needs one contribution, and an incomplete upload may have taken a whole pass.
+        if gateway == self._context.node and (payload is None or not self._ledger.manifest):
+            self._copy_part(part)
+        if payload is not None:
+            self.handle_submission(gateway, Submission(header, payload))
+
+    def _copy_part(self, part: UploadPart) -> None:
+        """Send a part that only this satellite has to another, which gives it to the next term."""
         node, successor = self._context.node, self._replicator.successor
-        if gateway == node:  # No other satellite has this part.
-            members = [member.satellite for member in self._replicator.record.members]
-            preferred = members if successor is None else [successor, *members]
-            holder = self._monitor.fill_domains([node], preferred, 2)[-1]
-            if holder != node:
-                self._uploads.add_holder(header, holder)
-                self._network.send(holder, part, "upload")
+        members = [member.satellite for member in self._replicator.record.members]
+        preferred = members if successor is None else [successor, *members]
+        for holder in self._monitor.fill_domains([node], preferred, 2)[1:]:
+            self._uploads.add_holder(part.header, holder)
+            self._network.send(holder, part, "upload")
 
     def handle_submission(self, gateway: int, submission: Submission) -> None:
         header = submission.header
@@ -191,6 +200,7 @@ class Aggregator:
         if confirmed := self.responder.confirmed:
             self._archive.poll_holders(confirmed)
             self._announce_term(confirmed)
+            self.responder.supply_gateways(confirmed.round.versions[-1])
         has_new_holders = record.archive != self._archive.archive
         if self._can_write_at_tick() and (self._is_dirty or has_new_holders):
             self._write_changes(record.members)
@@ -238,6 +248,12 @@ class Aggregator:
         if succession.is_offered():
             self._offer_handoff()
             return
+        if any(map(self._monitor.has_restarted, record.members)):
+            # Until they are readmitted, one more loss can cost the quorum.
+            members = propose_members(context.node, None, record.members, self._monitor)
+            if members is not None and members != record.members:
+                self._write_changes(members, old_members=record.members)
+                return
         ledger = self._ledger
         # A rotation carries no open round, so it leaves the queue to the successor.
         if self._has_handoff() or context.now_us < succession.get_handoff_us():
@@ -307,13 +323,13 @@ class Aggregator:
 
     def _offer_handoff(self) -> None:
         """Tell the successor to take over. It has the last record, so it needs no bulk transfer."""
-        context, succession = self._context, self._succession
+        context, succession, ledger = self._context, self._succession, self._ledger
         successor = succession.successor
         if successor is None:
             return
         mechanism = get_mechanism(context.environment, self._replicator.record)
         if not succession.is_offered():
-            count = len(self._ledger.manifest)
+            count = len(ledger.manifest)
             context.emit_observation(
                 HandoffStarted(
                     context.now_us,
@@ -331,6 +347,8 @@ class Aggregator:
                 successor.region,
                 successor.end_us,
                 self.stall_detector.stall_count,
+                self._schedule.get_close_us(ledger.get_latest()) if ledger.manifest else 0,
+                self._monitor.list_slow(),
             )
             self._network.send(successor.satellite, handoff, mechanism)
         context.set_timer(self._advance_round, succession.resend_us)

@@ -25,13 +25,14 @@ class UploadAssembler:
         self._context = context
         self._assemblies: dict[int, Assembly] = {}  # by relay
 
-    def add_part(self, part: UploadPart) -> bytes | None:
+    def add_part(self, gateway: int, part: UploadPart) -> bytes | None:
         """Return the payload if `part` completes it."""
         header = part.header
         check_invariant(
             part.offset + len(part.data) <= header.byte_count, "a part ends after its upload"
         )
         assembly = self._assemblies[header.relay] = self._get_assembly(header)
+        assembly.holders.add(gateway)
         assembly.parts.add_part(part.offset, part.data)
         payload = assembly.parts.get_prefix()
         if len(payload) < header.byte_count:

@@ -23,7 +23,6 @@ from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.protocol.aggregation.long_rounds import compute_deadline_us
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.context import Environment
-from orbitsplit.protocol.timing import RATE_MARGIN
 from orbitsplit.units import SECOND_US, round_up, to_microseconds, to_seconds
 
 SAMPLES_PER_PASS_WINDOW = 256
@@ -43,7 +42,6 @@ class Forecast:
     # the time of the (i + 1)th of them.
     delivery_s: FloatArray
     is_fetch_timely: NDArray[np.bool_]  # a relay has it within W of when half of them could
-    is_repeated_fetch_timely: NDArray[np.bool_]  # also if a lossy link loses it once
 
     def delay_samples(self, delay_us: int) -> NDArray[np.intp]:
         """Return the index of the close that is `delay_us` later than each one, or the last."""
@@ -89,6 +87,11 @@ class RoundSchedule:
     def record_first_merge(self, parent: VersionInfo, merge_us: int) -> None:
         if merge_us > self.get_earliest_close_us(parent):
             close_us = schedule_late_close(self._get_phase(parent), parent.closed_us, merge_us)
+            self._late_closes_us = {parent.number: close_us}
+
+    def inherit_close(self, parent: VersionInfo, close_us: int) -> None:
+        """Keep a close that the predecessor delayed, which depends on its first merge's time."""
+        if close_us > self.get_earliest_close_us(parent):
             self._late_closes_us = {parent.number: close_us}
 
     def extend_round(
@@ -188,10 +191,10 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
     horizon_us = end_us + 3 * window_us
     contacts = environment.plan.list_ground_contacts(start_us, horizon_us)
     ideal_links = _build_links(environment, contacts, horizon_us)
-    # A transfer begins with a request and a version query, and is granted with a margin.
+    # A transfer begins with a version query, and must not need the last moments of a pass.
     contacts = contacts.copy()
     contacts["start_us"] += timing.round_trip_us // 2
-    contacts["end_us"] -= 2 * timing.link_timeout_us + timing.slot_us
+    contacts["end_us"] -= timing.tick_us // 2
     usable_contacts = select_rows(contacts, contacts["start_us"] < contacts["end_us"])
     usable_links = _build_links(environment, usable_contacts, horizon_us)
     version_bytes, update_bytes = len(learner.initial_version), learner.update_byte_count
@@ -202,8 +205,7 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
     covered_counts, has_cycle = np.zeros(len(times_s)), np.zeros(len(times_s), dtype=bool)
     first_merge_s = np.full(len(times_s), np.inf)
     delivery_s = np.full((RECEIVER_COUNT + 1, len(times_s)), np.inf)
-    attempt_counts = (1,)
-    ideal_fetches_s, first_fetch_s = [], np.full((len(attempt_counts), len(times_s)), np.inf)
+    ideal_fetches_s, first_fetch_s = [], np.full(len(times_s), np.inf)
     for relay in range(relay_count):
         uplink, downlink = (links.build_capacity(relay) for links in ideal_links)
         ideal_fetches_s.append(downlink.compute_end_s(times_s, version_bytes))
@@ -216,19 +218,14 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
         has_cycle |= is_covered & (cycle_s <= times_s + step_s + 3 * window_s)
 
         uplink, downlink = (links.build_capacity(relay) for links in usable_links)
-        fetch_s = downlink.compute_end_s(times_s + publication_s, version_bytes / RATE_MARGIN)
-        merge_s = uplink.compute_end_s(fetch_s + training_s, update_bytes / RATE_MARGIN)
+        fetch_s = downlink.compute_end_s(times_s + publication_s, version_bytes)
+        merge_s = uplink.compute_end_s(fetch_s + training_s, update_bytes)
         merge_s += submission_s
         first_merge_s = np.minimum(first_merge_s, merge_s)
         # A busy relay asks only once the version is due, and its gateway must then ask for it.
-        prefetch_s = [
-            downlink.compute_end_s(times_s + 2 * publication_s, count * version_bytes / RATE_MARGIN)
-            for count in attempt_counts
-        ]
+        prefetch_s = downlink.compute_end_s(times_s + 2 * publication_s, version_bytes)
         first_fetch_s = np.minimum(first_fetch_s, prefetch_s)
-        next_fetch_s = downlink.compute_end_s(
-            merge_s[:1] + publication_s, version_bytes / RATE_MARGIN
-        )
+        next_fetch_s = downlink.compute_end_s(merge_s[:1] + publication_s, version_bytes)
         delivery_s[-1] = np.maximum(fetch_s, next_fetch_s)
         delivery_s.sort(axis=0)
 
@@ -239,12 +236,10 @@ def compute_forecast(environment: Environment, start_us: int, end_us: int) -> Fo
     next_close_s = times_s + to_seconds(timing.round_us)
     next_closes = np.searchsorted(times_s, next_close_s).clip(max=len(times_s) - 1)
     first_fetch_s = np.where(
-        first_fetch_s > next_close_s, first_fetch_s[:, next_closes], first_fetch_s
+        first_fetch_s > next_close_s, first_fetch_s[next_closes], first_fetch_s
     )
     is_timely = first_fetch_s <= half_fetch_s + window_s
-    return Forecast(
-        times_s, deadline_s, first_merge_s, delivery_s[:-1], is_timely[0], is_timely[-1]
-    )
+    return Forecast(times_s, deadline_s, first_merge_s, delivery_s[:-1], is_timely)
 
 
 def choose_close(
@@ -277,7 +272,6 @@ def choose_close(
     for condition in (
         is_always_safe,
         *is_safe,
-        forecast.is_repeated_fetch_timely,
         _is_next_round_timely(environment, forecast, timing.takeover_us),
         _is_next_round_timely(environment, forecast, 2 * timing.takeover_us),
         *is_delivered,
@@ -295,7 +289,8 @@ def _is_next_round_timely(
 ) -> NDArray[np.bool_]:
     """Return, for each close, whether the next commit is in time after a delay of `delay_us`."""
     merge_s = forecast.merge_s[forecast.delay_samples(delay_us)]
-    return merge_s + to_seconds(environment.timing.write_us) <= forecast.deadline_s
+    timing = environment.timing
+    return merge_s + to_seconds(timing.write_us + timing.tick_us // 2) <= forecast.deadline_s
 
 
 def _list_fault_free_conditions(

@@ -7,6 +7,7 @@ contradicts.
 
 from msgspec.structs import replace
 
+from orbitsplit.contacts.plan import RegionPass
 from orbitsplit.protocol.aggregation.closing import RoundSchedule
 from orbitsplit.protocol.aggregation.ledger import UNKNOWN, Ledger
 from orbitsplit.protocol.aggregation.long_rounds import PENDING
@@ -52,6 +53,7 @@ class Responder:
         self._unconfirmed_replies: RepliesByGateway = {}
         # By gateway, until when it must be sent the next version without another query.
         self._subscriptions_us: dict[int, int] = {}
+        self._supplied_passes: set[RegionPass] = set()  # with the latest version
 
     def add_request(self, gateway: int, request: ContributionHeader | BootQuery) -> None:
         self._requests.append((gateway, request))
@@ -78,6 +80,23 @@ class Responder:
         if has_latest or self._ledger.get_latest() != info:
             self._subscriptions_us[gateway] = NEVER_US
 
+    def supply_gateways(self, info: VersionInfo) -> None:
+        """Send `info` to the satellites that are about to rise, if coverage has had a gap.
+
+        The next commit may then be due within one cycle, which has no time for a gateway's query.
+        """
+        context, timing = self._context, self._context.timing
+        plan, now_us = context.environment.plan, context.now_us
+        end_us = now_us + timing.tick_us + timing.round_trip_us // 2
+        if plan.is_coverage_continuous(max(now_us - 2 * timing.pass_window_us, 0), end_us):
+            return
+        passes = {
+            item for item in plan.list_region_passes(now_us, end_us) if item.start_us > now_us
+        }
+        if gateways := {item.satellite for item in passes - self._supplied_passes}:
+            self._send_version(info, sorted(gateways), includes_file=True)
+        self._supplied_passes = passes
+
     def get_version(self, number: int) -> StoredVersion | None:
         """Return version `number` if the confirmed record still holds it."""
         for info in self.confirmed.round.versions if self.confirmed else ():
@@ -98,6 +117,7 @@ class Responder:
         subscriptions_us, self._subscriptions_us = self._subscriptions_us, {}
         gateways = [node for node, end_us in subscriptions_us.items() if context.now_us < end_us]
         self._send_version(version.info, sorted(gateways), includes_file=True)
+        self._supplied_passes = set()
         return version
 
     def _load_version(self, info: VersionInfo) -> StoredVersion:

@@ -36,7 +36,7 @@ class Repair:
         self._streams: dict[int, Stream] = {}  # by source
         self._attempt_count = 0
         # Archive traffic has the lowest priority, so a timeout may only mean that a link is busy.
-        self._backoff = Backoff[int](context, context.timing.tick_us)
+        self._backoff: Backoff[int] = Backoff(context, context.timing.tick_us)
 
     def set_missing(self, aggregator: int, poll: ArchivePoll, missing: list[int]) -> None:
         """Fetch the versions `missing`. Begin a new attempt if the last one has no source left."""

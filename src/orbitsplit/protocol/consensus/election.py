@@ -69,7 +69,7 @@ class Election:
         self._highest_term = replica.current_term
         self._retired_at: Position | None = None
         # Votes that cross a slow satellite arrive late, until a campaign changes the record.
-        self._backoff = Backoff[Position](context, 0)
+        self._backoff: Backoff[Position] = Backoff(context, 0)
 
     def restart_timeout(self) -> None:
         """End any campaign that a higher term has overtaken, and wait for the next silence."""

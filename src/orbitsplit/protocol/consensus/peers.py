@@ -48,6 +48,13 @@ class PeerMonitor:
         context = self._context
         self._slow_until_us[satellite] = context.now_us + 3 * context.timing.pass_window_us
 
+    def list_slow(self) -> tuple[tuple[int, int], ...]:
+        now_us = self._context.now_us
+        return tuple(entry for entry in sorted(self._slow_until_us.items()) if entry[1] > now_us)
+
+    def inherit_slow(self, entries: tuple[tuple[int, int], ...]) -> None:
+        self._slow_until_us.update(entries)
+
     def is_suspected(self, satellite: int) -> bool:
         context = self._context
         if satellite == context.node:

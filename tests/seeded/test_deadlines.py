@@ -1,0 +1,24 @@
+"""One seed for each cause of a missed deadline in journal/deadlines.md."""
+
+import pytest
+from tests.seeded.trial import Trial
+
+SEEDS = {
+    "loss_repeats_a_whole_transfer": 5013505,
+    "detour_to_the_assembler": 5004141,
+    "upload_stays_on_one_satellite": 5021679,
+    "slow_satellite_stays_in_the_path": 5028992,
+    "relay_waits_for_a_lost_payload": 5010241,
+    "gateway_missed_an_announcement": 5036768,
+    "messages_try_dead_neighbors": 5012649,
+    "takeover_tries_dead_neighbors": 5230158,
+    "repair_excludes_a_live_holder": 5299280,
+    "commit_during_a_download": 5006632,
+    "close_before_readmission": 5002263,
+    "handoff_on_a_long_lossy_route": 5294565,
+}
+
+
+@pytest.mark.parametrize("cause", SEEDS)
+def test_seed_has_no_violation(cause):
+    Trial(SEEDS[cause]).run()
