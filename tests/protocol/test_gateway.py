@@ -37,9 +37,9 @@ class GatewayFixture:
         submitter.handle_announcement(m.Announcement(Term(0, 1, AGGREGATOR, 0), ()))
         self.gateway = Gateway(self.context, self.network, submitter)
 
-    def announce_version(self, number, file=b"weights", current_until_s=WINDOW_S, is_due=False):
+    def announce_version(self, number, file=b"weights", current_until_s=WINDOW_S):
         info = VersionInfo(number, compute_digest(file), b"", b"", 0)
-        self.gateway.handle_version(m.VersionReply(info, file, current_until_s * SECOND_US, is_due))
+        self.gateway.handle_version(m.VersionReply(info, file, current_until_s * SECOND_US))
 
     def request_upload(self, relay, byte_count, last_served_s=0, fresh_until_us=NEVER_US):
         header = create_header(relay, bytes(byte_count))
@@ -96,21 +96,6 @@ def test_each_relay_with_stale_work_gets_its_prefetch(fixture, world):
     assert [relay for relay, _ in fixture.collect_replies(5)] == [0, 2]
 
 
-@pytest.mark.parametrize(
-    ("download_s", "is_due", "expected_version"), [(70, True, 2), (70, False, 1), (40, True, 1)]
-)
-def test_a_pass_with_time_for_one_download_waits_for_the_version_that_is_due(
-    fixture, download_s, is_due, expected_version
-):
-    file = bytes(download_s * BYTES_PER_S)
-    fixture.announce_version(1, file, current_until_s=20, is_due=is_due)
-    fixture.request_download(0)
-    replies = fixture.collect_replies(21)
-    fixture.announce_version(2, file)
-    replies += fixture.collect_replies(1)
-    assert [part.info.number for _, part in replies] == [expected_version]
-
-
 def test_a_relay_retries_its_only_silent_gateway_at_once_and_then_backs_off(world):
     context = create_context(world, FIRST_RELAY)
     selector, delays_us = GatewaySelector(context, 0), []
@@ -155,6 +140,13 @@ def test_a_later_version_replaces_a_download_only_if_the_pass_has_time_for_it_al
     fixture.announce_version(2, file)
     replies += fixture.collect_replies(1)
     assert [part.info.number for _, part in replies] == expected_versions
+
+
+def test_the_rest_of_a_refused_upload_does_not_cancel_the_next_request(fixture):
+    fixture.request_download(0, minimum_version=1)
+    fixture.gateway.handle_message(FIRST_RELAY, m.UploadPart(create_header(0, bytes(9)), 0, b"1"))
+    fixture.announce_version(1)
+    assert [part.info.number for _, part in fixture.collect_replies()] == [1]
 
 
 def test_a_cancelled_request_is_not_granted(fixture):

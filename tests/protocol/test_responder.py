@@ -42,10 +42,10 @@ def test_a_commit_is_sent_to_a_gateway_that_takes_its_parent_as_current(
     assert [gateway for gateway, _ in network.take_sent()] == expected_gateways
 
 
-def test_a_reply_during_the_write_of_a_commit_says_that_it_is_due(aggregator):
+def test_a_reply_during_the_write_of_a_commit_is_current_only_for_that_write(aggregator):
     context, network, ledger, responder = aggregator
     ledger.versions = (*ledger.versions, replace(ledger.get_latest(), number=1))
     responder.handle_version_query(GATEWAY, m.VersionQuery(0))
     ((_, reply),) = network.take_sent()
-    assert (reply.info.number, reply.is_commit_due) == (0, True)
+    assert reply.info.number == 0
     assert reply.current_until_us == context.timing.write_us

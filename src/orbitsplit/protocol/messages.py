@@ -153,7 +153,6 @@ class VersionReply(Message, frozen=True):
     info: VersionInfo
     file: bytes | None  # None: the gateway already has it
     current_until_us: int
-    is_commit_due: bool = False  # the next version's round has closed, or closes at that time
 
 
 class Announcement(Message, frozen=True):

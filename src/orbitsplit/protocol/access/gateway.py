@@ -9,18 +9,19 @@ be taken. A relay that must wait then waits before it trains, and trains on a la
 
 Busy relays send prefetch requests. The gateway serves one of them if it has delivered the latest
 version to no relay, so that a commit reaches the ground even while every relay is busy. It
-also serves each relay whose work is stale, so that the download overlaps the refusal.
+also serves each relay whose work is stale, so that the download overlaps the refusal. A long
+download counts as such a request for the next version.
 """
 
 import heapq
 from collections import deque
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.budget import Budget, WaitingRelay
 from orbitsplit.protocol.access.submitter import Submitter
+from orbitsplit.protocol.access.transmission import PART_HEADER_BYTE_COUNT, VersionTransmission
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
@@ -29,17 +30,7 @@ from orbitsplit.protocol.policies import AdmissionRequest, Policies, rank_option
 from orbitsplit.units import compute_transmission_us, to_seconds
 
 CACHED_VERSION_COUNT = 2
-PART_HEADER_BYTE_COUNT = 192  # at most
 MAX_REPEAT_COUNT = 2  # of lost messages to a relay, until it is heard from
-
-
-class ActiveDownload(NamedTuple):
-    request: m.DownloadRequest
-    version: int
-    offset: int
-    started_us: int
-    kbit_s: float
-    finish_us: int
 
 
 class Gateway:
@@ -56,9 +47,8 @@ class Gateway:
         self._versions: dict[int, tuple[VersionInfo, bytes]] = {}
         self._latest_version = -1
         self._current_until_us = 0  # until then, the aggregator has no later version
-        self._due_version = -1  # its round held a contribution when the aggregator last replied
         self._next_query_us = 0
-        self._downloads: dict[int, ActiveDownload] = {}  # by node
+        self._downloads: dict[int, VersionTransmission] = {}  # by node
         self._expected_uploads_us: deque[int] = deque()  # from relays that are training
         self._loss_counts: dict[int, int] = {}  # by node
         self._prefetches: dict[int, WaitingRelay] = {}
@@ -68,28 +58,30 @@ class Gateway:
     def handle_message(self, node: int, message: m.RelayMessage) -> None:
         self._postpone_eviction()
         self._loss_counts.pop(node, None)
-        if isinstance(message, m.DownloadRequest):
-            if self._is_in_progress(node, message):
-                return
-            self._prefetches.pop(node, None)
-            if message.is_prefetch:
-                self._add_request(self._prefetches, node, message, None)
-                return
-        previous = self._uplink.waiting.pop(node, None) or self._downlink.waiting.pop(node, None)
         match message:
             case m.DownloadRequest():
-                self._add_request(self._downlink.waiting, node, message, previous)
+                running = self._get_running_download(node)
+                if running and running.can_answer(message, self._context.now_us):
+                    return
+                self._prefetches.pop(node, None)
+                if message.is_prefetch:
+                    self._add_request(self._prefetches, node, message, None)
+                else:
+                    self._add_request(
+                        self._downlink.waiting, node, message, self._pop_request(node)
+                    )
             case m.UploadRequest():
-                self._add_request(self._uplink.waiting, node, message, previous)
-            case m.UploadPart() if self._is_stale(message.header.base_version):
-                self._submitter.submit_request(
-                    message.header.relay, m.Submission(message.header, None)
-                )
+                self._add_request(self._uplink.waiting, node, message, self._pop_request(node))
+            case m.CancelRequest():
+                self._pop_request(node)
+            case m.UploadPart(header) if self._is_stale(header.base_version):
+                self._submitter.submit_request(header.relay, m.Submission(header, None))
             case m.UploadPart():
                 self._submitter.submit_part(message)
             case m.Submission():
                 self._submitter.submit_request(message.header.relay, message)
             case m.BootQuery():
+                self._pop_request(node)
                 self._submitter.submit_request(message.relay, message)
 
     def handle_undelivered(self, node: int, message: m.GatewayMessage) -> None:
@@ -137,8 +129,6 @@ class Gateway:
             self._versions[number] = (reply.info, reply.file)
             for old_number in sorted(self._versions)[:-CACHED_VERSION_COUNT]:
                 del self._versions[old_number]
-        if reply.is_commit_due:
-            self._due_version = max(self._due_version, number + 1)
         if number == self._latest_version:
             self._current_until_us = max(self._current_until_us, reply.current_until_us)
         self._context.set_timer(self._serve_relays, self._context.now_us)
@@ -151,24 +141,12 @@ class Gateway:
         if self._downlink.waiting or self._uplink.waiting or self._prefetches:
             self._context.set_timer(self._serve_relays, self._context.now_us)
 
-    def _is_in_progress(self, node: int, request: m.DownloadRequest) -> bool:
-        """Return whether the bytes that `request` asks for are already on their way to `node`."""
-        context, download = self._context, self._get_running_download(node)
-        if download is None or download.version < request.minimum_version:
-            return False
-        if request.partial_version != download.version:
-            return request.partial_version < download.version
-        # Another gateway may have sent the relay more than this one has.
-        sent_count = (context.now_us - download.started_us) * download.kbit_s / 8000
-        return 0 <= request.offset - download.offset <= sent_count + PART_HEADER_BYTE_COUNT
+    def _pop_request(self, node: int) -> WaitingRelay | None:
+        return self._uplink.waiting.pop(node, None) or self._downlink.waiting.pop(node, None)
 
-    def _get_running_download(self, node: int) -> ActiveDownload | None:
-        context, download = self._context, self._downloads.get(node)
-        is_running = download and (
-            context.now_us < download.finish_us + context.timing.link_timeout_us
-            or context.device.is_transmitting(node)
-        )
-        return download if is_running else None
+    def _get_running_download(self, node: int) -> VersionTransmission | None:
+        download = self._downloads.get(node)
+        return download if download and download.is_running(self._context) else None
 
     def _is_stale(self, base_version: int) -> bool:
         max_staleness = self._environment.scenario.round.max_staleness_versions
@@ -261,8 +239,6 @@ class Gateway:
                     needs_version = True
                 elif isinstance(request, m.UploadRequest):
                     self._grant_upload(relay, request)
-                elif self._is_next_version_better(relay, request):
-                    context.advance_timer(self._serve_relays, self._current_until_us)
                 elif self._is_uplink_oversubscribed():
                     context.advance_timer(
                         self._serve_relays, context.now_us + context.timing.tick_us // 2
@@ -304,7 +280,7 @@ class Gateway:
             if self._downlink.is_full():
                 context.advance_timer(self._serve_relays, self._downlink.get_refill_us())
                 break
-            if not self._has_version_for(request) or self._is_next_version_better(relay, request):
+            if not self._has_version_for(request):
                 continue
             running = self._get_running_download(relay.node)
             if running and not self._should_replace_download(relay, running, byte_count):
@@ -319,7 +295,7 @@ class Gateway:
         return False
 
     def _should_replace_download(
-        self, relay: WaitingRelay, download: ActiveDownload, byte_count: int
+        self, relay: WaitingRelay, download: VersionTransmission, byte_count: int
     ) -> bool:
         """A running download yields to one that fits the pass, if it is stale or both do not."""
         kbit_s = min(relay.kbit_s, self._downlink.kbit_s)
@@ -344,19 +320,6 @@ class Gateway:
         rest_count = request.header.byte_count - request.offset
         upload_us = compute_transmission_us(rest_count, min(relay.kbit_s, uplink.kbit_s))
         return upload_us < context.timing.control_round_trip_us
-
-    def _is_next_version_better(self, relay: WaitingRelay, request: m.DownloadRequest) -> bool:
-        """Return whether the pass has time for the version that is due, but not for both."""
-        if self._due_version <= self._latest_version:
-            return False
-        timing, byte_count = self._context.timing, len(self._versions[self._latest_version][1])
-        byte_count += PART_HEADER_BYTE_COUNT
-        kbit_s = min(relay.kbit_s, self._downlink.kbit_s)
-        latest_start_us = relay.pass_end_us - compute_transmission_us(byte_count, kbit_s)
-        rest_us = compute_transmission_us(byte_count - self._choose_version(request)[1], kbit_s)
-        finish_us = self._context.now_us + rest_us + 2 * timing.link_timeout_us
-        arrival_us = self._current_until_us + timing.write_us + timing.round_trip_us
-        return arrival_us < latest_start_us < finish_us
 
     def _query_version(self) -> None:
         context, timing = self._context, self._context.timing
@@ -394,16 +357,11 @@ class Gateway:
         backlog_us += (len(expected) + len(self._uplink.waiting)) * self._upload_us
         return backlog_us > timing.training_us + 4 * timing.tick_us
 
-    def _choose_version(self, request: m.DownloadRequest) -> tuple[int, int]:
-        """Return the version that answers `request`, and the offset from which to send it."""
-        number = request.partial_version
-        if number in self._versions and number >= request.minimum_version:
-            return number, request.offset
-        return self._latest_version, 0
-
     def _start_download(self, relay: WaitingRelay, request: m.DownloadRequest) -> int:
         """Send the version's whole rest. Return when that ends, or 0 if the pass is booked."""
-        context, (number, offset) = self._context, self._choose_version(request)
+        context, number, offset = self._context, request.partial_version, request.offset
+        if number not in self._versions or number < request.minimum_version:
+            number, offset = self._latest_version, 0
         info, file = self._versions[number]
         rest_count = len(file) - offset + PART_HEADER_BYTE_COUNT
         byte_count, finish_us = self._downlink.book_transfer(relay, rest_count)
@@ -415,8 +373,8 @@ class Gateway:
             number
         )
         next_version_us = self._current_until_us if is_scheduled else 0
-        self._downloads[relay.node] = ActiveDownload(
-            request, number, offset, context.now_us, relay.kbit_s, finish_us
+        self._downloads[relay.node] = VersionTransmission(
+            relay.node, request, number, offset, context.now_us, relay.kbit_s, finish_us
         )
         part = m.VersionPart(info, len(file), offset, file[offset:], next_version_us)
         context.send(relay.node, part, "version")

@@ -141,12 +141,7 @@ class Responder:
                 end_us = self._subscriptions_us.get(gateway, 0)
                 self._subscriptions_us[gateway] = max(end_us, current_until_us)
         file = self.confirmed_blobs[info.digest] if includes_file else None
-        reply = VersionReply(
-            info,
-            file,
-            current_until_us,
-            is_closed or (is_scheduled and bool(self._ledger.manifest)),
-        )
+        reply = VersionReply(info, file, current_until_us)
         self._network.multicast(gateways, reply, "version" if file else "control")
 
     def _answer_requests(self) -> RepliesByGateway:
