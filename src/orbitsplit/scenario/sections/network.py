@@ -85,7 +85,7 @@ class Links(Section):
         bool, Meta(description="Baseline: every relay always has a gateway, at the same rates.")
     ] = False
     loss_fraction: Annotated[
-        float, Meta(ge=0, lt=1, description="Of messages and chunks, on every link.")
+        float, Meta(ge=0, lt=1, description="Of frames and short messages, on every link.")
     ] = 0.0
     duplicate_fraction: Annotated[
         float, Meta(ge=0, le=1, description="Of messages, on every link.")
