@@ -131,16 +131,16 @@ def test_a_relay_abandons_a_training_that_has_gone_stale(tmp_path):
         assert row.time_us <= min(later_us, default=row.time_us) + SECOND_US
 
 
-@pytest.mark.parametrize(("kind", "max_delay_s"), [("pause", 0.5), ("crash", 4)])
+@pytest.mark.parametrize("kind", ["pause", "crash"])
 @pytest.mark.parametrize("duration_s", [100, 102, 104, 106])
-def test_a_relay_trains_as_soon_as_its_sensors_return(tmp_path, kind, max_delay_s, duration_s):
+def test_a_relay_trains_as_soon_as_its_sensors_return(tmp_path, kind, duration_s):
     fault = {"kind": kind, "at_s": 0, "targets": ["sensors"], "duration_s": duration_s}
     scenario = create_ring_scenario(tmp_path, relay_count=1, overrides={"faults": [fault]})
     history = run_job(scenario, 150).read_history()
     step_us = select_rows(history, events.GradientsSent)[0].time_us
     starts_us = [row.time_us for row in select_rows(history, events.TrainingStarted)]
     start_us = max(time_us for time_us in starts_us if time_us < step_us)
-    assert start_us <= (duration_s + max_delay_s) * SECOND_US
+    assert start_us <= (duration_s + 0.5) * SECOND_US
 
 
 def test_an_upload_survives_the_loss_of_an_aggregator_that_was_its_gateway(tmp_path):

@@ -113,6 +113,11 @@ MUTATIONS = {
         "or invitation.confirmed_us < self._boot_us",
         "",
     ),
+    "relay_confirms_for_moved_sensors": (
+        "protocol/training/trainer.py",
+        "if not any(mobility.has_moved(",
+        "if not any(False and mobility.has_moved(",
+    ),
     "hop_forwards_duplicates": ("protocol/network.py", "self._received.add(key)", "pass"),
     "stalled_aggregator_stays": (
         "protocol/aggregation/aggregator.py",

@@ -1,5 +1,6 @@
 """Directed schedules for the rules that random faults seldom put to the test."""
 
+import dataclasses
 import itertools
 from types import SimpleNamespace
 
@@ -10,6 +11,7 @@ from tests.protocol.harness import RecordingNetwork
 from tests.seeded.fakes import MemoryFiles
 from tests.seeded.trial import Trial
 
+from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.gateway_selection import GatewaySelector
 from orbitsplit.protocol.aggregation.ledger import Ledger
@@ -24,7 +26,7 @@ from orbitsplit.protocol.consensus.record import (
     compute_digest,
 )
 from orbitsplit.protocol.consensus.replica import Replica
-from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.context import NodeContext, TrainingJob
 from orbitsplit.protocol.observations import CorruptionDetected
 from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.satellite import Satellite
@@ -32,7 +34,7 @@ from orbitsplit.protocol.stored import format_blob_key
 from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.sensor import Sensor
 from orbitsplit.protocol.training.steps import Invitation, StepTag
-from orbitsplit.protocol.training.trainer import TrainingResult
+from orbitsplit.protocol.training.trainer import Trainer, TrainingResult
 from orbitsplit.records import events
 from orbitsplit.simulation.cold_start import check_against_history, create_first_write
 from orbitsplit.units import SECOND_US
@@ -356,6 +358,17 @@ def test_restarted_sensor_accepts_only_a_version_confirmed_since(world):
             {0: -1}, StepTag(relay, 0, SECOND_US, 0), b"", confirmed_us, 9 * SECOND_US
         )
         assert sensor.accept_invitation(SECOND_US, invitation) == is_accepted
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_relay_renews_a_confirmation_only_for_sensors_that_have_stayed(world, has_moved):
+    mobility = Mobility(world.scenario, world.relays, world.sensors)
+    mobility.has_moved = lambda sensor, after_us, until_us: has_moved and after_us < until_us
+    trainer = Trainer(dataclasses.replace(world, mobility=mobility), 0)
+    info = create_first_write(world).record.round.versions[0]
+    trainer.start_round(5 * SECOND_US, TrainingJob(info, b"", SECOND_US))
+    ((_, invitation),) = trainer.effects.sends
+    assert invitation.confirmed_us == (1 if has_moved else 5) * SECOND_US
 
 
 def test_two_invitations_in_one_slot_give_two_attachments(world):

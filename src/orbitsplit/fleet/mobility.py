@@ -88,6 +88,9 @@ class Mobility:
                 relay = forced_relay
         return relay, move_count + forced_count, next_move_us
 
+    def has_moved(self, sensor: int, after_us: int, until_us: int) -> bool:
+        return self.get_attachment(sensor, after_us)[2] <= until_us
+
     def list_moves(self, sensor: int, after_us: int, until_us: int) -> list[tuple[int, int, int]]:
         """Return (time_us, relay, move_count) of each move with `after_us` < time <= `until_us`."""
         moves = []

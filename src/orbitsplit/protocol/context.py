@@ -79,6 +79,7 @@ class Effects:
     stores: dict[str, bytes | None] = field(default_factory=dict)  # None deletes the key
     needs_sync: bool = False
     sends: list[tuple[int, LinkMessage, TrafficKind]] = field(default_factory=list)
+    cancels_writes: bool = False  # drops the blobs that this satellite has queued for its replicas
     history: list[Row] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
     training_job: TrainingJob | None = None  # a relay starts a round with its sensors

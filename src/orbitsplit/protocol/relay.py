@@ -108,12 +108,13 @@ class Relay:
         elif destination in self._gateways:
             self._schedule_request(0)
 
-    def handle_association(self, have_restarted: bool) -> None:
+    def handle_association(self, restarted_sensors: list[int]) -> None:
         """Train again at once if the last attempt failed, because silent sensors have returned."""
         held = self._held
         if self._nonce_us is None or self._is_busy() or held is None:
             return
-        if have_restarted:
+        mobility, now_us = self._context.environment.mobility, self._context.now_us
+        if any(mobility.has_moved(item, held.confirmed_us, now_us) for item in restarted_sensors):
             self._nonce_us = self._context.now_us
             self._schedule_request(0)
         else:
@@ -129,7 +130,7 @@ class Relay:
             return
         self._job, self.abandon_us = None, NEVER_US
         if result is None:
-            # Sensors that restarted accept only a version that was confirmed since.
+            # Sensors that moved and restarted accept only a version that was confirmed since.
             self._nonce_us = context.now_us
             self._held = self._held or job
             # An attempt that found no sensor took no time, so the next one waits for a poll.
@@ -283,6 +284,8 @@ class Relay:
                 self._schedule_prefetch()
             else:
                 self._continue_work(0)
+            if self.upload and self.upload.is_pending:  # This version may hold the contribution.
+                self._schedule_request(0)
         self._detect_staleness()
 
     def _continue_work(self, request_us: int) -> None:
@@ -337,7 +340,7 @@ class Relay:
         if outcome.reason == PENDING:
             is_scheduled = context.environment.is_close_scheduled(reply.minimum_version)
             retry_us = context.now_us + context.timing.tick_us
-            upload.clear_unsent_bytes()
+            upload.mark_pending()
             self._schedule_request(max(retry_us, reply.next_version_us if is_scheduled else 0))
             return
         next_request_us = 0

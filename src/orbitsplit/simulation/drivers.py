@@ -94,6 +94,8 @@ class Driver:
                 machine.handle_undelivered(envelope.peer, envelope.message)
         machine.finish_slot()
         effects = self.context.take_effects()
+        if effects.cancels_writes:
+            links.cancel_writes(now_us)
         links.transmit_messages(now_us, effects.sends)
         return effects
 
@@ -165,7 +167,8 @@ class RelayDriver(Driver):
         self.machine = Relay(self.context, is_provisioned=boot_us == 0)
         self._result: TrainingResult | None = None
         self._job: TrainingJob | None = None
-        self._association = (NEVER_US, False)  # when sensors are back, and whether they restarted
+        self._association_us = NEVER_US  # when silent sensors are back
+        self._restarted_sensors: list[int] = []  # among them
         self._early_stores: dict[str, bytes] = {}
         self._records_payloads = world.scenario.record.payloads
         self.machine.is_stopped = conditions.is_training_stopped
@@ -174,12 +177,13 @@ class RelayDriver(Driver):
             close_contributions(storage, self._history_name, boot_us, "crash", retained)
 
     def get_wake_us(self, now_us: int) -> int:
-        return min(super().get_wake_us(now_us), self.cell.get_wake_us(now_us), self._association[0])
+        return min(super().get_wake_us(now_us), self.cell.get_wake_us(now_us), self._association_us)
 
     def associate_sensors(self, time_us: int, sensors: set[int], have_restarted: bool) -> None:
         """The radios of `sensors`, which the relay had invited, associate again at `time_us`."""
         self.cell.reopen_links(time_us, sensors, have_restarted)
-        self._association = (time_us, have_restarted or self._association[1])
+        self._association_us = time_us
+        self._restarted_sensors += sorted(sensors) if have_restarted else []
 
     def has_open_work(self) -> bool:
         return bool(self.machine.upload or self._job)
@@ -192,10 +196,10 @@ class RelayDriver(Driver):
             if effects.stores == self._early_stores:
                 effects.stores, effects.needs_sync = {}, False
             self._job, self._result, self._early_stores = None, None, {}
-        if self._association[0] <= now_us:
+        if self._association_us <= now_us:
             self.context.now_us = now_us
-            self.machine.handle_association(have_restarted=self._association[1])
-            self._association = (NEVER_US, False)
+            self.machine.handle_association(self._restarted_sensors)
+            self._association_us, self._restarted_sensors = NEVER_US, []
         effects = super().run_slot(now_us, horizon_us)
         if effects.training_job:
             self._job = effects.training_job

@@ -24,6 +24,7 @@ from orbitsplit.protocol.messages import (
     LOGGED_KINDS,
     TRAFFIC_PRIORITIES,
     LinkMessage,
+    Packet,
     TrafficKind,
     UploadPart,
     VersionPart,
@@ -71,6 +72,9 @@ class Links:
 
     def update_rates(self, now_us: int) -> None:
         """Only a satellite has channels."""
+
+    def cancel_writes(self, now_us: int) -> None:
+        """Only a satellite has replicas."""
 
     def transmit_messages(self, now_us: int, sends: list[Send]) -> None:
         for satellite, message, kind in sends:
@@ -163,6 +167,16 @@ class SatelliteLinks(Links):
             channel.update_rates(now_us, self._conditions.get_rate_factor)
             self._complete_transfers(now_us, channel.advance_time(now_us))
         self._remove_empty_channels()
+
+    def cancel_writes(self, now_us: int) -> None:
+        for neighbor, channel in self._crosslinks.items():
+            for transfer in channel.list_transfers(self._node, neighbor):
+                packet, is_write = (
+                    transfer.message,
+                    transfer.priority == TRAFFIC_PRIORITIES["record"],
+                )
+                if is_write and isinstance(packet, Packet) and packet.source == self._node:
+                    channel.cancel_transfer(now_us, transfer)
 
     def transmit_messages(self, now_us: int, sends: list[Send]) -> None:
         slot_end_us = now_us + self._slot_us

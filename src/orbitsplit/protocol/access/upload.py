@@ -19,6 +19,7 @@ class Upload:
         self.payload = payload
         self.is_announced = False  # the history has its ContributionSent
         self.is_stale = False  # a later version shows that it will be refused
+        self.is_pending = False  # a long round has merged it, and acknowledges it at its commit
         self.start = self._end = 0
         self._finish_us: dict[int, int] = {}  # by satellite, of the last part that it was sent
 
@@ -30,8 +31,8 @@ class Upload:
             start, end = min(start, self.start), max(end, self._end)
         self.start, self._end = start, end
 
-    def clear_unsent_bytes(self) -> None:
-        self.start = self._end
+    def mark_pending(self) -> None:
+        self.start, self.is_pending = self._end, True
 
     def get_finish_us(self) -> int:
         return max(self._finish_us.values(), default=0)

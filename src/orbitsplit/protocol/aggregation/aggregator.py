@@ -17,7 +17,7 @@ from orbitsplit.protocol.archive.index import ArchiveIndex
 from orbitsplit.protocol.consensus.election import Campaign
 from orbitsplit.protocol.consensus.membership import propose_members
 from orbitsplit.protocol.consensus.peers import PeerMonitor
-from orbitsplit.protocol.consensus.record import Member, Record
+from orbitsplit.protocol.consensus.record import QUORUM_SIZE, Member, Record
 from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.consensus.stall import StallDetector
 from orbitsplit.protocol.consensus.succession import Succession, get_mechanism
@@ -114,13 +114,14 @@ class Aggregator:
             self.handle_submission(gateway, Submission(header, payload))
 
     def _copy_part(self, part: UploadPart) -> None:
-        """Send a part that only this satellite has to another, which gives it to the next term."""
+        """Send a part that only this satellite has to two others, which give it to the next term."""
         node, successor = self._context.node, self._replicator.successor
         members = [member.satellite for member in self._replicator.record.members]
         preferred = members if successor is None else [successor, *members]
-        for holder in self._monitor.fill_domains([node], preferred, 2)[1:]:
+        holders = self._monitor.fill_domains([node], preferred, QUORUM_SIZE)[1:]
+        for holder in holders:
             self._uploads.add_holder(part.header, holder)
-            self._network.send(holder, part, "upload")
+        self._network.multicast(holders, part, "upload")
 
     def handle_submission(self, gateway: int, submission: Submission) -> None:
         header = submission.header
@@ -228,6 +229,7 @@ class Aggregator:
 
     def _resign_term(self) -> None:
         self._context.count_branch("stalled_aggregator_resigns")
+        self._context.effects.cancels_writes = True  # They would delay its relays' uploads.
         self._network.multicast(
             (member.satellite for member in self._replicator.record.list_voters()),
             Resignation(self.term, self.stall_detector.stall_count + 1),

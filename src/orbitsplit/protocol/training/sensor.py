@@ -1,7 +1,7 @@
 """A sensor: it runs the front layers for the relay that it is attached to.
 
-It keeps nothing on disk. After a restart it accepts only a version that was the latest at some
-time since, so its adopted number never falls. Its moves and timeouts send nothing, so they are
+It keeps nothing on disk. After a restart it accepts only a version that its relay has confirmed
+since, so its adopted number never falls. Its moves and timeouts send nothing, so they are
 applied when it next has a message, at their own times.
 """
 

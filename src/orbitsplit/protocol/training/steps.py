@@ -32,7 +32,7 @@ class Invitation(StepMessage, frozen=True):
     """Starts a round on a sensor. The tensor is the front layers."""
 
     digest: bytes
-    confirmed_us: int  # no later version had been committed by this time
+    confirmed_us: int  # no invited sensor can have adopted a later version by this time
     expires_us: int
 
 

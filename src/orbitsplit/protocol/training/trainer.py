@@ -92,7 +92,11 @@ class Trainer:
             sum(fastest_us), compute_step_timeout_us(environment.scenario, fastest_us[0])
         )
         expires_us = now_us + sum(timeouts_us)
-        invitation = Invitation(attachments, tag, info.digest, job.confirmed_us, expires_us)
+        # Sensors that have stayed since the confirmation can have no later version than the relay.
+        mobility, confirmed_us = environment.mobility, job.confirmed_us
+        if not any(mobility.has_moved(sensor, confirmed_us, now_us) for sensor in sensors):
+            confirmed_us = now_us
+        invitation = Invitation(attachments, tag, info.digest, confirmed_us, expires_us)
         self._send_message(self._round, 0, invitation)
         return sensors
 
