@@ -15,10 +15,9 @@ import heapq
 from collections.abc import Collection, Iterator, Mapping
 from types import MappingProxyType
 
-import msgspec
-
 from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.contacts.plan import ContactPlan
+from orbitsplit.contacts.route import Route
 from orbitsplit.contacts.rows import select_rows
 from orbitsplit.units import NEVER_US, SECOND_US, compute_transmission_us
 
@@ -31,19 +30,6 @@ MAX_ADVANCE_WINDOW_COUNT = 40
 _Link = tuple[int, int, int, int, float, int]
 # The link that reaches a satellite, and the departure and transmission time on it.
 _Hop = tuple[_Link, int, int]
-
-
-class Route(msgspec.Struct, frozen=True, gc=False):
-    """`hops` excludes the source and ends in the destination.
-
-    `valid_until_us` is the latest start at which the message still fits in the same contacts
-    without waiting. For a route that waits for a contact to open, it is the time of the query.
-    """
-
-    hops: tuple[int, ...]
-    departure_us: int
-    arrival_us: int
-    valid_until_us: int
 
 
 class Router:

@@ -118,7 +118,7 @@ class Replicator:
                 replica.progress_us = now_us
                 replica.resend_us = max(replica.resend_us, now_us + timing.part_round_trip_us)
             replica.missing = status.missing
-            replica.stored_digests -= status.missing.keys()
+            replica.stored_digests = replica.stored_digests.difference(status.missing)
         is_repeat = now_us >= replica.resend_us
         if is_repeat:
             self._context.count_branch("write_resent")
