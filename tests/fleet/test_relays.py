@@ -7,7 +7,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import MEAN_RADIUS_KM, compute_zenith
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.scenario import load_scenario
-from orbitsplit.simulation.conditions import get_link_quality
+from orbitsplit.simulation.link_quality import get_link_quality
 
 RELAY_HEADER = "relay,region,latitude_deg,longitude_deg"
 TRAJECTORY_HEADER = "time_s,relay,latitude_deg,longitude_deg"

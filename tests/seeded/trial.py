@@ -22,7 +22,7 @@ from orbitsplit.errors import JobError
 from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.protocol.stored import format_blob_key, read_record
 from orbitsplit.records import events
-from orbitsplit.simulation.conditions import LinkQuality
+from orbitsplit.simulation.link_quality import LinkQuality
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import NEVER_US, SECOND_US

@@ -18,8 +18,8 @@ from orbitsplit.backends.exchanges import PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, PacketBody, PeerFrame
 from orbitsplit.backends.transport import Buffer
 from orbitsplit.protocol.messages import Packet, SatelliteMessage
-from orbitsplit.simulation.conditions import get_link_quality
 from orbitsplit.simulation.control import Delivery, DetachedBody, decode_detached_body
+from orbitsplit.simulation.link_quality import get_link_quality
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.world import World
 

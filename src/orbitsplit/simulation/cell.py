@@ -27,7 +27,8 @@ from orbitsplit.protocol.training.steps import (
     measure_step_message,
 )
 from orbitsplit.protocol.training.trainer import Trainer
-from orbitsplit.simulation.conditions import PERFECT_QUALITY, Conditions, get_link_quality
+from orbitsplit.simulation.conditions import Conditions
+from orbitsplit.simulation.link_quality import PERFECT_QUALITY, get_link_quality
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up, to_microseconds
 

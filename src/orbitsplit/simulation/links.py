@@ -33,8 +33,9 @@ from orbitsplit.protocol.messages import (
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.records.events import Row, Transmission, TransmissionLost
 from orbitsplit.simulation.channel import Channel, Completion, Transfer
-from orbitsplit.simulation.conditions import Conditions, LinkQuality, get_link_quality
+from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
+from orbitsplit.simulation.link_quality import LinkQuality, get_link_quality
 from orbitsplit.simulation.selective_repeat import compute_frame_byte_count, draw_repeats
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
