@@ -65,17 +65,20 @@ class CrashingBackend(InProcessBackend):
         self._generator = generator
         self._choose_victim = choose_victim
         self._get_drop_fraction = get_drop_fraction
+
+    def run_slot(self, time_us, horizon_us):
         runner = self.runner
-        self._deliver, runner.host.add_envelopes = runner.host.add_envelopes, self._hold_envelopes
-        self._flush, runner.flush_slot = runner.flush_slot, self._flush_partly
-        self._envelopes = []
+        runner.begin_slot(time_us, horizon_us)
+        runner.exchanges.run_work()
+        slot = runner.host.run_slot()
+        report = runner.route_envelopes(slot._replace(envelopes=[]))
+        self._flush_partly(slot)
+        runner.exchanges.run_work()
+        return report.observations
 
-    def _hold_envelopes(self, envelopes):
-        self._envelopes = envelopes
-
-    def _flush_partly(self):
+    def _flush_partly(self, slot):
         generator, survival = self._generator, {}
-        for driver, effects in self.runner._slot.effects:
+        for driver, effects in slot.effects:
             if self._choose_victim(driver.node, effects):
                 point = generator.choice(
                     ["before_history", "before_store", "before_send", "during_send"]
@@ -86,13 +89,12 @@ class CrashingBackend(InProcessBackend):
                 if point in ("before_history", "before_store"):
                     effects.stores.clear()
                 survival[driver.node] = 0.5 if point == "during_send" else 0
-        self._flush()
+        self.runner.flush_slot()
         drop_fraction = self._get_drop_fraction()
-        envelopes, self._envelopes = self._envelopes, []
-        self._deliver(
+        self.runner.host.add_envelopes(
             [
                 envelope
-                for envelope in envelopes
+                for envelope in slot.envelopes
                 if generator.random()
                 < survival.get(
                     envelope.creator, 1 - drop_fraction if isinstance(envelope, Delivery) else 1

@@ -95,7 +95,11 @@ class HostRunner:
 
     def run_slot(self) -> Report:
         """Handle the slot's events. `flush_slot` must follow."""
-        self._slot = slot = self.host.run_slot()
+        return self.route_envelopes(self.host.run_slot())
+
+    def route_envelopes(self, slot: SlotResult) -> Report:
+        """Deliver the envelopes for this host, and keep the others for `flush_slot`."""
+        self._slot = slot
         self._is_settling = False
         unsent = self._unsent
         for envelope in slot.envelopes:

@@ -238,7 +238,7 @@ class _Decoder:
 
     def _decode_instance(self, class_index: int, *items: Any) -> Any:
         kind, names = self._classes[class_index]
-        instance = self._add_object(kind.__new__(kind))
+        instance = self._add_object(kind.__new__(kind))  # type: ignore[call-overload]
         for name, value in zip(names, self._decode_items(items), strict=True):
             setattr(instance, name, value)
         return instance
