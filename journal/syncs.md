@@ -58,6 +58,18 @@ That is 4.5% on 32 cores, on a busy host: user time was 130 us a clip, against 8
 together, and the fourth only by the first table. On 8 cores, which were 94% busy before, there is no gain. One run there on tmpfs took 68.3 s, with
 18 us a clip in the kernel instead of 21 to 23: what remains is the CPU time of writing 190 MB a job.
 
+## Power loss
+
+Five real losses (ext4 on a device that dropped its unsynced writes) hit a sweep of two lab jobs of 24 versions. The first four also hit a
+single run that resumed by replay, and one that resumed by cold starts. `verify` found no violation after any loss.
+
+Before three of them the processes were killed and the logs copied elsewhere, so the disks could be checked against complete logs. The sweep's
+disks had all 825 blobs that a satellite had logged as stored, and all 386 payloads that a relay was uploading. With the deferred
+`fdatasync` removed, the same check missed 118 of 118 blobs and 10 of 10 payloads.
+
+That shows that the syncs are real. The kill lets running syncs complete, so their order before the sends is tested by
+`tests/experiment/test_deferred_syncs.py`.
+
 ## Wrong guesses
 
 - Syncs were thought to be the hosts' only long wait. The truncations, a fifth as many calls, blocked them nearly as long.
