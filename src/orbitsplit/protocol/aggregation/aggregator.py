@@ -321,7 +321,19 @@ class Aggregator:
             handoff_us = self._succession.get_handoff_us()
             if handoff_us < close_us:
                 return self._schedule.get_forced_close_us(parent, context.now_us, handoff_us)
+        if self._has_handoff() and self._would_delay_handoff(max(close_us, context.now_us)):
+            # The successor closes the round, unless the round's own deadline comes first.
+            return max(close_us, parent.closed_us + context.timing.max_round_us)
         return close_us
+
+    def _would_delay_handoff(self, commit_us: int) -> bool:
+        """Return whether a commit begun at `commit_us` leaves no time to hand off within the pass."""
+        succession, timing = self._succession, self._context.timing
+        if succession.successor is None or succession.pass_end_us <= self._started_us:
+            return False
+        is_member = succession.successor.satellite in dict(self._replicator.record.members)
+        duration_us = (1 if is_member else 2) * timing.write_us + 2 * timing.control_round_trip_us
+        return commit_us + duration_us > succession.pass_end_us
 
     def _offer_handoff(self) -> None:
         """Tell the successor to take over. It has the last record, so it needs no bulk transfer."""
