@@ -114,6 +114,18 @@ def test_the_relay_repeats_only_the_missing_bytes_that_its_gateway_lacks(
     assert submitter.handle_reply(create_missing(50, 60)) is None
 
 
+def test_a_former_aggregator_sends_its_successor_only_the_parts_that_it_lacks(world):
+    submitter, _, network = create_submitter(world)
+    submitter.handle_announcement(m.Announcement(Term(0, 2, 0, 0), ()))
+    submitter.submit_part(create_part(0, 40))
+    network.take_sent()
+    submitter.handle_announcement(m.Announcement(Term(0, 3, 3, 0), ()))
+    assert network.take_sent() == [(3, QUERY)]
+    submitter.submit_part(create_part(40, 60))
+    submitter.handle_reply(create_missing(20, 90))
+    assert network.take_sent() == [(3, create_part(40, 60)), (3, create_part(20, 40))]
+
+
 def test_a_payload_stays_pending_until_its_own_outcome(world):
     submitter, context, network = create_submitter(world)
     submitter.submit_part(create_part(0, 90))

@@ -261,8 +261,13 @@ class Relay:
         if not self._is_busy() or self._confirmed_us is None:
             return
         contacts, _, retry_us = self._selector.choose_gateways(is_download=True)
-        # A repeated request would preempt the upload, whose last bytes could then miss the pass.
-        is_uploading = self.upload and context.now_us < self.upload.get_finish_us()
+        # A request would preempt the upload, whose last bytes could then be late or miss the pass.
+        finish_us = self.upload.get_finish_us() if self.upload else 0
+        is_uploading, window_us = context.now_us < finish_us, context.timing.pass_window_us
+        can_wait = all(finish_us + window_us // 2 < contact.end_us for contact in contacts)
+        if is_uploading and can_wait and finish_us < context.now_us + window_us // 8:
+            context.set_timer(self._send_prefetch, finish_us)
+            return
         for contact in contacts:
             if not (is_uploading and contact in self._prefetch_contacts):
                 context.send(contact.destination, self._create_download_request())

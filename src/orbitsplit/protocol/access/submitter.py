@@ -23,7 +23,8 @@ QUERIED_NEIGHBOR_COUNT = 3
 class PendingRequest:
     message: m.Submission | m.BootQuery
     parts: Parts = field(default_factory=Parts)
-    arrival_us: int = 0  # until then, the parts may be on their way
+    arrival_us: int = 0  # until then, the parts from `sent_offset` on may be on their way
+    sent_offset: int = 0
     timeout_us: int = NEVER_US  # no reply is due before the upload's last byte has arrived
     attempt_count: int = 0
 
@@ -130,8 +131,9 @@ class Submitter:
             ):
                 pass
             case m.Submission(header), m.MissingBytes() if header.has_prefix(reply.digest_prefix):
-                if self._context.now_us >= request.arrival_us:
-                    self._send_parts(request, header, reply.start, reply.end)
+                is_arriving = self._context.now_us < request.arrival_us
+                lost_end = min(reply.end, request.sent_offset) if is_arriving else reply.end
+                self._send_parts(request, header, reply.start, lost_end)
                 start, end = request.parts.find_missing(reply.start, reply.end)
                 return replace(reply, start=start, end=end) if start < end else None
             case _:
@@ -158,6 +160,8 @@ class Submitter:
         context, timing = self._context, self._context.timing
         for offset, data in request.parts.iterate_parts(start, end, timing.part_byte_count):
             self.send_message(m.UploadPart(header, offset, data), "upload")
+            if context.now_us >= request.arrival_us or offset < request.sent_offset:
+                request.sent_offset = offset
             request.arrival_us = context.now_us + timing.write_us
 
     def _await_reply(self, request: PendingRequest, needs_query: bool) -> None:

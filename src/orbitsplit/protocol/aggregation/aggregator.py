@@ -278,7 +278,9 @@ class Aggregator:
         handoff_us = succession.get_handoff_us()
         if context.now_us >= handoff_us and successor in dict(record.members):
             has_flushed, succession.has_flushed = succession.has_flushed, True
-            if self._is_dirty and not has_flushed:
+            # The gateways give the successor what this write would have held, if there is no time.
+            is_skipped = self._has_handoff() and self._would_delay_handoff(context.now_us)
+            if self._is_dirty and not has_flushed and not is_skipped:
                 self._write_changes(record.members)
                 return
             if self._replicator.is_stored_by(successor):
@@ -326,14 +328,14 @@ class Aggregator:
             return max(close_us, parent.closed_us + context.timing.max_round_us)
         return close_us
 
-    def _would_delay_handoff(self, commit_us: int) -> bool:
-        """Return whether a commit begun at `commit_us` leaves no time to hand off within the pass."""
+    def _would_delay_handoff(self, write_us: int) -> bool:
+        """Return whether a write begun at `write_us` leaves no time to hand off within the pass."""
         succession, timing = self._succession, self._context.timing
         if succession.successor is None or succession.pass_end_us <= self._started_us:
             return False
         is_member = succession.successor.satellite in dict(self._replicator.record.members)
         duration_us = (1 if is_member else 2) * timing.write_us + 2 * timing.control_round_trip_us
-        return commit_us + duration_us > succession.pass_end_us
+        return write_us + duration_us > succession.pass_end_us
 
     def _offer_handoff(self) -> None:
         """Tell the successor to take over. It has the last record, so it needs no bulk transfer."""
