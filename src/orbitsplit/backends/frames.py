@@ -40,7 +40,6 @@ class Grant(Frame):
     time_us: int
     horizon_us: int  # no fault touches a relay or sensor before this time
     tokens: list[int]  # the batches that must have arrived first
-    window_end_us: int = 0  # the host may run its slots before this time, until it sends or observes
 
 
 class PeerChanged(Frame):
@@ -59,7 +58,6 @@ class Report(Frame):
     batches: list[tuple[int, int]]  # destination host and earliest arrival
     observations: list[tuple[int, Observation]]  # with the node that made each
     cpu_time_s: float = 0.0  # that the host has spent on this job, in the reply to commands
-    time_us: int = 0  # of the last slot that the host ran
 
 
 class HostFailure(Frame):

@@ -134,16 +134,7 @@ class HostedJob:
         if not self._has_reported:
             if not runner.is_ready():
                 return False
-            report = runner.run_slot()
-            while (
-                report.wake_us < grant.window_end_us
-                and not (report.batches or report.observations or runner.has_stores())
-                and not runner.host.list_relays()  # a cell needs its slot's horizon
-            ):
-                runner.flush_slot()
-                runner.begin_slot(report.wake_us, grant.horizon_us)
-                report = runner.run_slot()
-            self._coordinator.send_frame(report)
+            self._coordinator.send_frame(runner.run_slot())
             # A committed version must reach the observer before anything that follows from it.
             self._coordinator.flush_backlog()
             self._has_reported = True

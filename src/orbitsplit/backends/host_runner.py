@@ -110,10 +110,7 @@ class HostRunner:
             (host, min([envelope.arrival_us for envelope in envelopes]))
             for host, envelopes in unsent.items()
         ]
-        return Report(self.host.get_wake_us(), batches, slot.observations, 0.0, self.host.now_us)
-
-    def has_stores(self) -> bool:
-        return any(effects.stores for _, effects in self._slot.effects)
+        return Report(self.host.get_wake_us(), batches, slot.observations)
 
     def flush_slot(self) -> bool:
         """Write the slot's history and stores, and send once every store is synced.

@@ -37,12 +37,7 @@ class InProcessBackend:
     def get_wake_us(self) -> int:
         return self.runner.host.get_wake_us()
 
-    def get_time_us(self) -> int:
-        return self.runner.host.now_us
-
-    def run_slot(
-        self, time_us: int, horizon_us: int, window_end_us: int = 0
-    ) -> list[tuple[int, Observation]]:
+    def run_slot(self, time_us: int, horizon_us: int) -> list[tuple[int, Observation]]:
         runner = self.runner
         runner.begin_slot(time_us, horizon_us)
         runner.exchanges.run_work()

@@ -58,12 +58,7 @@ class ProcessBackend:
             heapq.heappop(heap)
         return heap[0][0] if heap else NEVER_US
 
-    def get_time_us(self) -> int:
-        return self._time_us
-
-    def run_slot(
-        self, time_us: int, horizon_us: int, window_end_us: int = 0
-    ) -> list[tuple[int, Observation]]:
+    def run_slot(self, time_us: int, horizon_us: int) -> list[tuple[int, Observation]]:
         self._time_us = time_us
         while self.get_wake_us() <= time_us:
             _, host = heapq.heappop(self._wake_heap)
@@ -71,9 +66,7 @@ class ProcessBackend:
             if connection := self._connections.get(host):
                 tokens, self._tokens[host] = self._tokens[host], []
                 self._awaited.add(host)
-                # Only a host that is alone in its slot gets a window.
-                window_end_us = min(window_end_us, self.get_wake_us())
-                connection.send_frame(frames.Grant(time_us, horizon_us, tokens, window_end_us))
+                connection.send_frame(frames.Grant(time_us, horizon_us, tokens))
         self._collect_reports()
         observations, self._observations = self._observations, []
         return observations
@@ -182,7 +175,6 @@ class ProcessBackend:
         if isinstance(frame, frames.HostFailure):
             raise JobError(frame.message)
         self._awaited.discard(host)
-        self._time_us = max(self._time_us, frame.time_us)
         self._schedule_host(host, frame.wake_us)
         if frame.cpu_time_s:
             self.cpu_times_s[host] = frame.cpu_time_s

@@ -11,16 +11,8 @@ class Backend(Protocol):
     def get_wake_us(self) -> int:
         """Return the earliest slot in which a node has an event."""
 
-    def get_time_us(self) -> int:
-        """Return the last slot that has run."""
-
-    def run_slot(
-        self, time_us: int, horizon_us: int, window_end_us: int = 0
-    ) -> list[tuple[int, Observation]]:
-        """Return each observation with its node. Cells may run ahead until `horizon_us`.
-
-        Later slots before `window_end_us` may run too. Only the last one has observations.
-        """
+    def run_slot(self, time_us: int, horizon_us: int) -> list[tuple[int, Observation]]:
+        """Return each observation with its node. Cells may run ahead until `horizon_us`."""
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None: ...
 

@@ -131,10 +131,7 @@ class Simulation:
         self.now_us = max(min(self.backend.get_wake_us(), scheduled_us), self.now_us)
         if self.now_us >= scheduled_us:
             self._run_scheduled_actions()
-        # After the stop, the drain is checked in every slot.
-        window_end_us = 0 if self._is_stopped else scheduled_us
-        observations = self.backend.run_slot(self.now_us, self._get_horizon_us(), window_end_us)
-        self.now_us = self.backend.get_time_us()
+        observations = self.backend.run_slot(self.now_us, self._get_horizon_us())
         for _, observation in sorted(observations, key=itemgetter(0)):
             self._handle_observation(observation)
         self.replace_dead_hosts()
