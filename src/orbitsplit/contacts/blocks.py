@@ -62,10 +62,6 @@ class Block:
             contacts = self._by_source[source] = [Contact(*row) for row in rows.tolist()]
         return contacts
 
-    def get_sent_rows(self, source_count: int) -> Rows:
-        """Return the contacts whose source is below `source_count`."""
-        return self.contacts[: self._source_offsets[source_count]]
-
     def get_contacts_by_destination(self, source: int) -> dict[int, list[Contact]]:
         contacts = self._by_destination.get(source)
         if contacts is None:

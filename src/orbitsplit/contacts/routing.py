@@ -3,8 +3,8 @@
 The search is Dijkstra's algorithm over satellites. A hop's arrival never decreases when its
 departure is later, so one label per satellite gives the exact earliest arrival.
 
-It starts from the crosslinks that are open at the start of the current time window. They stay
-in arrays, since most are never followed. Crosslinks that open later are read in order of start, and
+It starts from the crosslinks that are open at the start of the current time window, which the
+router keeps up to date incrementally. Crosslinks that open later are read in order of start, and
 only as far as the search has advanced in time. So a search that ends after two seconds never
 looks at the rest of the hour.
 """
@@ -14,21 +14,17 @@ import functools
 import heapq
 from collections.abc import Collection, Iterator, Mapping
 from types import MappingProxyType
-from typing import NamedTuple
-
-import numpy as np
 
 from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.route import Route
-from orbitsplit.contacts.rows import Rows, select_overlapping, select_rows
-from orbitsplit.fleet.geodesy import IntArray
+from orbitsplit.contacts.rows import select_rows
 from orbitsplit.units import NEVER_US, SECOND_US, compute_transmission_us
 
 DEFAULT_HORIZON_US = 3600 * SECOND_US
 WINDOW_US = 15 * SECOND_US
 WINDOWS_PER_BLOCK = BLOCK_US // WINDOW_US
-WINDOWS_PER_PERIOD = 40  # A window selects its links from those of its period. It divides a block.
+MAX_ADVANCE_WINDOW_COUNT = 40
 
 # The fields of a Contact; a tuple is cheaper to create and to unpack.
 _Link = tuple[int, int, int, int, float, int]
@@ -77,7 +73,7 @@ class Router:
         horizon_us: int,
     ) -> tuple[list[int], dict[int, _Hop]]:
         slot_us, index = self._slot_us, self._links
-        rows, row_indices, receivers, offsets = index.get_open_links(time_us)
+        open_links = index.get_open_links(time_us)
         opening = index.iterate_opening_links(time_us, time_us + horizon_us)
         # No open link delivers sooner than this, so most links are rejected by one comparison.
         min_hop_us = compute_transmission_us(byte_count, index.max_kbit_s) + index.min_delay_us
@@ -134,10 +130,10 @@ class Router:
                 if node in avoided and node != source:
                     continue
                 forwarders.add(node)
-                first = offsets[node]
-                for entry, receiver in enumerate(receivers[first : offsets[node + 1]].tolist()):
+                links = open_links[node]
+                for receiver in links:
                     if arrivals_us[receiver] > bound_us:
-                        relax_link(rows.item(row_indices.item(first + entry)), now_us)
+                        relax_link(links[receiver], now_us)
                 if node in opened:
                     for opened_link in opened[node]:
                         relax_link(opened_link, now_us)
@@ -184,42 +180,31 @@ class Router:
         return routes
 
 
-class _OpenLinks(NamedTuple):
-    """The links of satellite `i` are the entries from `offsets[i]` to `offsets[i + 1]`."""
-
-    rows: Rows
-    row_indices: IntArray
-    receivers: IntArray
-    offsets: list[int]
-
-
 class _LinkIndex:
-    """The plan's crosslinks, by time window."""
-
-    _open_links: _OpenLinks
-    _period_rows: Rows  # sorted by source
-    _period_offsets: IntArray  # of each source's first row
+    """The plan's crosslinks as Python objects, by time window."""
 
     def __init__(self, plan: ContactPlan) -> None:
         self._blocks = plan.blocks
         self._satellite_count = plan.satellite_count
         self._window = -1
+        self._open_links: list[dict[int, _Link]] = []
+        self._by_end_window: dict[int, list[_Link]] = {}
         self._list_opening_links = functools.lru_cache(WINDOWS_PER_BLOCK + 2)(self._read_window)
-        # Bounds over the crosslinks of the current period.
+        # Bounds over the crosslinks of the current block.
         self.max_kbit_s = 1.0
         self.min_delay_us = 0
 
-    def get_open_links(self, time_us: int) -> _OpenLinks:
-        """Return the links that are open at the start of the time's window."""
+    def get_open_links(self, time_us: int) -> list[dict[int, _Link]]:
+        """Return, by sender and receiver, the links open at the start of the time's window."""
         window = time_us // WINDOW_US
-        if window // WINDOWS_PER_PERIOD != self._window // WINDOWS_PER_PERIOD:
-            self._select_period(window // WINDOWS_PER_PERIOD)
-        if window != self._window:
-            rows, window_us = self._period_rows, window * WINDOW_US
-            indices = np.flatnonzero((rows["start_us"] <= window_us) & (rows["end_us"] > window_us))
-            offsets = indices.searchsorted(self._period_offsets).tolist()
-            self._open_links = _OpenLinks(rows, indices, rows["destination"][indices], offsets)
-            self._window = window
+        is_same_block = window // WINDOWS_PER_BLOCK == self._window // WINDOWS_PER_BLOCK
+        if not is_same_block or not 0 <= window - self._window <= MAX_ADVANCE_WINDOW_COUNT:
+            self._rebuild_links(window)
+        elif window != self._window:
+            for ended_window in range(self._window, window):
+                for link in self._by_end_window.pop(ended_window, ()):
+                    del self._open_links[link[0]][link[1]]
+            self._add_links(self._window * WINDOW_US, window)
         return self._open_links
 
     def iterate_opening_links(
@@ -251,13 +236,18 @@ class _LinkIndex:
         links: list[_Link] = select_rows(rows, rows["end_us"] > window * WINDOW_US).tolist()
         return links
 
-    def _select_period(self, period: int) -> None:
-        start_us = period * WINDOWS_PER_PERIOD * WINDOW_US
-        block = self._blocks.get_block(start_us // BLOCK_US)
-        rows = block.get_sent_rows(self._satellite_count)
-        rows = select_overlapping(rows, start_us, start_us + WINDOWS_PER_PERIOD * WINDOW_US)
-        self._period_rows = rows = select_rows(rows, rows["destination"] < self._satellite_count)
-        self._period_offsets = rows["source"].searchsorted(np.arange(self._satellite_count + 1))
+    def _rebuild_links(self, window: int) -> None:
+        rows = self._blocks.get_block(window // WINDOWS_PER_BLOCK).crosslinks
         if len(rows):
             self.max_kbit_s = float(rows["kbit_s"].max())
             self.min_delay_us = int(rows["delay_us"].min())
+        self._open_links = [{} for _ in range(self._satellite_count)]
+        self._by_end_window = {}
+        self._add_links(-1, window)
+
+    def _add_links(self, after_us: int, window: int) -> None:
+        open_links, by_end_window = self._open_links, self._by_end_window
+        for link in self._read_window(window, after_us, window * WINDOW_US):
+            open_links[link[0]][link[1]] = link
+            by_end_window.setdefault((link[3] - 1) // WINDOW_US, []).append(link)
+        self._window = window
