@@ -12,6 +12,7 @@ from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import build_world
 
 BODY = BlobPart(b"digest", 0, 1, bytes(MIN_DETACHED_BYTES))
+CRASH = 'faults=[{trigger="acknowledged", occurrence=2, targets=["aggregator"], duration_s=5}]'
 
 
 class Hosts:
@@ -56,8 +57,9 @@ def scenario_path(repository_directory):
     return repository_directory / "tests/scenarios/tiny.toml"
 
 
-def test_batch_waits_for_its_body(scenario_path):
-    hosts = Hosts(scenario_path)
+@pytest.mark.parametrize(("overrides", "process_limit"), [([CRASH], 5), ([], 1000)])
+def test_batch_waits_for_its_body(scenario_path, overrides, process_limit):
+    hosts = Hosts(scenario_path, overrides, process_limit)
     (_, batch), (host, body) = hosts.send_packet()
     assert isinstance(batch.envelopes[0].message.body, bytes)
     assert host == 2
@@ -86,7 +88,7 @@ def test_body_outlasts_any_delay_of_its_packet(scenario_path):
 
 
 @pytest.mark.parametrize(
-    ("overrides", "process_limit"), [({"links.duplicate_fraction": 0.1}, 5), ({}, 1000)]
+    ("overrides", "process_limit"), [({"links.duplicate_fraction": 0.1}, 5), ([CRASH], 1000)]
 )
 def test_body_stays_attached_if_it_could_be_duplicated_or_killed(
     scenario_path, overrides, process_limit
@@ -95,12 +97,9 @@ def test_body_stays_attached_if_it_could_be_duplicated_or_killed(
     assert batch.envelopes[0].message.body == BODY
 
 
-def test_digest_does_not_depend_on_detached_bodies(scenario_path, tmp_path):
-    overrides = [
-        "model.hidden_units=[96]",
-        "links.loss_fraction=0.05",
-        'faults=[{trigger="acknowledged", occurrence=2, targets=["aggregator"], duration_s=5}]',
-    ]
+@pytest.mark.parametrize(("faults", "process_limit"), [([CRASH], 12), ([], 1000)])
+def test_digest_does_not_depend_on_detached_bodies(scenario_path, tmp_path, faults, process_limit):
+    overrides = ["model.hidden_units=[96]", "links.loss_fraction=0.05", *faults]
     runs = [
         orbitsplit.run_job(
             scenario_path,
@@ -109,7 +108,7 @@ def test_digest_does_not_depend_on_detached_bodies(scenario_path, tmp_path):
             process_limit=count,
             report=False,
         )
-        for count in (1, 12)
+        for count in (1, process_limit)
     ]
     assert runs[0].info["update_byte_count"] > MIN_DETACHED_BYTES
     assert runs[0].summary["final_digest"] == runs[1].summary["final_digest"]

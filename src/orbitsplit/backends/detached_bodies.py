@@ -44,7 +44,8 @@ class DetachedBodies:
         self._round_us = world.timing.round_us
         # A body is attached once, so a link that duplicates packets must carry it.
         has_duplicates = get_link_quality(world.scenario.links, "crosslink").duplicate_fraction > 0
-        self._is_enabled = not has_duplicates and self._is_shared(index)
+        self._has_crashes = any(fault.kind == "crash" for fault in world.scenario.list_all_faults())
+        self._is_enabled = not has_duplicates and self._survives_faults(index)
         self._unsent: list[tuple[int, PacketBody]] = []
         self._bodies: dict[DetachedBody, SatelliteMessage] = {}  # in order of arrival
         self._spilled: dict[DetachedBody, tuple[int, int]] = {}  # length and offset
@@ -59,7 +60,7 @@ class DetachedBodies:
                     target = self._find_destination_host(packet)
                     if target is None or target == host or isinstance(packet.body, bytes):
                         continue
-                    if self._is_shared(target):
+                    if self._survives_faults(target):
                         key = DetachedBody(envelope.creator, envelope.created_us, envelope.counter)
                         self._unsent.append((target, PacketBody(key, packet.body)))
                         envelope.message = replace(packet, body=msgspec.msgpack.encode(key))
@@ -108,9 +109,9 @@ class DetachedBodies:
     def _spill_file(self) -> IO[bytes]:
         return tempfile.TemporaryFile()
 
-    def _is_shared(self, host: int) -> bool:
+    def _survives_faults(self, host: int) -> bool:
         """A scenario's crash kills a process that has one node, and the bodies that it holds."""
-        return len(self._placement.list_nodes(host)) > 1
+        return not self._has_crashes or len(self._placement.list_nodes(host)) > 1
 
     def _find_destination_host(self, packet: Packet) -> int | None:
         """Return None for a packet with several destinations."""
