@@ -198,9 +198,8 @@ class ProcessBackend:
         self._schedule_host(host, frame.wake_us)
         if frame.cpu_time_s:
             self.cpu_times_s[host] = frame.cpu_time_s
-        token = frames.create_token(host, self._time_us)
         for destination, arrival_us in frame.batches:
-            self._tokens[destination].append(token)
+            self._tokens[destination].append(frames.create_token(host, self._time_us))
             self._schedule_host(destination, arrival_us)
         self._observations += frame.observations
 

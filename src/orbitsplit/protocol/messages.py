@@ -3,7 +3,6 @@
 from typing import Literal
 
 import msgspec
-from msgspec.structs import replace
 
 from orbitsplit.protocol.consensus.record import (
     Archive,
@@ -342,8 +341,6 @@ GatewayMessage = VersionPart | UploadGrant | Reply
 LinkMessage = RelayMessage | GatewayMessage | Packet
 
 FRAME_OVERHEAD_BYTES = 24
-MIN_BIN32_BYTES = 1 << 16
-BIN32_EXTRA_BYTES = 3  # over the length field of an empty value
 _encoder = msgspec.msgpack.Encoder()
 
 
@@ -351,9 +348,4 @@ def measure_message(message: LinkMessage | SatelliteMessage) -> int:
     """Return the bytes that `message` occupies on a link."""
     if isinstance(message, Packet):
         return message.byte_count
-    # Encoding would copy the bulk data. MessagePack adds its bytes and a wider length field.
-    if isinstance(message, (VersionPart, UploadPart)) and len(message.data) >= MIN_BIN32_BYTES:
-        return measure_message(replace(message, data=b"")) + len(message.data) + BIN32_EXTRA_BYTES
-    if isinstance(message, Submission) and len(data := message.payload or b"") >= MIN_BIN32_BYTES:
-        return measure_message(replace(message, payload=b"")) + len(data) + BIN32_EXTRA_BYTES
     return len(_encoder.encode(message)) + FRAME_OVERHEAD_BYTES
