@@ -24,33 +24,14 @@ from orbitsplit.simulation.placement import Placement
 from orbitsplit.units import NEVER_US
 
 IDLE_INTERVAL_S = 0.25
-SPIN_S = 0.005  # longer than a slot with a sync, shorter than a wait for training
-MIN_SPIN_CORE_COUNT = 16
 _decode = msgspec.msgpack.Decoder(frames.CoordinatorFrame).decode
-
-
-def choose_spin_s(core_count: int, is_in_sweep: bool) -> float:
-    """Return how long a coordinator polls for reports before it blocks.
-
-    Polling saves a wake-up in every slot but occupies a core, which training needs in a sweep or
-    on fewer than `MIN_SPIN_CORE_COUNT` cores (journal/slot-cost.md).
-    """
-    return SPIN_S if core_count >= MIN_SPIN_CORE_COUNT and not is_in_sweep else 0.0
 
 
 class ProcessBackend:
     def __init__(
-        self,
-        placement: Placement,
-        spawner: Spawner,
-        handle_idle: Callable[[], None],
-        spin_s: float = 0.0,
+        self, placement: Placement, spawner: Spawner, handle_idle: Callable[[], None]
     ) -> None:
-        """`handle_idle` is called several times a second while the hosts keep the clock waiting.
-
-        Each wait for reports polls for `spin_s` before it blocks.
-        """
-        self._spin_s = spin_s
+        """`handle_idle` is called several times a second while the hosts keep the clock waiting."""
         self._placement = placement
         self._spawner = spawner
         self._handle_idle = handle_idle
@@ -181,10 +162,9 @@ class ProcessBackend:
                 connection.send_frame(frame)
 
     def _collect_reports(self) -> None:
-        checked_s = now_s = time.monotonic()
-        spin_end_s = now_s + self._spin_s
+        checked_s = time.monotonic()
         while self._awaited:
-            self._poller.dispatch_events(0 if now_s < spin_end_s else IDLE_INTERVAL_S)
+            self._poller.dispatch_events(IDLE_INTERVAL_S)
             if (now_s := time.monotonic()) - checked_s < IDLE_INTERVAL_S:
                 continue
             checked_s = now_s

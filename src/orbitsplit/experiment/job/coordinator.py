@@ -19,7 +19,7 @@ from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
 from orbitsplit.backends.isolation import build_isolated_world
-from orbitsplit.backends.process_backend import ProcessBackend, choose_spin_s
+from orbitsplit.backends.process_backend import ProcessBackend
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.backends.spawner import ForkSpawner
 from orbitsplit.backends.standing_hosts import StandingSpawner
@@ -76,7 +76,6 @@ from orbitsplit.simulation.checkpoint import restore_simulation
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World
-from orbitsplit.system_limits import count_cores
 
 STATUS_INTERVAL_S = 0.25
 SYNCED_EVENTS = (FaultFired, ColdStarted, TrainingStopped)  # a resumed job depends on them
@@ -294,8 +293,7 @@ class JobCoordinator:
             if hosts_directory
             else ForkSpawner(assignment, self._pools.create_network if self._pools else None)
         )
-        spin_s = choose_spin_s(count_cores(), self._is_in_sweep)
-        return ProcessBackend(placement, spawner, self.show_progress, spin_s)
+        return ProcessBackend(placement, spawner, self.show_progress)
 
     def _run_simulation(self, process_limit: int, hosts_directory: Path | None) -> None:
         world = self._world
