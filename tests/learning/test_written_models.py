@@ -11,6 +11,7 @@ from tests.learning.test_generated_models import Block, take_step
 from tests.learning.test_user_models import assert_same_state, train_in_pytorch
 from tests.learning.written_models import FAST_LAYERS, LAYERS
 from torch import nn
+from torch.autograd.graph import saved_tensors_hooks
 from torch.nn import functional
 
 from orbitsplit.learning import learner as learner_module
@@ -70,3 +71,21 @@ def test_an_abandoned_pass_leaves_no_trace(function):
     fast, plain = (traced.split(Division(False, is_fast)) for is_fast in (True, False))
     np.testing.assert_equal(*(take_step(split, images, gradient, 1) for split in (fast, plain)))
     assert fast.front.stages[0].abandoned_pass_count == 2
+
+
+def test_unpack_hook_around_a_pytorch_operator_abandons_the_pass():
+    """The backward pass of an intercepted pass is not seeded, so it must have no user's code."""
+
+    def square_with_noise(self, inputs):
+        outputs = self.parts[0](inputs)
+        with saved_tensors_hooks(lambda tensor: tensor, lambda tensor: tensor * random.random()):
+            return outputs * outputs
+
+    block = Block(square_with_noise, nn.Conv2d(2, 2, 1))
+    traced = TracedModel(nn.Sequential(block, nn.Flatten(), nn.Linear(18, 3)), 1, (2, 3, 3), 3)
+    images, gradient = torch.randn(4, 2, 3, 3).numpy(), torch.randn(4, 3).numpy()
+    fast, plain = (traced.split(Division(False, is_fast)) for is_fast in (True, False))
+    actual, expected = (take_step(split, images, gradient, 1) for split in (fast, plain))
+    name = "gradient of 0.parts.0.weight"
+    np.testing.assert_allclose(actual[name], expected[name], atol=1e-5)
+    assert fast.front.stages[0].abandoned_pass_count == 1

@@ -111,6 +111,13 @@ class KernelMode(TorchFunctionMode):
             return self._reshape_tensor(name, function, arguments, keywords)
         if name.strip("_") not in _LAYOUT_INDEPENDENT_NAMES or keywords.get("out") is not None:
             raise UnsupportedCall
+        saved_count = self._saved_count
+        output = self._call_operator(name, function, arguments, keywords)
+        if self._saved_count == saved_count and _may_have_graph(output):
+            self._check_no_recomputation()
+        return output
+
+    def _call_operator(self, name: str, function: Any, arguments: Any, keywords: Any) -> Any:
         is_in_place = name in _IN_PLACE_OPERATORS or (name[-1] == "_" and name[-2:] != "__")
         if is_in_place or keywords.get("inplace"):
             address = arguments[0].untyped_storage().data_ptr()
@@ -118,12 +125,15 @@ class KernelMode(TorchFunctionMode):
                 address == other.untyped_storage().data_ptr() for other in self._reshaped_tensors
             ):
                 raise UnsupportedCall
-        elif arguments and _is_image_batch(arguments[0]):
-            if function is functional.dropout and keywords["training"] and keywords["p"]:
+        elif function is functional.dropout and _is_image_batch(arguments[0]):
+            if keywords["training"] and keywords["p"]:
                 return function(arguments[0].contiguous(), **keywords)  # for PyTorch's own mask
-            run_kernel = _KERNEL_RUNNERS.get(function) if kernels.is_available() else None
-            if run_kernel and (output := run_kernel(*arguments, **keywords)) is not None:
-                self._check_no_recomputation()
+        elif function in _KERNEL_RUNNERS and arguments and _is_image_batch(arguments[0]):
+            run_kernel = _KERNEL_RUNNERS[function]
+            if (
+                kernels.is_available()
+                and (output := run_kernel(*arguments, **keywords)) is not None
+            ):
                 return output
         return function(*arguments, **keywords)
 
@@ -147,13 +157,21 @@ class KernelMode(TorchFunctionMode):
 _PROBE = torch.zeros((), requires_grad=True)
 
 
+def _may_have_graph(output: object) -> bool:
+    """Return whether the call that returned `output` may have saved a tensor for autograd."""
+    if isinstance(output, Tensor):
+        return output.requires_grad
+    return not isinstance(output, int | float | torch.Size | torch.dtype | torch.device)
+
+
 class _KernelFunction(torch.autograd.Function):
     """A stage with an empty prefix. Its backward pass reads only what PyTorch's operator saves."""
 
     @staticmethod
     def forward(context: Any, stage: Any, buffers: Any, inputs: Tensor, *parameters: Any) -> Tensor:
+        context.save_for_backward(_PROBE)  # shows `KernelMode` that its hooks are in use
         tensors = {
-            name: value.detach().contiguous().numpy()
+            name: np.ascontiguousarray(value.numpy())
             for name, value in zip((".weight", ".bias"), parameters, strict=False)
             if value is not None
         }
@@ -166,7 +184,7 @@ class _KernelFunction(torch.autograd.Function):
         _, _, needs_input_gradient, *needs_gradients = context.needs_input_grad
         names = (".weight", ".bias")[: len(needs_gradients)]
         gradients = {
-            name: np.zeros_like(context.tensors[name])
+            name: np.zeros(context.tensors[name].shape, np.float32)
             for name, is_required in zip(names, needs_gradients, strict=True)
             if is_required
         }
@@ -182,7 +200,9 @@ _apply_kernel: Callable[..., Tensor] = _KernelFunction.apply
 
 
 def _view_as_array(images: Tensor) -> Any:
-    return images.detach().permute(0, 2, 3, 1).contiguous().numpy()
+    """Autograd must be disabled. PyTorch transposes faster than NumPy, but its calls cost more."""
+    array = images.numpy().transpose(0, 2, 3, 1)
+    return array if array.flags.c_contiguous else images.permute(0, 2, 3, 1).contiguous().numpy()
 
 
 def _is_image_batch(value: object) -> bool:

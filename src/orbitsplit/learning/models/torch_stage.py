@@ -2,7 +2,8 @@
 
 import contextlib
 import random
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -25,13 +26,14 @@ class _Binding(NamedTuple):
     names: list[str]
     locations: list[tuple[dict[str, Any], str]]
     requires_grad: bool
+    dtype: torch.dtype
 
 
 class _Context(NamedTuple):
     """What a forward pass leaves for its backward pass, while other sessions use the modules."""
 
     tensors: Tensors
-    attributes: list[dict[str, Any]]
+    attributes: list[dict[str, Any]] | None  # None if the backward pass has none of the user's code
     seed: int
     leaf: torch.Tensor
     edge: Any  # Unlike the output, its edge in the graph keeps no memory alive.
@@ -80,36 +82,32 @@ class TorchStage:
         ]
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
-        self._bind_tensors(tensors, is_training=True)
-        if self.seeds_forward:
-            seed_generators(seed)
+        values = self._bind_tensors(tensors, is_training=True)
         leaf = _convert_to_torch(inputs, self._input_shape)
+        leaf.requires_grad = self.needs_input_gradient
         with torch.enable_grad():
-            output = self._run_pass(leaf.requires_grad_(self.needs_input_gradient), tensors)
+            output, is_intercepted = self._run_pass(leaf, tensors, seed)
             # In PyTorch 2.6, an edge does not own a Python function's node, but a view's node does.
             edge = get_gradient_edge(output.view_as(output)) if output.requires_grad else None
-        self._store_tensors(tensors)
-        attributes = [dict(vars(module)) for module in self._inner_modules]
+        self._store_tensors(tensors, values)
+        attributes = None if is_intercepted else [dict(vars(each)) for each in self._inner_modules]
         return _convert_to_numpy(output), _Context(tensors, attributes, seed, leaf, edge)
 
     def backward(
         self, context: _Context, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> FloatArray | None:
-        self._bind_tensors(context.tensors, is_training=True)
-        for module, saved in zip(self._inner_modules, context.attributes, strict=True):
-            vars(module).update(saved)
-        if self.seeds_backward:
-            seed_generators(context.seed + 1)
-        if context.edge is not None:
-            output_gradient = _convert_to_torch(gradient, self._output_shape)
-            try:
-                # `torch.autograd.grad` runs no accumulation hooks and no reentrant checkpoints.
-                torch.autograd.backward([context.edge], [output_gradient])
-            except Exception as error:
-                raise JobError(
-                    f"the model's backward pass failed: {format_user_error(error)}"
-                ) from error
-        self._store_tensors(context.tensors)
+        if context.attributes is None:  # The graph then reads only the tensors that it has saved.
+            for binding in self._bindings:
+                binding.tensor.grad = None
+            self._propagate_gradient(context, gradient)
+        else:
+            values = self._bind_tensors(context.tensors, is_training=True)
+            for module, saved in zip(self._inner_modules, context.attributes, strict=True):
+                vars(module).update(saved)
+            if self.seeds_backward:
+                seed_generators(context.seed + 1)
+            self._propagate_gradient(context, gradient)
+            self._store_tensors(context.tensors, values)
         for tensor, names, *_ in self._bindings:
             if names[0] in gradients:
                 for name in names:
@@ -119,24 +117,38 @@ class TorchStage:
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
         self._model.train()  # As between a training loop's evaluations, a layer may clear a cache.
         self._bind_tensors(tensors, is_training=False)
-        if self.seeds_forward:
-            seed_generators(0)
         with torch.no_grad():
             values = _convert_to_torch(inputs, self._input_shape)
-            return _convert_to_numpy(self._run_pass(values, tensors))
+            return _convert_to_numpy(self._run_pass(values, tensors, 0)[0])
 
-    def _bind_tensors(self, tensors: Tensors, is_training: bool) -> None:
+    def _propagate_gradient(self, context: _Context, gradient: Batch) -> None:
+        if context.edge is not None:
+            output_gradient = _convert_to_torch(gradient, self._output_shape)
+            try:
+                # `torch.autograd.grad` runs no accumulation hooks and no reentrant checkpoints.
+                torch.autograd.backward([context.edge], [output_gradient])
+            except Exception as error:
+                raise JobError(
+                    f"the model's backward pass failed: {format_user_error(error)}"
+                ) from error
+
+    def _bind_tensors(self, tensors: Tensors, is_training: bool) -> list[torch.Tensor]:
+        """Return each binding's view of the session's memory."""
         if self._model.training != is_training:
             self._model.train(is_training)
-        for tensor, names, locations, _ in self._bindings:
+        views = []
+        for tensor, names, locations, _, dtype in self._bindings:
+            views.append(view := torch.from_numpy(tensors[names[0]]))
             tensor.grad = None
-            tensor.data = torch.from_numpy(tensors[names[0]]).to(tensor.dtype)
+            tensor.data = view if dtype == torch.float32 else view.to(dtype)
             for table, key in locations:
                 table[key] = tensor
+        return views
 
-    def _store_tensors(self, tensors: Tensors) -> None:
+    def _store_tensors(self, tensors: Tensors, views: list[torch.Tensor]) -> None:
         """Copy back what a layer has replaced, or updated in a converted or tied tensor."""
-        for tensor, names, locations, requires_grad in self._bindings:
+        for binding, view in zip(self._bindings, views, strict=True):
+            tensor, names, locations, requires_grad, _ = binding
             if tensor.requires_grad != requires_grad and isinstance(tensor, nn.Parameter):
                 tensor.requires_grad = requires_grad
                 raise JobError(
@@ -144,35 +156,42 @@ class TorchStage:
                     "state_dict and cannot follow the model between nodes; use detach()"
                 )
             table, key = locations[0]
+            if len(names) == 1 and table[key].is_set_to(view):
+                continue
             value = table[key].detach().numpy()
             for name in names:
                 tensors[name][...] = value  # NumPy skips an assignment of memory to itself.
 
-    def _run_pass(self, inputs: torch.Tensor, tensors: Tensors) -> torch.Tensor:
+    def _run_pass(
+        self, inputs: torch.Tensor, tensors: Tensors, seed: int
+    ) -> tuple[torch.Tensor, bool]:
+        """Return the output, and whether a `KernelMode` computed it."""
+        if self.seeds_forward:
+            seed_generators(seed)
         # Saving aliases pins this session's memory, and exempts it from the version counters,
         # which another session advances if a layer updates a tensor in place. The input is cloned
         # because a layer may modify it.
         if self._uses_kernel_mode:
             initial_values = {name: tensors[name].copy() for name in self._mutable_names}
-            generator_states = torch.get_rng_state(), np.random.get_state(), random.getstate()
+            restore_generators = (
+                partial(seed_generators, seed) if self.seeds_forward else _save_generators()
+            )
             mode, values = KernelMode(), inputs.clone()
             with contextlib.suppress(JobError, UnsupportedCall):
                 with saved_tensors_hooks(mode.pack_tensor, torch.Tensor.detach), mode:
                     output = self._call_layers(values)
                 output = self._check_output(output, len(inputs))
                 mode.check_pass(output)
-                return output
+                return output, True
             self.abandoned_pass_count += 1
             for name, value in initial_values.items():
                 tensors[name][...] = value
             self._bind_tensors(tensors, self._model.training)
-            torch.set_rng_state(generator_states[0])
-            np.random.set_state(generator_states[1])
-            random.setstate(generator_states[2])
+            restore_generators()
         # With one channel, `contiguous` would keep strides that select channels-last operators.
         values = inputs.clone(memory_format=torch.contiguous_format)
         with saved_tensors_hooks(torch.Tensor.detach, torch.Tensor.detach):
-            return self._check_output(self._call_layers(values), len(inputs))
+            return self._check_output(self._call_layers(values), len(inputs)), False
 
     def _call_layers(self, values: Any) -> Any:
         for layer in self._layers:
@@ -233,9 +252,24 @@ def seed_generators(seed: int) -> None:
     random.seed(seed)
 
 
+def _save_generators() -> Callable[[], None]:
+    """Return a function that restores the current state of the global generators."""
+    states = torch.get_rng_state(), np.random.get_state(), random.getstate()
+
+    def restore_generators() -> None:
+        torch.set_rng_state(states[0])
+        np.random.set_state(states[1])
+        random.setstate(states[2])
+
+    return restore_generators
+
+
 def get_gradient(tensor: torch.Tensor) -> torch.Tensor:
     """Return the dense gradient of a leaf, which is zero if the backward pass did not reach it."""
-    return torch.zeros_like(tensor) if tensor.grad is None else tensor.grad.detach().to_dense()
+    if (gradient := tensor.grad) is None:
+        return torch.zeros_like(tensor)
+    is_plain = gradient.layout == torch.strided and not gradient.requires_grad
+    return gradient if is_plain else gradient.detach().to_dense()
 
 
 def is_custom(module: nn.Module) -> bool:
@@ -289,7 +323,7 @@ def _list_bindings(layers: Sequence[Layer], tensor_names: Collection[str]) -> li
                 for key, tensor in table.items():
                     if (name := f"{prefix}.{key}") in tensor_names:
                         binding = bindings.setdefault(
-                            id(tensor), _Binding(tensor, [], [], tensor.requires_grad)
+                            id(tensor), _Binding(tensor, [], [], tensor.requires_grad, tensor.dtype)
                         )
                         binding.locations.append((table, key))
                         binding.names.append(name)

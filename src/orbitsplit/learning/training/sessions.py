@@ -68,6 +68,7 @@ class ModelHalf:
     def __init__(self, chain: Chain, weights: FloatArray, settings: Training, seed: int) -> None:
         self.weights = weights
         self._chain = chain
+        self._tensors = chain.layout.view_tensors(weights)
         self._optimizer = Optimizer(settings, weights[: chain.parameter_count])
         self._seed = seed
         self._contexts: list[Any] = []
@@ -75,8 +76,7 @@ class ModelHalf:
     def forward(self, inputs: Batch, spare: FloatArray | None = None) -> FloatArray:
         """Return the output, possibly in `spare`. `inputs` must stay unchanged until `backward`."""
         self._seed = (self._seed + _SEED_INCREMENT) % 2**63
-        tensors = self._chain.layout.view_tensors(self.weights)
-        output, self._contexts = self._chain.forward(inputs, tensors, self._seed, spare)
+        output, self._contexts = self._chain.forward(inputs, self._tensors, self._seed, spare)
         return output
 
     def backward(self, gradient: Batch, needs_input_gradient: bool, divisor: int = 1) -> Any:
