@@ -1,11 +1,14 @@
 """A lost process of the pool costs wall time, and changes neither a digest nor the history."""
 
 import contextlib
+import os
+import socket
 
 import psutil
 import pytest
 
 from orbitsplit import load_run, read_status, run_job
+from orbitsplit.backends.transport import READ_BYTES, Connection, Poller
 
 VERSION_COUNT = 30
 LIMIT = f"stop.max_versions={VERSION_COUNT}"
@@ -64,3 +67,19 @@ def test_round_that_always_fails_ends_the_job(
         environment={"PYTHONPATH": str(tmp_path)},
     ).expect_exit(1)
     assert expected_text in command.stdout
+
+
+def test_frames_of_any_size_arrive_in_order():
+    poller, received = Poller(), []
+    sender, receiver = (
+        Connection(stream, poller, lambda _, payload: received.append(bytes(payload)))
+        for stream in socket.socketpair()
+    )
+    payloads = [os.urandom(count) for count in (9 * READ_BYTES + 3, 0, 5, READ_BYTES + 1)]
+    for index, payload in enumerate(payloads):
+        sender.send_frame("x" * index, [payload])
+    while len(received) < len(payloads):
+        poller.dispatch_events(None)
+    for resource in (sender, receiver, poller):
+        resource.close()
+    assert received == payloads

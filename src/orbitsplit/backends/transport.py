@@ -129,7 +129,14 @@ class Connection:
         poller.add_descriptor(stream.fileno(), self._handle_events)
 
     def send_frame(self, header: object, buffers: Sequence[Buffer] = ()) -> None:
+        """A large read-only buffer is sent without a copy, so its memory must not change."""
         if self.is_closed:
+            return
+        if len(buffers) == 1 and len(buffers[0]) > READ_BYTES and memoryview(buffers[0]).readonly:
+            _encode_frame(start := bytearray(), header, [b""])
+            header_length, padding_length = _PREFIX.unpack_from(start)
+            _PREFIX.pack_into(start, 0, header_length, padding_length + len(buffers[0]))
+            self.send_vectors([start, buffers[0]])
             return
         frame, sent_count = self._poller.send_buffer, 0
         _encode_frame(frame, header, buffers)

@@ -81,6 +81,12 @@ def _count_unused_bytes() -> int:
     return read_anonymous_memory() - int(_libc.mallinfo2().allocated)
 
 
+@functools.cache
+def use_huge_pages() -> None:
+    """Serve this process's later allocations from huge pages, which it keeps once they are freed."""
+    _extend_heap()
+
+
 def _extend_heap() -> None:
     """Add untouched huge pages to the heap, which then serves allocations of any size."""
     if _is_glibc and _are_untouched_pages_free():

@@ -16,6 +16,7 @@ from orbitsplit.backends.transport import Buffer, Connection, Poller
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult, VersionRequest
 from orbitsplit.backends.workers.versions import VersionCache
 from orbitsplit.backends.workers.worker import CACHE_BYTE_COUNT
+from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, use_huge_pages
 
 DISPATCHER_CACHE_BYTE_COUNT = 32 << 20
 MAX_ATTEMPT_COUNT = 8
@@ -98,6 +99,8 @@ class Dispatcher:
     def _accept_request(self, client: Connection, request: RoundRequest, file: memoryview) -> None:
         digest = request.version_digest
         if file:  # the answer to a VersionRequest
+            if len(file) >= MIN_LARGE_VERSION_BYTE_COUNT:
+                use_huge_pages()
             cached = self._versions.add_file(digest, bytes(file))
             for entry in self._incomplete.pop(digest, ()):
                 entry.file = cached
@@ -127,7 +130,7 @@ class Dispatcher:
         worker.connection.send_frame(entry.request, () if is_cached else [entry.file])
 
     def _forward_result(self, worker: _Worker, header: memoryview, payload: memoryview) -> None:
-        worker.rounds.popleft().client.send_frame(_decode_result(header), [payload])
+        worker.rounds.popleft().client.send_frame(_decode_result(header), [payload.toreadonly()])
 
     def _remove_worker(self, worker: _Worker, handle_loss: Callable[[], None]) -> None:
         self._workers.remove(worker)

@@ -11,6 +11,7 @@ from orbitsplit.backends.workers.frames import RoundRequest, RoundResult
 from orbitsplit.backends.workers.halves import JoinedHalves, LearnerSource, SplitHalves
 from orbitsplit.backends.workers.versions import VersionCache
 from orbitsplit.errors import describe_failure
+from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, use_huge_pages
 
 CACHE_BYTE_COUNT = 6 << 20  # The dispatcher keeps a cache of this size for each worker.
 _decode_request = msgspec.msgpack.Decoder(RoundRequest).decode
@@ -25,6 +26,8 @@ def run_worker(get_learner: LearnerSource, is_split: bool, stream: socket.socket
     def handle_request(header: memoryview, version_file: memoryview) -> None:
         request = _decode_request(header)
         file = versions.add_file(request.version_digest, bytes(version_file))
+        if len(file) >= MIN_LARGE_VERSION_BYTE_COUNT:
+            use_huge_pages()
         try:
             result, payload = halves.compute_request(request, file)
         except (Exception, SystemExit) as error:
