@@ -13,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
-from common import add_setting_options
+from common import SCENARIO_DIRECTORY, add_setting_options
 from run_benchmark import measure_command, run_pool
 
 from orbitsplit.data.datasets import load_dataset
@@ -54,6 +54,8 @@ CASE_SETTINGS = {
     "mixed-pooling": [f"{FACTORY_SETTING}mixed_pooling_model"],
     "inverted": [f"{FACTORY_SETTING}inverted_residual_model"],
     "inverted-64x128": [f"{FACTORY_SETTING}inverted_residual_model", "links.sensor_kbit_s=800"],
+    "gated": [f"{FACTORY_SETTING}gated_model"],
+    "heavy": [f"model.factory={SCENARIO_DIRECTORY / 'heavy_model.py'}:create_model"],
     "recurrent": [f"{FACTORY_SETTING}recurrent_model"],
     "large": [f"{FACTORY_SETTING}large_model", *list_link_settings(45)],
     "resnet-18": [f"{FACTORY_SETTING}resnet_model", *list_link_settings(200)],
@@ -79,7 +81,8 @@ def run_job(scenario_path: Path, settings: list[str], version_count: int) -> tup
         command += [f"--set={setting}" for setting in settings]
         status, usage = measure_command(command, Path(directory) / "log", samples_pss=True)
         if status != 0:
-            sys.exit(f"the job with {settings} ended with exit status {status}")
+            log_text = (Path(directory) / "log").read_text()[-500:]
+            sys.exit(f"{log_text}\nthe job with {settings} ended with exit status {status}")
         with (output / "metrics.csv").open() as stream:
             rows = list(csv.DictReader(stream))[2 : version_count + 1]
         first_s, last_s = (

@@ -149,6 +149,35 @@ def create_inverted_residual_model(input_shape: InputShape, class_count: int) ->
     )
 
 
+class GatedBlock(nn.Module):
+    """A convolution whose channels are scaled by squeeze-and-excitation."""
+
+    def __init__(self, input_count: int, output_count: int) -> None:
+        super().__init__()
+        self.convolution = nn.Conv2d(input_count, output_count, 3, padding=1)
+        self.normalization = nn.BatchNorm2d(output_count)
+        self.squeeze = nn.Linear(output_count, output_count // 4)
+        self.excitation = nn.Linear(output_count // 4, output_count)
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        values = self.normalization(self.convolution(inputs)).relu()
+        gate = self.excitation(self.squeeze(values.mean((2, 3))).relu()).sigmoid()
+        return nn.functional.max_pool2d(values * gate[:, :, None, None], 2)
+
+
+def create_gated_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return a strided 5x5 convolution and two blocks with squeeze-and-excitation."""
+    stem = nn.Conv2d(input_shape[0], 12, 5, stride=2, padding=2)
+    return nn.Sequential(
+        nn.Sequential(stem, nn.BatchNorm2d(12), nn.LeakyReLU(0.1)),
+        GatedBlock(12, 24),
+        GatedBlock(24, 48),
+        nn.AdaptiveAvgPool2d(1),
+        nn.Flatten(),
+        nn.Linear(48, class_count),
+    )
+
+
 class RecurrentHead(nn.Module):
     """Runs a GRU over the columns of an image. No kernel computes it."""
 
