@@ -5,23 +5,30 @@
 
 The address `local` means this machine, without Dask. A sweep's seeds are replaced by
 `--seeds-per-machine` for each worker, so that every cluster is equally full. All times are seconds
-since the call of `run_sweep` or `run_job`.
+since the call of `run_sweep` or `run_job`. To test a machine's fault, inject it during a job with
+`--check`, and compare the digests and the versions' times with those of a job without it.
 """
 
 import argparse
+import hashlib
 import json
 import shutil
+import subprocess
+import sys
 import tempfile
 import time
 import tomllib
 from pathlib import Path
 
 import distributed
+import msgspec
 import tomli_w
 from common import add_setting_options
 
 import orbitsplit
 from orbitsplit.records.run import Run
+
+CHECKER_PATH = Path(__file__).parents[1] / "checker/check_promises.py"
 
 
 def count_machines(address):
@@ -84,11 +91,11 @@ def measure_job(arguments, address, directory):
             state_times_s.setdefault(status["state"], time.monotonic() - started_s)
             version_times_s.setdefault(status["version"], round(time.monotonic() - started_s, 1))
 
-    started_s = time.monotonic()
+    started_s, started_unix_s = time.monotonic(), time.time()
     result = orbitsplit.run_job(
         arguments.path,
         directory / "output",
-        overrides=arguments.settings,
+        overrides=[*arguments.settings, *(["record.payloads=true"] if arguments.check else [])],
         process_limit=arguments.processes,
         verify=False,
         report=False,
@@ -96,19 +103,27 @@ def measure_job(arguments, address, directory):
         progress_callback=record_progress,
     )
     wall_time_s = time.monotonic() - started_s
-    keys = (
-        "status",
-        "process_count",
-        "final_digest",
-        "unplanned_faults",
-        "cpu_types",
-        "round_counts",
-    )
-    return {key: result.summary.get(key) for key in keys} | {
+    keys = ("status", "reason", "final_digest", "lost_machine_count", "round_counts")
+    row = {key: result.summary.get(key) for key in keys} | {
+        "unplanned_fault_count": len(result.summary.get("unplanned_faults", ())),
+        "cold_start_count": result.summary.get("cold_start_count"),
+        "started_unix_s": started_unix_s,
         "first_slot_s": state_times_s.get("running"),
         "version_times_s": list(version_times_s.values())[1:],
         "wall_time_s": wall_time_s,
-        "verified": orbitsplit.verify_run(result.path).passed if arguments.verify else None,
+    }
+    return row | (check_job(result) if arguments.check else {})
+
+
+def check_job(run):
+    digest = hashlib.sha256()
+    for row in run.read_history():
+        digest.update(msgspec.msgpack.encode(row))
+    checker = subprocess.run([sys.executable, CHECKER_PATH, "--run", run.path], stdout=sys.stderr)
+    return {
+        "history_digest": digest.hexdigest(),
+        "verified": orbitsplit.verify_run(run.path).passed,
+        "checked": checker.returncode == 0,
     }
 
 
@@ -123,7 +138,9 @@ def main():
     parser.add_argument("--processes", type=int)
     parser.add_argument("--seeds-per-machine", type=int, default=2)
     parser.add_argument("--repeats", type=int, default=1)
-    parser.add_argument("--verify", action="store_true", help="verify a job, after its timing")
+    parser.add_argument(
+        "--check", action="store_true", help="record a job's payloads, and run both checkers on it"
+    )
     arguments = parser.parse_args()
     measure_run = measure_sweep if arguments.kind == "sweep" else measure_job
     for name in arguments.addresses * arguments.repeats:

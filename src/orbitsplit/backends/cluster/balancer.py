@@ -16,7 +16,9 @@ LATE_FACTOR = 2.0
 LATE_MARGIN_S = 0.1
 MAX_SLOWDOWN = 2.0  # of a machine that gets rounds from a short queue, relative to the fastest
 MAX_ROUNDS_PER_WORKER = 2  # The second hides the network's latency.
-ROOT_COST_FACTOR = 2.0  # The root's cores also run the hosts, for which every slot waits.
+# The root's cores run the hosts, for which every slot waits. They train only if the other
+# machines need longer than this for the queue.
+MIN_ROOT_BACKLOG_S = 0.4
 PROBE_INTERVAL_S = 1.0  # between the copies that time a machine that is too slow to get rounds
 SMOOTHING_WEIGHT = 0.2
 
@@ -101,9 +103,11 @@ class Balancer:
 
     def assign_rounds(self, now_s: float) -> None:
         self._late_futures = [
-            future for future in self._late_futures if not self._try_assign(future, now_s)
+            future
+            for future in self._late_futures
+            if not self._try_assign(future, now_s, is_late=True)
         ]
-        while self._queue and self._try_assign(self._queue[0], now_s):
+        while self._queue and self._try_assign(self._queue[0], now_s, is_late=False):
             self._queue.popleft()
 
     def _repeat_round(self, machine: Machine, copy: _Copy) -> None:
@@ -115,7 +119,7 @@ class Balancer:
         times_s = (machine.round_s for machine in self._machines if not machine.is_late)
         return min(filter(None, times_s), default=0.0)
 
-    def _try_assign(self, future: _Future, now_s: float) -> bool:
+    def _try_assign(self, future: _Future, now_s: float, is_late: bool) -> bool:
         """Send `future` to the machine that should end it first. Return False if it must wait."""
         if future.is_done or future.round.client.is_closed:
             return True
@@ -124,17 +128,22 @@ class Balancer:
         times_s = {machine: machine.round_s or fastest_s for machine in machines}
         rate = sum(machine.worker_count / time_s for machine, time_s in times_s.items())
         limit_s = MAX_SLOWDOWN * fastest_s + len(self._queue) / rate
-        worker_count = sum(other.worker_count for other in machines if times_s[other] <= limit_s)
+        usable = [machine for machine in machines if times_s[machine] <= limit_s]
+        remote_rate = sum(
+            other.worker_count / times_s[other] for other in usable if other is not self._root
+        )
+        if not is_late and len(self._queue) < MIN_ROOT_BACKLOG_S * remote_rate:
+            usable = [machine for machine in usable if machine is not self._root]
+        worker_count = sum(machine.worker_count for machine in usable)
         max_depth = MAX_ROUNDS_PER_WORKER if len(self._queue) > worker_count else 1
 
-        def get_rank(machine: Machine) -> tuple[bool, float]:
+        def get_rank(machine: Machine) -> tuple[bool, bool, float]:
             cost_s = times_s[machine] * (1 + len(machine.copies) / machine.worker_count)
-            factor = ROOT_COST_FACTOR if machine is self._root else 1.0
-            return machine.get_depth() > 1, cost_s * factor
+            return machine.get_depth() > 1, machine is self._root, cost_s
 
         candidates = [
             machine
-            for machine in machines
+            for machine in usable
             if machine.get_depth() <= max_depth
             and times_s[machine] * machine.get_depth() <= limit_s
             and future.round.request.key not in machine.copies

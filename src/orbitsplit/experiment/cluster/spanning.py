@@ -52,7 +52,9 @@ class SpanningJob:
             scenario.runtime.satellite_placement == "spread"
             or (directory / layout.CLUSTER_ID_FILE).exists()
         )
-        types = Counter(workers.machine_types[worker] for worker in workers.wait_for_workers())
+        types = Counter(
+            workers.profiles[worker].machine_type for worker in workers.wait_for_workers()
+        )
         recorded_type = _read_machine_type(directory)
         self._root_type = recorded_type or types.most_common(1)[0][0]
         # On a worker, a job returns to the time before an unplanned fault, which clients saw.
@@ -85,9 +87,14 @@ class SpanningJob:
         return msgspec.structs.replace(task, encoded_pool_access=msgspec.msgpack.encode(access))
 
     def select_roots(self, workers: list[str]) -> list[str]:
-        """Return those of `workers` that keep the job's digests or, without any, all."""
-        types = self._workers.machine_types
-        return [worker for worker in workers if types[worker] == self._root_type] or workers
+        """Return the best of `workers`, if there is any: first by its type, then by its speed."""
+
+        def get_rank(worker: str) -> tuple[bool, float, float]:
+            profile = self._workers.profiles[worker]
+            is_other_type = profile.machine_type != self._root_type
+            return is_other_type, -profile.size.core_count, profile.loop_time_s
+
+        return sorted(workers, key=get_rank)[:1]
 
     def update_pools(self, jobs: Sequence[RemoteJob]) -> None:
         """`jobs` has the job if its root is on a worker, whose inputs are sent first."""

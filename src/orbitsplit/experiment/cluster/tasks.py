@@ -2,10 +2,12 @@
 
 import os
 import shutil
+import statistics
 import subprocess
 import sys
 import threading
 import time
+import timeit
 import uuid
 from collections.abc import Callable
 from concurrent.futures import CancelledError, wait
@@ -22,7 +24,7 @@ from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_file
 from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, POOL_LIST_NAME, PoolAccess
 from orbitsplit.backends.cluster.tls import TlsSettings
 from orbitsplit.backends.processes import read_cpu_name
-from orbitsplit.experiment.capacity import measure_machine
+from orbitsplit.experiment.capacity import Resources, measure_machine
 from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessions
 from orbitsplit.experiment.continuation.stored_job import find_last_checkpoint
 from orbitsplit.experiment.executor import Task, TaskResult
@@ -52,6 +54,12 @@ PROGRESS_FILE_NAMES = (STATUS_FILE, METRICS_FILE)
 _sessions: dict[tuple[str, str], Session] = {}  # by worker address and session id
 
 
+class MachineProfile(msgspec.Struct):
+    size: Resources
+    machine_type: tuple[str, str]
+    loop_time_s: float  # of fixed Python code, which predicts the speed of a job's hosts
+
+
 class JobRequest(msgspec.Struct):
     task: Task
     verify: bool
@@ -74,13 +82,17 @@ def get_machine_type() -> tuple[str, str]:
     return read_cpu_name(), BUILD_DIGEST
 
 
-def prepare_worker(ended_run_ids: list[str]) -> tuple[str, tuple[float, ...], tuple[str, str]]:
-    """Delete the files that no job needs. Return the source's digest, the size and the type."""
+def prepare_worker(ended_run_ids: list[str]) -> tuple[str, bytes]:
+    """Delete the files that no job needs. Return the source's digest and a `MachineProfile`."""
     scratch_directory = _get_scratch_directory()
     remove_orphaned_sessions(scratch_directory)
     for name in set(os.listdir(scratch_directory)).intersection(ended_run_ids):
         shutil.rmtree(scratch_directory / name, ignore_errors=True)
-    return SOURCE_DIGEST, tuple(measure_machine()), get_machine_type()
+    loop_time_s = statistics.median(
+        timeit.repeat("sorted(map(str, range(10_000)))", number=5, repeat=7)
+    )
+    profile = MachineProfile(measure_machine(), get_machine_type(), loop_time_s)
+    return SOURCE_DIGEST, msgspec.msgpack.encode(profile)
 
 
 def serve_session(session_id: str) -> None:

@@ -6,6 +6,7 @@ import uuid
 from typing import Any
 
 import distributed
+import msgspec
 
 from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.errors import JobError
@@ -27,7 +28,7 @@ class WorkerTable:
     def __init__(self, client: distributed.Client) -> None:
         self._client = client
         self.machines: dict[str, Resources] = {}  # by worker address
-        self.machine_types: dict[str, tuple[str, str]] = {}  # likewise, with those that have left
+        self.profiles: dict[str, tasks.MachineProfile] = {}  # likewise, with those that have left
         self._probes: dict[str, Any] = {}  # the future of each worker that has yet to answer
         self.session_id = uuid.uuid4().hex
         self._sessions: dict[str | None, Any] = {}  # the future of `serve_session`, by its worker
@@ -55,8 +56,8 @@ class WorkerTable:
                 machines[worker] = self.machines[worker]
             elif probe is None or probe.status in ("cancelled", "lost"):
                 probes[worker] = self._submit_probe(worker)
-            elif probe.done() and (answer := _read_probe(worker, probe)):
-                machines[worker], self.machine_types[worker] = answer
+            elif probe.done() and (profile := _read_probe(worker, probe)):
+                machines[worker], self.profiles[worker] = profile.size, profile
             elif not probe.done():
                 probes[worker] = probe
         self.machines, self._probes = machines, probes
@@ -123,10 +124,10 @@ class WorkerTable:
             self._heard_s[event[1]] = self._clock_s
 
 
-def _read_probe(worker: str, probe: Any) -> tuple[Resources, tuple[str, str]] | None:
+def _read_probe(worker: str, probe: Any) -> tasks.MachineProfile | None:
     """Return None if `worker` was lost meanwhile."""
     try:
-        source_digest, size, machine_type = probe.result(timeout=STRAGGLER_TIMEOUT_S)
+        source_digest, encoded_profile = probe.result(timeout=STRAGGLER_TIMEOUT_S)
     except tasks.WORKER_LOSS_ERRORS:
         return None
     except Exception as error:
@@ -136,4 +137,4 @@ def _read_probe(worker: str, probe: Any) -> tuple[Resources, tuple[str, str]] | 
             f"worker {worker} runs another version of orbitsplit than the launcher: "
             "install the same one, and restart the worker"
         )
-    return Resources(*size), tuple(machine_type)
+    return msgspec.msgpack.decode(encoded_profile, type=tasks.MachineProfile)
