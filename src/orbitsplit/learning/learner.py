@@ -5,6 +5,7 @@ import functools
 import hashlib
 import math
 import pickle
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
@@ -31,6 +32,7 @@ from orbitsplit.scenario.sections.learning import Strategy
 
 __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "build_learner"]
 
+BatchMapper = Callable[[Callable[[FloatArray], FloatArray], list[FloatArray]], Iterable[FloatArray]]
 EVALUATION_BATCH_SIZE = 64
 BATCH_NORM_POLICY = (
     "batch statistics in training (front: one sensor's batch; back: the batch of a step); "
@@ -201,25 +203,31 @@ class Learner:
         return BackSession(self.setup, version_file, seed)
 
     @np.errstate(all="ignore")
-    def evaluate(self, version_file: Buffer) -> Evaluation:
-        """Return the metrics of a version on the whole test set, and on any validation set."""
+    def evaluate(self, version_file: Buffer, map_batches: BatchMapper = map) -> Evaluation:
+        """Return the metrics of a version on the whole test set, and on any validation set.
+
+        No batch depends on another, so `map_batches` may compute them in several processes.
+        """
         dataset = self.dataset
         tensors = {
             name: value.astype(np.float32) for name, value in parse_tensors(version_file).items()
         }
-        evaluation = self._evaluate_split(tensors, dataset.test_images, dataset.test_labels)
-        validation = (
-            self._evaluate_split(tensors, *dataset.validation) if dataset.validation else None
-        )
+        evaluate_split = functools.partial(self._evaluate_split, tensors, map_batches)
+        evaluation = evaluate_split(dataset.test_images, dataset.test_labels)
+        validation = evaluate_split(*dataset.validation) if dataset.validation else None
         return dataclasses.replace(evaluation, validation=validation)
 
-    def _evaluate_split(self, tensors: Tensors, images: FloatArray, labels: Array) -> Evaluation:
-        front, back, logits = self._model.front, self._model.back, []
+    def _evaluate_split(
+        self, tensors: Tensors, map_batches: BatchMapper, images: FloatArray, labels: Array
+    ) -> Evaluation:
+        front, back = self._model.front, self._model.back
+
+        def compute_logits(batch: FloatArray) -> FloatArray:
+            return back.evaluate(front.evaluate(self._order_images(batch), tensors), tensors)
+
         # A last clip joins the previous batch: `squeeze()` and batch statistics fail on one clip.
         starts = range(EVALUATION_BATCH_SIZE, len(images) - 1, EVALUATION_BATCH_SIZE)
-        for batch in np.split(images, starts):
-            inputs = self._order_images(batch)
-            logits.append(back.evaluate(front.evaluate(inputs, tensors), tensors))
+        logits = list(map_batches(compute_logits, np.split(images, starts)))
         return compute_evaluation(np.concatenate(logits), labels, self.dataset.is_multilabel)
 
     def check_training(self) -> bytes:

@@ -76,6 +76,7 @@ from orbitsplit.simulation.checkpoint import restore_simulation
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World
+from orbitsplit.system_limits import count_cores
 
 STATUS_INTERVAL_S = 0.25
 SYNCED_EVENTS = (FaultFired, ColdStarted, TrainingStopped)  # a resumed job depends on them
@@ -111,7 +112,11 @@ def execute_job(
     if resume:
         start = prepare_resume(directory, store, is_in_sweep)
         _create_directories(world, directory)
-    coordinator = JobCoordinator(world, directory, store, start, started, is_in_sweep)
+    # On many machines, a version can take less time than its evaluation on one core.
+    evaluator_count = max(int(count_cores()) // 2, 1) if pool_access or agents else 1
+    coordinator = JobCoordinator(
+        world, directory, store, start, started, is_in_sweep, evaluator_count
+    )
     pools = (
         RemotePools(world, pool_access, cache_directory)
         if pool_access and cache_directory
@@ -129,6 +134,7 @@ class JobCoordinator:
         start: StartPoint,
         started: tuple[float, float],
         is_in_sweep: bool,
+        evaluator_count: int = 1,
     ) -> None:
         """`started` holds the wall time and the CPU time at which the job began."""
         self._world = world
@@ -153,7 +159,7 @@ class JobCoordinator:
         self._events = list(read_rows(self._event_log.path))
         self._has_unplanned_faults = any(map(is_unplanned_fault, self._events))
         world.prepare_until(0)
-        self._results = Results(world, run_directory, self.show_progress)
+        self._results = Results(world, run_directory, self.show_progress, evaluator_count)
         if checkpoint:
             self._results.load_versions(checkpoint.version_count, checkpoint.evaluations)
         elif start.divergence:

@@ -1,20 +1,28 @@
 """Evaluates versions in a process of its own, beside training."""
 
+import contextlib
+import io
 import socket
+import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
+import numpy as np
 
 from orbitsplit.backends.forking import fork_child, kill_child
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.errors import JobError
+from orbitsplit.learning.layout import FloatArray
 from orbitsplit.learning.learner import Evaluation
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.simulation.world import World
 
 POLL_INTERVAL_S = 0.25
 MAX_ATTEMPT_COUNT = 10
+MIN_PART_TIME_S = 0.5  # of each process of one evaluation, so that its fork costs little
 _decode = msgspec.msgpack.Decoder(Evaluation | str).decode
 
 
@@ -26,7 +34,10 @@ class Evaluator:
         world: World,
         versions_directory: Path,
         handle_result: Callable[[int, Evaluation], None],
+        max_process_count: int = 1,
     ) -> None:
+        """One evaluation is divided among up to `max_process_count` processes if it is long."""
+        self._max_process_count = max_process_count
         self._world = world
         self._versions_directory = versions_directory
         self._handle_result = handle_result
@@ -75,13 +86,15 @@ class Evaluator:
         self._handle_result(number, result)
 
     def _serve_requests(self, stream: socket.socket) -> None:
+        map_batches = partial(_map_in_processes, self._max_process_count)
+
         def evaluate_version(header: memoryview, payload: memoryview) -> None:
             path = (
                 self._versions_directory
                 / f"{format_version_stem(msgspec.msgpack.decode(header))}.safetensors"
             )
             try:
-                connection.send_frame(self._world.learner.evaluate(path.read_bytes()))
+                connection.send_frame(self._world.learner.evaluate(path.read_bytes(), map_batches))
             except Exception as error:
                 connection.send_frame(repr(error))
 
@@ -89,3 +102,37 @@ class Evaluator:
         connection = Connection(stream, poller, evaluate_version)
         while not connection.is_closed:
             poller.dispatch_events(None)
+
+
+def _map_in_processes(
+    max_process_count: int, function: Callable[[FloatArray], FloatArray], batches: list[FloatArray]
+) -> list[FloatArray]:
+    """Return `function` of each batch. The time of the first decides the number of processes."""
+    started_s, results = time.process_time(), [function(batches[0])]
+    total_s = (time.process_time() - started_s) * len(batches)
+    part_count = max(min(int(total_s / MIN_PART_TIME_S), max_process_count, len(batches) - 1), 1)
+    own_part, *parts = np.array_split(np.arange(1, len(batches)), part_count)
+
+    def send_results(indices: list[int], stream: socket.socket) -> None:
+        with contextlib.suppress(Exception, SystemExit):  # The parent raises it again.
+            np.save(
+                content := io.BytesIO(), np.concatenate([function(batches[i]) for i in indices])
+            )
+            stream.sendall(content.getbuffer())
+
+    with contextlib.ExitStack() as stack:
+        readers: list[BinaryIO] = [io.BytesIO() for _ in parts]
+        with contextlib.suppress(BlockingIOError):  # The process limit.
+            for part_index, indices in enumerate(parts):
+                pid, stream = fork_child(partial(send_results, indices.tolist()))
+                stack.callback(kill_child, pid)
+                readers[part_index] = stack.enter_context(
+                    stack.enter_context(stream).makefile("rb")
+                )
+        results += [function(batches[index]) for index in own_part]
+        for indices, reader in zip(parts, readers, strict=True):
+            try:
+                results.append(np.load(io.BytesIO(reader.read())))
+            except (EOFError, ValueError):  # The child did not start, died or raised an exception.
+                results += [function(batches[index]) for index in indices]
+    return results

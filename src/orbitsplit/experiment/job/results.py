@@ -40,7 +40,13 @@ from orbitsplit.units import to_seconds
 
 
 class Results:
-    def __init__(self, world: World, run_directory: Path, handle_idle: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        world: World,
+        run_directory: Path,
+        handle_idle: Callable[[], None],
+        evaluator_count: int = 1,
+    ) -> None:
         self._world = world
         self._directory = run_directory
         self._handle_idle = handle_idle
@@ -58,7 +64,9 @@ class Results:
         uses_validation = Run(run_directory).info.get("stop_split") == "validation"
         stop = world.scenario.stop
         self._stop_rule = StopRule(stop, find_exempt_labels(stop, world.dataset), uses_validation)
-        self.evaluator = Evaluator(world, run_directory / VERSION_DIRECTORY, self._write_metrics)
+        self.evaluator = Evaluator(
+            world, run_directory / VERSION_DIRECTORY, self._write_metrics, evaluator_count
+        )
         (run_directory / METRICS_FILE).write_bytes(b"")
 
     def load_versions(self, count: int | None, evaluations: Sequence[Evaluation]) -> None:
