@@ -61,7 +61,8 @@ together, and the fourth only by the first table. On 8 cores, which were 94% bus
 ## Power loss
 
 Five real losses (ext4 on a device that dropped its unsynced writes) hit a sweep of two lab jobs of 24 versions. The first four also hit a
-single run that resumed by replay, and one that resumed by cold starts. `verify` found no violation after any loss.
+single run that resumed by replay, and one that resumed by cold starts. `verify` found no violation after any loss, and the
+replayed jobs ended with the digests of uninterrupted ones.
 
 Before three of them the processes were killed and the logs copied elsewhere, so the disks could be checked against complete logs. The sweep's
 disks had all 825 blobs that a satellite had logged as stored, and all 386 payloads that a relay was uploading. With the deferred
