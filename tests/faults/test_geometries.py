@@ -55,11 +55,30 @@ def test_contact_plan_that_ends_during_the_job_fails_without_a_violation(tmp_pat
         pytest.param(2170, id="upload_in_the_last_seconds_of_a_pass"),
         pytest.param(3271, id="upload_that_spans_two_passes"),
         pytest.param(3462, id="gateway_that_rejoins_after_a_planned_partition"),
+        pytest.param(5124, id="stale_training_on_a_held_version"),
+        pytest.param(6509, id="stale_training_before_a_gap"),
+        pytest.param(5169, id="delayed_close_across_a_handoff"),
+        pytest.param(6036, id="first_upload_after_a_long_gap"),
+        pytest.param(7306, id="prefetch_during_a_short_upload"),
+        pytest.param(7377, id="pending_outcome_of_a_long_round"),
         *(pytest.param(seed, id=f"little_slack_{seed}") for seed in (45, 55, 59, 69, 81, 83, 116)),
     ],
 )
 def test_p4_holds_on_a_random_geometry(seed, tmp_path):
     assert run_geometry(draw_overrides(seed), tmp_path) == KEPT
+
+
+@pytest.mark.parametrize(("seed", "kbit_s"), [(54, 15.92), (158, 13.69)])
+def test_f1_handoff_precedes_commits_that_keep_the_crosslinks_busy(seed, kbit_s, tmp_path):
+    overrides = draw_overrides(seed) | {
+        "model.conv_channels": [16, 64],
+        "links.relay_uplink_kbit_s": 256,
+        "links.relay_downlink_kbit_s": 1000,
+        "links.satellite_uplink_kbit_s": 768,
+        "links.crosslink_kbit_s": kbit_s,
+        "links.allow_insufficient_rate": True,
+    }
+    assert run_geometry(overrides, tmp_path) == KEPT
 
 
 def test_p5_drain_waits_for_a_pass_after_the_commit_timeout(tmp_path):

@@ -142,6 +142,18 @@ def test_a_repair_continues_without_a_silent_source(world):
     assert get_version_count(holder, network) == VERSION_COUNT
 
 
+def test_a_repair_asks_its_only_holder_again_after_a_timeout(world):
+    holder, context, network = create_holder(world)
+    poll = create_poll(VERSION_COUNT)
+    holder.handle_message(AGGREGATOR, poll)
+    for second in range(2 * WINDOW_S):
+        answer_queries(holder, network, sources=(2,) if second > WINDOW_S // 2 else ())
+        advance_time(context, 1)
+        if second % 10 == 0:
+            holder.handle_message(AGGREGATOR, poll)
+    assert get_version_count(holder, network) == VERSION_COUNT
+
+
 def test_a_version_is_found_on_a_satellite_that_the_record_does_not_name(world):
     holder, _, network = create_holder(world)
     for _ in range(20):

@@ -53,8 +53,21 @@ def test_rates_of_a_contact_plan_are_refused_unless_the_scenario_allows_them(tmp
     assert result.summary["status"] == "finished"
 
 
-def test_three_times_the_refused_rate_keeps_the_promises(tmp_path):
+@pytest.mark.parametrize("name", ["handoff_livelock", "handoff_deposes_aggregator"])
+def test_the_lowest_accepted_rate_keeps_the_promises(tmp_path, name):
+    path = SCENARIO_PATH.with_stem(name)
+    with pytest.raises(InputError, match="too slow") as error:
+        run_job(path, tmp_path / "run", overrides={"links.crosslink_kbit_s": 1})
+    min_kbit_s = int(re.search(r"below (\d+) kbit/s", str(error.value))[1])
+    overrides = {"links.crosslink_kbit_s": min_kbit_s, "faults": [], "stop.max_versions": 6}
+    run_job(path, tmp_path / "run", overrides=overrides, process_limit=1, report=False)
+    verdict = verify_run(tmp_path / "run")
+    assert verdict.passed, verdict.format_text()
+
+
+def test_three_eighths_of_the_lowest_accepted_rate_can_keep_the_promises(tmp_path):
     overrides = {"links.crosslink_kbit_s": 35, "faults": [], "stop.max_versions": 6}
+    overrides["links.allow_insufficient_rate"] = True
     run_job(SCENARIO_PATH, tmp_path / "run", overrides=overrides, process_limit=1, report=False)
     verdict = verify_run(tmp_path / "run")
     assert verdict.passed, verdict.format_text()

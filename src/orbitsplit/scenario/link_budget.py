@@ -1,4 +1,4 @@
-"""Refuses crosslinks on which no protocol could hand a round over within a pass."""
+"""Refuses crosslinks that are too slow to replicate, commit and hand over a round within a pass."""
 
 import math
 
@@ -7,7 +7,9 @@ from orbitsplit.scenario.schema import Scenario
 from orbitsplit.units import to_seconds
 
 ROUND_STATE_SIZE_IN_VERSIONS = 3  # a version of 32-bit values, and the open round's 64-bit sum
-RECOMMENDED_RATE_FACTOR = 20  # see journal/slow-links.md
+# How often the round's state must be able to cross one link in a pass; see journal/deadlines.md.
+MIN_CROSSING_COUNT = 8
+RECOMMENDED_CROSSING_COUNT = 20
 
 
 def explain_insufficient_rate(
@@ -15,15 +17,15 @@ def explain_insufficient_rate(
 ) -> str | None:
     """Return why the crosslinks are too slow for the promises, or None if they may suffice.
 
-    The bound ignores routes, replicas and the strategy's state: it asks only that the round's
-    state can cross the fastest crosslink once in a pass. `plan_kbit_s` is that link's rate in a
-    contact plan from a file.
+    The bound is empirical, and ignores the routes' lengths and the strategy's state.
+    `plan_kbit_s` is the fastest crosslink's rate in a contact plan from a file.
     """
     is_from_file = scenario.constellation.kind == "contact_plan"
     kbit_s = plan_kbit_s if is_from_file else scenario.links.crosslink_kbit_s
     byte_count = ROUND_STATE_SIZE_IN_VERSIONS * version_byte_count
     window_s = to_seconds(pass_window_us)
-    min_kbit_s = byte_count / 125 / window_s
+    single_kbit_s = byte_count / 125 / window_s
+    min_kbit_s = MIN_CROSSING_COUNT * single_kbit_s
     if kbit_s >= min_kbit_s or scenario.training.scheme == "central":
         return None
     setting = (
@@ -33,10 +35,10 @@ def explain_insufficient_rate(
     )
     return (
         f"{setting} too slow for the promises: a version and its open round ({byte_count:,} bytes) "
-        f"take {byte_count / 125 / kbit_s:,.0f} s to reach a successor, but a pass lasts "
-        f"{window_s:,.0f} s. No protocol can do that below {math.ceil(min_kbit_s)} kbit/s; "
-        f"{math.ceil(RECOMMENDED_RATE_FACTOR * min_kbit_s)} kbit/s also leaves time for "
-        "replication and takeovers. Raise the rate, use a smaller model, or set "
+        f"take {byte_count / 125 / kbit_s:,.0f} s to cross one link, and a pass lasts "
+        f"{window_s:,.0f} s. Commits and handoffs are late below {math.ceil(min_kbit_s)} kbit/s; "
+        f"{math.ceil(RECOMMENDED_CROSSING_COUNT * single_kbit_s)} kbit/s also leaves time for "
+        "takeovers. Raise the rate, use a smaller model, or set "
         "links.allow_insufficient_rate = true to run anyway"
     )
 

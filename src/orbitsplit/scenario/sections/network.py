@@ -78,7 +78,7 @@ class Links(Section):
     allow_insufficient_rate: Annotated[
         bool,
         Meta(
-            description="Run although the crosslinks cannot carry a round's state within one pass, to study that regime. Expect violations."
+            description="Run although the crosslinks cannot carry a round's state eight times in one pass, to study that regime. Expect violations."
         ),
     ] = False
     always_connected: Annotated[
