@@ -2,7 +2,9 @@
 
 import pytest
 
-from orbitsplit.experiment.cluster.balance import WorkerSpeeds
+from orbitsplit.experiment.capacity import Resources, can_fit_jobs
+from orbitsplit.experiment.cluster.balance import WorkerSpeeds, taper_machines
+from orbitsplit.experiment.executor import JobSize, Task
 
 
 @pytest.fixture
@@ -38,3 +40,23 @@ def test_every_worker_is_selected_before_a_job_has_ended():
     speeds.record_start("first", 0.0)
     speeds.record_progress("first", 0.0, 10.0, is_last=False)
     assert speeds.select_workers({"first": [10], "second": [0]}, 1, 5.0) == {"first", "second"}
+
+
+@pytest.mark.parametrize(
+    ("hosts_key", "pending_count", "expected_job_count"),
+    [("key", 11, 5), ("key", 10, 3), ("key", 0, 5), ("", 1, 2)],
+)
+def test_fewer_of_the_last_jobs_share_a_machine(hosts_key, pending_count, expected_job_count):
+    size = JobSize(80, 200, 216_900, 312)
+    task = Task(
+        kind="job",
+        directory="run",
+        cache_directory="cache",
+        hang_timeout_s=60,
+        size=size,
+        hosts_key=hosts_key,
+    )
+    machines = dict.fromkeys("abcd", Resources(800, 8, 30 << 30))
+    machine = taper_machines(machines, task, pending_count)["a"]
+    assert can_fit_jobs((task,) * expected_job_count, machine)
+    assert not can_fit_jobs((task,) * (expected_job_count + 1), machine)

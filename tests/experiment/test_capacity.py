@@ -184,6 +184,6 @@ def test_jobs_on_standing_hosts_share_the_memory_of_the_largest_rounds():
 
     machine = Resources(998, 32, 14 * GIB)
     small, large = create_shared_task(80), create_shared_task(640)  # 1 and 7.5 GiB in 32 workers
-    assert capacity.can_fit_jobs([small] * 10, machine)
-    assert capacity.can_fit_jobs([large] * 3, machine)
-    assert not capacity.can_fit_jobs([large, *[small] * 9], machine)
+    assert capacity.can_fit_jobs((small,) * 10, machine)
+    assert capacity.can_fit_jobs((large,) * 3, machine)
+    assert not capacity.can_fit_jobs((large, *[small] * 9), machine)

@@ -71,8 +71,8 @@ def count_step_clips(scenario: Scenario) -> int:
 
 def estimate_resources(task: Task, machine: Resources, is_finishing: bool = False) -> Resources:
     """Return what `task` occupies. A finishing job's node processes have already exited."""
-    if task.kind != "job":
-        return Resources(1, 1.0, TASK_BYTE_COUNT)
+    if task.kind != "job":  # An `unpack` task waits for the disk for half of its time.
+        return Resources(1, 0.5 if task.kind == "unpack" else 1.0, TASK_BYTE_COUNT)
     if task.size is None:
         return machine
     if is_finishing:
@@ -194,7 +194,8 @@ def can_fit_task(
     )
 
 
-def can_fit_jobs(jobs: Sequence[Task], machine: Resources) -> bool:
+@functools.lru_cache(maxsize=4096)  # A cluster's launcher asks for every worker at every poll.
+def can_fit_jobs(jobs: tuple[Task, ...], machine: Resources) -> bool:
     """Return whether `jobs` fit at once, with one set of standing hosts for each `hosts_key`."""
     hosts: dict[str, Resources] = {}
     for job in jobs:

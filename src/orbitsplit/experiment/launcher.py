@@ -159,13 +159,18 @@ def plan_scenarios(
 
 def create_executor(cluster: str | None, verify: bool) -> Executor:
     """Return the executor for a Dask scheduler's address, or for this machine."""
+    local = LocalExecutor()  # First, so that its fork server starts while Dask is imported.
     if cluster is None:
-        return LocalExecutor()
+        return local
     try:
-        from orbitsplit.experiment.cluster.executor import ClusterExecutor
-    except ModuleNotFoundError as error:
-        raise InputError(f"--cluster {cluster} needs the `cluster` extra: {error}") from error
-    return ClusterExecutor(cluster, verify)
+        try:
+            from orbitsplit.experiment.cluster.executor import ClusterExecutor
+        except ModuleNotFoundError as error:
+            raise InputError(f"--cluster {cluster} needs the `cluster` extra: {error}") from error
+        return ClusterExecutor(cluster, verify, local)
+    except BaseException:
+        local.close()
+        raise
 
 
 def check_process_limit(process_limit: int | None) -> None:

@@ -5,9 +5,34 @@ import threading
 from collections import deque
 from collections.abc import Mapping, Sequence
 
+from orbitsplit.experiment.capacity import Resources, estimate_shared_resources
+from orbitsplit.experiment.executor import Task
+
 RECENT_JOB_COUNT = 32
 MAX_PLANNED_JOB_COUNT = 32  # for each worker
 MIN_REMAINING_FRACTION = 0.1  # of a job that has already outlasted the mean
+# The last jobs get this share of each machine's cores. With fewer jobs at once, their results reach
+# the launcher at intervals instead of all at the end, and they are assigned later and so better.
+# journal/sweep-schedule.md has the measurements.
+LAST_JOBS_CORE_FRACTION = 0.625
+
+
+def taper_machines(
+    machines: dict[str, Resources], task: Task, pending_count: int
+) -> dict[str, Resources]:
+    """Return `machines`, with fewer cores if `pending_count` jobs like `task` would fill half of them."""
+    if not task.hosts_key:  # So few jobs with hosts of their own fit that each of them is needed.
+        return machines
+    job_count = sum(
+        machine.core_count / estimate_shared_resources(task, machine).core_count
+        for machine in machines.values()
+    )
+    if not 0 < pending_count <= job_count / 2:
+        return machines
+    return {
+        worker: machine._replace(core_count=LAST_JOBS_CORE_FRACTION * machine.core_count)
+        for worker, machine in machines.items()
+    }
 
 
 class WorkerSpeeds:
@@ -29,6 +54,9 @@ class WorkerSpeeds:
             self._simulated_times_s[worker] = total_s + max(time_s - previous_s, 0.0)
             if is_last and time_s:
                 self._job_lengths_s.append(time_s)
+
+    def has_ended_job(self) -> bool:
+        return bool(self._job_lengths_s)
 
     def select_workers(
         self, job_times_s: Mapping[str, Sequence[float]], pending_count: int, now_s: float

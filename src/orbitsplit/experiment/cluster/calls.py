@@ -6,17 +6,19 @@ from pathlib import Path
 from typing import Any
 
 import distributed
+import msgspec
 
 from orbitsplit.experiment.cluster.inputs import relocate_inputs
 from orbitsplit.experiment.cluster.workers import LATE_TIMEOUT_S, WorkerTable
 from orbitsplit.experiment.executor import Task
-from orbitsplit.experiment.inputs import FileStamp
+from orbitsplit.experiment.inputs import FileStamp, read_input_stamps
 from orbitsplit.records.layout import SCENARIO_FILE
-from orbitsplit.scenario import load_scenario
+from orbitsplit.scenario import Scenario
 
 TRANSFER_TIMEOUT_S = 600.0
 MIN_LOSS_TIMEOUT_S = 2 * LATE_TIMEOUT_S
 POLL_INTERVAL_S = 0.1
+CALL_POLL_INTERVAL_S = 0.5  # A sweep has a thread in a call for each running job.
 
 
 class WorkerCalls:
@@ -39,7 +41,12 @@ class WorkerCalls:
 
     def send_inputs(self, worker: str, task: Task) -> tuple[str, dict[str, Any]]:
         """Return the scenario with relative paths, and its files as data on `worker`."""
-        text, stamps = relocate_inputs(load_scenario(Path(task.directory) / SCENARIO_FILE))
+        # The launcher has validated and written it, and `load_scenario` takes three times as long.
+        scenario = msgspec.toml.decode(
+            Path(task.directory, SCENARIO_FILE).read_bytes(), type=Scenario
+        )
+        read_input_stamps(scenario)  # It raises InputError for a deleted file.
+        text, stamps = relocate_inputs(scenario)
         with self._scatter_locks.setdefault(worker, threading.Lock()):
             for stamp in stamps.values():
                 if getattr(self._scattered.get((worker, stamp)), "status", None) != "finished":
@@ -55,7 +62,7 @@ class WorkerCalls:
         is_done = threading.Event()
         future.add_done_callback(lambda _: is_done.set())
         try:
-            while not is_done.wait(POLL_INTERVAL_S):
+            while not is_done.wait(CALL_POLL_INTERVAL_S):
                 if not should_wait():
                     raise OSError("it has left the cluster, or is silent")
             return future.result(timeout=TRANSFER_TIMEOUT_S)

@@ -16,7 +16,7 @@ from orbitsplit.experiment.capacity import (
     can_fit_jobs,
 )
 from orbitsplit.experiment.cluster import tasks
-from orbitsplit.experiment.cluster.balance import WorkerSpeeds
+from orbitsplit.experiment.cluster.balance import WorkerSpeeds, taper_machines
 from orbitsplit.experiment.cluster.calls import POLL_INTERVAL_S, WorkerCalls
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
 from orbitsplit.experiment.cluster.spanning import SpanningJob
@@ -26,7 +26,7 @@ from orbitsplit.experiment.local_executor import LocalExecutor
 
 
 class ClusterExecutor:
-    def __init__(self, address: str, verify: bool) -> None:
+    def __init__(self, address: str, verify: bool, local: LocalExecutor) -> None:
         try:  # The client takes its TLS settings from Dask's configuration.
             self._client = distributed.Client(address, set_as_default=False, direct_to_workers=True)
         except (OSError, ValueError, TypeError, RuntimeError) as error:
@@ -34,7 +34,7 @@ class ClusterExecutor:
                 f"--cluster {address}: cannot connect to a Dask scheduler: {error}"
             ) from error
         self._verify = verify
-        self._local = LocalExecutor()
+        self._local = local
         self._local_tasks: dict[Task, Task] = {}  # as started, to as requested
         self._jobs: list[RemoteJob] = []
         self._attempts: dict[str, Attempt] = {}
@@ -210,8 +210,11 @@ class ClusterExecutor:
                     job_times_s[attempt.worker].append(attempt.progress.time_s)
         pending_count = 0 if is_urgent else task.pending_count
         selected = self._speeds.select_workers(job_times_s, pending_count, time.monotonic())
+        any_task = msgspec.structs.replace(task, directory="", pending_count=0)  # for the cache
+        if self._speeds.has_ended_job():
+            machines = taper_machines(machines, task, pending_count)
         for worker in self._sort_workers({worker: len(running[worker]) for worker in selected}):
-            if not running[worker] or can_fit_jobs([task, *running[worker]], machines[worker]):
+            if not running[worker] or can_fit_jobs((any_task, *running[worker]), machines[worker]):
                 return worker
         return None
 

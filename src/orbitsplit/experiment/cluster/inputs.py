@@ -1,14 +1,14 @@
 """The files that travel with a job: those that its scenario names, and the modules that they import."""
 
 import hashlib
-import tomllib
 from pathlib import Path
 from typing import Any
 
 import tomli_w
 
 from orbitsplit.experiment.inputs import FileStamp, read_file_stamp
-from orbitsplit.scenario import Scenario, format_scenario, list_input_files, list_source_files
+from orbitsplit.scenario import Scenario, list_input_files, list_source_files
+from orbitsplit.scenario.schema import convert_to_toml
 
 
 def relocate_inputs(scenario: Scenario) -> tuple[str, dict[str, FileStamp]]:
@@ -40,4 +40,4 @@ def relocate_inputs(scenario: Scenario) -> tuple[str, dict[str, FileStamp]]:
                 return f"{add_file(path)}:{function}"
         return value
 
-    return tomli_w.dumps(relocate_value("", tomllib.loads(format_scenario(scenario)))), files
+    return tomli_w.dumps(relocate_value("", convert_to_toml(scenario))), files

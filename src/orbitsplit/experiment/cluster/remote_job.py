@@ -16,7 +16,7 @@ from orbitsplit.experiment.cluster.calls import WorkerCalls
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.executor import TaskOutcome, TaskResult
 from orbitsplit.experiment.output_directory import LAUNCHER_NAMES
-from orbitsplit.records.files import write_atomically
+from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY, REMOTE_RESULT_FILE
 
 
@@ -96,7 +96,7 @@ class RemoteJob:
         finally:
             del self._all_attempts[attempt.progress.attempt_id]
 
-    def _call_worker(self, attempt: Attempt) -> tuple[bytes, bytes]:
+    def _call_worker(self, attempt: Attempt) -> tuple[bytes, memoryview]:
         calls, worker = self._calls, attempt.worker
         with self._lock:
             if attempt.is_ended or self.result:
@@ -112,7 +112,7 @@ class RemoteJob:
         )
         if request.lost_machine_count is not None:
             request.lost_machine_count += self._attempts.index(attempt)
-        result: tuple[bytes, bytes] = calls.call_function(
+        result: tuple[bytes, memoryview] = calls.call_function(
             worker,
             lambda: self._save_progress(attempt),
             tasks.run_remote_job,
@@ -130,7 +130,7 @@ class RemoteJob:
             if attempt.is_ended or self.result:
                 return False
             for name in files.keys() & tasks.PROGRESS_FILE_NAMES:
-                write_atomically(self._directory / name, files[name])
+                write_volatile(self._directory / name, files[name])
         attempt.has_inputs = True
         with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):  # The next call repeats it.
             self._send_pool_list(attempt)
@@ -165,7 +165,7 @@ class RemoteJob:
             if update and not (attempt.is_ended or self.result):
                 self._checkpoint.save_update(attempt_id, byte_counts, update)
 
-    def _finish_job(self, attempt: Attempt, result: TaskResult, archive: bytes | None) -> None:
+    def _finish_job(self, attempt: Attempt, result: TaskResult, archive: memoryview | None) -> None:
         with self._lock:
             if attempt.is_ended or self.result:
                 attempt.is_ended = True

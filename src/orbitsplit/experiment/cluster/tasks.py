@@ -147,7 +147,7 @@ def preload_inputs(
 
 def run_remote_job(
     scenario_text: str, inputs: dict[str, bytes], encoded_request: bytes, start_archive: bytes
-) -> tuple[bytes, bytes]:
+) -> tuple[bytes, memoryview]:
     """Run a whole job from the files in `start_archive`. Return its result and its archive."""
     request = msgspec.msgpack.decode(encoded_request, type=JobRequest)
     session = _wait_for_session(request.session_id)
@@ -172,7 +172,8 @@ def run_remote_job(
         archive = pack_files(directory, names if result.outcome != "lost" else [])
     finally:
         shutil.rmtree(directory, ignore_errors=True)
-    return msgspec.msgpack.encode(result), msgspec.msgpack.encode(archive)
+    # The launcher's client would copy `bytes`, with the interpreter's lock held.
+    return msgspec.msgpack.encode(result), memoryview(msgspec.msgpack.encode(archive))
 
 
 def run_pool(

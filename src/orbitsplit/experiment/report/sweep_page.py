@@ -2,9 +2,12 @@
 
 import contextlib
 import itertools
+import operator
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
+from typing import Any
 from urllib.parse import quote
 
 from orbitsplit.errors import InputError
@@ -100,20 +103,24 @@ def build_sweep_page(
     reference = CentralReference(
         (job.inputs, add_class_recalls(job.summary, job.directory)) for job in jobs
     )
-    linked_names = _write_job_pages(jobs, verdicts, reference)
-    tables = [
-        build_result_table(groups, has_target),
-        *([build_difference_table(groups, has_target)] if len(groups) > 1 else []),
-        build_cost_table(groups, verdicts),
-        build_weakest_species_table(groups, reference),
-        _build_job_table(jobs, verdicts, linked_names, has_target),
+    steps: list[Callable[[], Any]] = [
+        partial(_write_job_pages, jobs, verdicts, reference),
+        lambda: save_sweep_charts(jobs, directory) if saved_charts is None else saved_charts,
+        lambda: [
+            build_result_table(groups, has_target),
+            *([build_difference_table(groups, has_target)] if len(groups) > 1 else []),
+            build_cost_table(groups, verdicts),
+            build_weakest_species_table(groups, reference),
+        ],
     ]
+    linked_names, charts, tables = map_in_processes(operator.call, steps)
+    tables.append(_build_job_table(jobs, verdicts, linked_names, has_target))
     return Page(
         title=f"Sweep {directory.name}",
         description=f"Swept keys: {', '.join(list_swept_keys(jobs)) or 'none'}.",
         facts=facts,
         blocks=[
-            *(save_sweep_charts(jobs, directory) if saved_charts is None else saved_charts),
+            *charts,
             *(table for table in tables if table.rows),
             build_sweep_verdict_table(verdicts, len(jobs)),
         ],
