@@ -10,7 +10,7 @@ The tracer is in commit cdc722c.
 ## Options
 
 CPU time in us a clip of one relay's round (10 sensors, 4 steps, batch 8, cut 1), median of 9 rounds. The three designs
-ran at the same time, three times, on a heavily loaded machine. These are single rounds; no sweep was timed.
+ran at the same time, three times, on a heavily loaded machine. These are single rounds.
 
 | Design | `residual` | `inverted` | A ResNet of 122,000 parameters with GroupNorm |
 |---|---|---|---|
@@ -21,6 +21,18 @@ ran at the same time, three times, on a heavily loaded machine. These are single
 Tracing gains more than 15% over exact leaf types, so kernels are worth having inside a user's module, but a trace cannot
 be made right. Interception recovers part of that gain. Under `cProfile`, the kernels took half of a round's time in `residual` and
 `inverted`. It fuses no normalization with its activation, so in `inverted` the pointwise kernel took longer than the convolutions.
+
+On a sweep (6 jobs of one version with `residual`, on the reference fleet, 8 idle vCPUs, from a cold start), the parent of
+7c735ee was timed alternately with a copy of it whose `build_stages` does not call `_match_graph`:
+
+| Design | Clips/s | User time, us a clip | Kernel time |
+|---|---|---|---|
+| Tracing | 12,343, 14,977, 13,777 | 321, 335, 347 | 179, 93, 105 |
+| Kernels for exact leaf types alone | 6,986, 7,570, 7,258 | 510, 511, 505 | 486, 433, 456 |
+
+So tracing gained 90% there, and 50% in user time. The rest is probably not the tracer's own: a model of kernels alone was
+copied to standing hosts, while with a custom layer every job forked its hosts, and each relay faulted in its own heap. That is far above 15%, and the tracer
+stays deleted only because it trained wrongly. [user-model-speed.md](user-model-speed.md) has what was recovered since.
 
 Not built:
 
