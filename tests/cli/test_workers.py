@@ -3,6 +3,8 @@
 import contextlib
 import os
 import socket
+import subprocess
+import sys
 
 import psutil
 import pytest
@@ -83,3 +85,19 @@ def test_frames_of_any_size_arrive_in_order():
     for resource in (sender, receiver, poller):
         resource.close()
     assert received == payloads
+
+
+@pytest.mark.skipif(not os.path.exists("/proc/self/schedstat"), reason="no scheduler statistics")
+def test_worker_exits_when_another_program_starves_it():
+    core = min(os.sched_getaffinity(0))
+    competitor = subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"])
+    code = (
+        "from orbitsplit.backends.workers.priority import lower_priority\n"
+        f"lower_priority({core})\nwhile True: pass"
+    )
+    try:
+        worker = subprocess.run([sys.executable, "-c", code], capture_output=True, timeout=120)
+    finally:
+        competitor.kill()
+        competitor.wait()
+    assert (worker.returncode, worker.stderr) == (1, b"")

@@ -15,6 +15,7 @@ from orbitsplit.backends.socket_directory import open_short_path
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.backends.workers.dispatcher import Dispatcher
 from orbitsplit.backends.workers.halves import LearnerSource
+from orbitsplit.backends.workers.priority import list_idle_cores
 from orbitsplit.backends.workers.sizing import PoolSize
 from orbitsplit.backends.workers.worker import run_worker
 from orbitsplit.errors import JobError
@@ -72,6 +73,8 @@ class WorkerPool:
 
 def _run_dispatcher(settings: PoolSettings, parent_stream: socket.socket) -> None:
     poller, pids = Poller(), set[int]()
+    idle_cores = dict(enumerate(list_idle_cores(settings.size.worker_count)))
+    idle_streams: list[socket.socket] = []  # of the workers under SCHED_IDLE
     dispatcher = Dispatcher(poller)
     serve_rounds = partial(run_worker, settings.get_learner, settings.size.is_split)
 
@@ -81,8 +84,13 @@ def _run_dispatcher(settings: PoolSettings, parent_stream: socket.socket) -> Non
 
     def replace_worker(pid: int) -> None:
         pids.remove(pid)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
         _reap_children(os.WNOHANG)
-        add_worker(*fork_child(serve_rounds))
+        while idle_streams:  # It may have been starved, and then the others would follow it.
+            with contextlib.suppress(OSError):
+                idle_streams.pop().shutdown(socket.SHUT_RDWR)
+        add_worker(*fork_child(partial(serve_rounds, None)))
 
     def accept_client(mask: int) -> None:
         dispatcher.add_client(listener.accept()[0])
@@ -90,8 +98,11 @@ def _run_dispatcher(settings: PoolSettings, parent_stream: socket.socket) -> Non
     with open_short_path(settings.directory) as directory:
         listener = create_unix_listener(directory / SOCKET_NAME)
     indices = range(settings.size.worker_count)
-    for child in fork_children(indices, lambda _, stream: serve_rounds(stream)):
-        add_worker(*child)
+    for pid, stream in fork_children(
+        indices, lambda index, end: serve_rounds(idle_cores.get(index), end)
+    ):
+        add_worker(pid, stream)
+        idle_streams += [stream] if idle_cores else []
     poller.add_descriptor(listener.fileno(), accept_client)
     network = settings.create_network(dispatcher, poller) if settings.create_network else None
     parent = Connection(parent_stream, poller, _ignore_frame)

@@ -1,7 +1,5 @@
 """A worker: it computes the rounds that the dispatcher sends, one after another."""
 
-import contextlib
-import os
 import socket
 
 import msgspec
@@ -9,6 +7,7 @@ import msgspec
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult
 from orbitsplit.backends.workers.halves import JoinedHalves, LearnerSource, SplitHalves
+from orbitsplit.backends.workers.priority import lower_priority
 from orbitsplit.backends.workers.versions import VersionCache
 from orbitsplit.errors import describe_failure
 from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, use_huge_pages
@@ -17,9 +16,11 @@ CACHE_BYTE_COUNT = 6 << 20  # The dispatcher keeps a cache of this size for each
 _decode_request = msgspec.msgpack.Decoder(RoundRequest).decode
 
 
-def run_worker(get_learner: LearnerSource, is_split: bool, stream: socket.socket) -> None:
+def run_worker(
+    get_learner: LearnerSource, is_split: bool, idle_core: int | None, stream: socket.socket
+) -> None:
     """Return when the dispatcher closes `stream`."""
-    _lower_priority()
+    lower_priority(idle_core)
     halves = SplitHalves(get_learner) if is_split else JoinedHalves(get_learner)
     versions, poller = VersionCache(CACHE_BYTE_COUNT), Poller()
 
@@ -38,10 +39,3 @@ def run_worker(get_learner: LearnerSource, is_split: bool, stream: socket.socket
     connection = Connection(stream, poller, handle_request)
     while not connection.is_closed:
         poller.dispatch_events(None)
-
-
-def _lower_priority() -> None:
-    """The clock waits for the hosts in every slot, and for a worker only when a result is due."""
-    with contextlib.suppress(OSError):  # A container may forbid it.
-        if os.sched_getscheduler(0) == os.SCHED_OTHER:  # Any other policy is the user's choice.
-            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
