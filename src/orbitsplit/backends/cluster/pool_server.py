@@ -47,7 +47,10 @@ class _PackingConnection(Connection):
 
 
 class _PoolServer:
-    """Makes each root that holds the secret a client of the dispatcher."""
+    """Makes the latest root that holds the secret the dispatcher's client.
+
+    An earlier one may be silent, and the dispatcher may be waiting for it to send a version.
+    """
 
     poll_interval_s = POLL_INTERVAL_S
 
@@ -62,7 +65,7 @@ class _PoolServer:
         self._description = description
         self._dispatcher = dispatcher
         self._streams: queue.SimpleQueue[socket.socket] = queue.SimpleQueue()
-        self._roots: list[Connection] = []
+        self._root: Connection | None = None
         self._heartbeat_s = 0.0
         listener = wire.create_listener(access.listener_address)
         arguments = (listener, access.credentials)
@@ -71,15 +74,15 @@ class _PoolServer:
 
     def exchange_rounds(self) -> None:
         while not self._streams.empty():
-            root = self._dispatcher.add_client(self._streams.get(), _PackingConnection)
-            root.send_frame(self._description)
-            self._roots.append(root)
+            if self._root:
+                self._root.close()
+                self._dispatcher.remove_client(self._root)
+            self._root = self._dispatcher.add_client(self._streams.get(), _PackingConnection)
+            self._root.send_frame(self._description)
         if (now_s := time.monotonic()) - self._heartbeat_s >= HEARTBEAT_INTERVAL_S:
             self._heartbeat_s = now_s
-            self._roots = [root for root in self._roots if not root.is_closed]
-            for root in self._roots:
-                if not root.backlog:
-                    root.send_frame(Heartbeat())
+            if self._root and not self._root.backlog:
+                self._root.send_frame(Heartbeat())
 
     def close(self) -> None:
         """The sockets close with the process."""

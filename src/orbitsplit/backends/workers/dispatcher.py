@@ -63,7 +63,7 @@ class Dispatcher:
             stream,
             self._poller,
             lambda header, file: self._accept_request(client, _decode_request(header), file),
-            lambda: self._remove_client(client),
+            lambda: self.remove_client(client),
         )
         return client
 
@@ -113,7 +113,7 @@ class Dispatcher:
             if len(entries) == 1:
                 client.send_frame(VersionRequest(request.key))
 
-    def _remove_client(self, client: Connection) -> None:
+    def remove_client(self, client: Connection) -> None:
         self._queue = deque(entry for entry in self._queue if entry.client is not client)
         for digest, entries in list(self._incomplete.items()):
             remaining = self._incomplete[digest] = [e for e in entries if e.client is not client]
