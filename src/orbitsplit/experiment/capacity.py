@@ -31,8 +31,8 @@ MIN_PROCESS_COUNT = 6
 # For a fleet whose nodes must share processes anyway. Each further one costs about 15 MiB.
 PACKED_PROCESS_COUNT = 128
 
-# A job alternates between parallel training and serial protocol phases, so this many jobs share
-# each core, and one job's training fills the others' serial phases.
+# A job alternates between parallel training and serial slots of the protocol, so this many jobs share
+# each core, and one job's training fills the others' serial slots.
 JOBS_PER_CORE = 3
 # On standing hosts, a job needs no processes, so as many run as keep the cores busy.
 SHARED_JOB_CORE_COUNT = 1.6

@@ -65,13 +65,13 @@ class Timing:
 
 @dataclass(frozen=True)
 class StepDurations:
-    """The time from the relay's message to a sensor's reply, in each phase of a round."""
+    """The time from the relay's message to a sensor's reply, in the first, a middle and the last exchange."""
 
     first_us: int
     middle_us: int
     last_us: int
 
-    def list_phases(self, step_count: int) -> list[int]:
+    def list_durations(self, step_count: int) -> list[int]:
         return [self.first_us, *[self.middle_us] * (step_count - 1), self.last_us]
 
 
@@ -165,19 +165,19 @@ def derive_timing(
     max_round_us = max(3 * window_us - 2 * takeover_us - 3 * write_us, window_us)
 
     step_count = scenario.training.steps_per_round
-    median_phases = compute_step_durations(
+    median_durations_us = compute_step_durations(
         scenario, learner, float(np.median(sensors.kbit_s)), int(np.median(sensors.step_us))
-    ).list_phases(step_count)
+    ).list_durations(step_count)
     quantile = 1 / (scenario.training.sensors_per_round + 1)
-    expected_phases = compute_step_durations(
+    expected_durations_us = compute_step_durations(
         scenario,
         learner,
         float(np.quantile(sensors.kbit_s, quantile)),
         int(np.quantile(sensors.step_us, 1 - quantile)),
-    ).list_phases(step_count)
-    slowest_phases = compute_step_durations(
+    ).list_durations(step_count)
+    slowest_durations_us = compute_step_durations(
         scenario, learner, float(sensors.kbit_s.min()), int(sensors.step_us.max())
-    ).list_phases(step_count)
+    ).list_durations(step_count)
     return Timing(
         slot_us=slot_us,
         pass_window_us=window_us,
@@ -203,7 +203,9 @@ def derive_timing(
         request_timeout_us=4 * tick_us + 2 * get_max_latency_us(scenario, "relay"),
         suspicion_us=max(6 * tick_us, 4 * control_round_trip_us),
         link_timeout_us=round_up(max(2 * slot_us, SECOND_US), slot_us),
-        training_us=sum(median_phases),
-        expected_training_us=sum(expected_phases),
-        max_training_us=sum(compute_step_timeout_us(scenario, phase) for phase in slowest_phases),
+        training_us=sum(median_durations_us),
+        expected_training_us=sum(expected_durations_us),
+        max_training_us=sum(
+            compute_step_timeout_us(scenario, step_us) for step_us in slowest_durations_us
+        ),
     )

@@ -87,7 +87,7 @@ class Trainer:
             tag, now_us, timeouts_us, dict(attachments), generator.getrandbits(63)
         )
         self.timeout_us = now_us + timeouts_us[0]
-        fastest_us = self._list_phases(sensors, is_slowest=False)
+        fastest_us = self._list_durations(sensors, is_slowest=False)
         self.earliest_end_us = now_us + min(
             sum(fastest_us), compute_step_timeout_us(environment.scenario, fastest_us[0])
         )
@@ -243,10 +243,10 @@ class Trainer:
 
     def _list_timeouts(self, sensors: list[int]) -> list[int]:
         scenario = self._environment.scenario
-        phases_us = self._list_phases(sensors, is_slowest=True)
-        return [compute_step_timeout_us(scenario, phase_us) for phase_us in phases_us]
+        durations_us = self._list_durations(sensors, is_slowest=True)
+        return [compute_step_timeout_us(scenario, duration_us) for duration_us in durations_us]
 
-    def _list_phases(self, sensors: list[int], is_slowest: bool) -> list[int]:
+    def _list_durations(self, sensors: list[int], is_slowest: bool) -> list[int]:
         environment = self._get_phase()
         rates_kbit_s = environment.sensors.kbit_s[sensors].tolist()
         steps_us = environment.sensors.step_us[sensors].tolist()
@@ -255,7 +255,7 @@ class Trainer:
             environment.learner,
             min(rates_kbit_s) if is_slowest else max(rates_kbit_s),
             max(steps_us) if is_slowest else min(steps_us),
-        ).list_phases(environment.scenario.training.steps_per_round)
+        ).list_durations(environment.scenario.training.steps_per_round)
 
 
 def derive_seed(seed: int, sensor: int, invited_us: int) -> int:

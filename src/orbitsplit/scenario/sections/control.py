@@ -96,12 +96,16 @@ class Stop(Section):
 class Recording(Section):
     """Optional outputs."""
 
+    # It lets a checker recompute every version from its payloads, and is off because it stores
+    # one model for each contribution. Turn it on for an audit (journal/switches.md).
     payloads: Annotated[
         bool,
         Meta(
             description="Save every contribution and each version's strategy state under `payloads/`."
         ),
     ] = False
+    # It gives live curves, and is off because it needs an extra. Turn it on to watch a long job
+    # (journal/switches.md).
     tensorboard: Annotated[
         bool,
         Meta(description="Write the metrics under `tensorboard/`. Needs the `tensorboard` extra."),

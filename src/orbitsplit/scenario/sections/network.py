@@ -75,12 +75,16 @@ class Links(Section):
             description="`range` links all satellites in range; `grid` links fore, aft and one in each adjacent plane."
         ),
     ] = "range"
+    # It starts a job that would be refused, and is off because such jobs miss deadlines. Turn it on
+    # to study that regime (journal/slow-links.md).
     allow_insufficient_rate: Annotated[
         bool,
         Meta(
             description="Run although the crosslinks cannot carry a round's state eight times in one pass, to study that regime. Expect violations."
         ),
     ] = False
+    # It shows what the orbits cost, and is off because no constellation gives permanent contact.
+    # Turn it on for a baseline (journal/switches.md).
     always_connected: Annotated[
         bool, Meta(description="Baseline: every relay always has a gateway, at the same rates.")
     ] = False
