@@ -32,7 +32,15 @@ and identical runs differed by up to 40%. Rows with one figure are one run. Diff
 | 40 jobs at once, 67 sensor groups | 71 |
 | `--processes 1`; `--processes 43` | 66; 67 |
 
-The five changes of the fifth row were timed on the sweep only together. Their own measurements are in their files.
+Four changes of the fifth row were later timed against their parent commits: the sweep's 16 jobs of seeds 1 and 2, alternately, on
+8 vCPUs. Each row has a machine of its own, so rows do not compare.
+
+| Change | Parent, s | With it, s | Clips, millions | Gain in the median |
+|---|---|---|---|---|
+| The batched cut (7c49689) | 217.6, 199.1, 198.3 | 215.0, 203.3, 197.4 | 8.24 to 7.98 | None |
+| Fused rounds (b05964d) | 98.2, 86.6, 88.7 | 83.5, 81.1, 85.8 | 4.85 to 4.91 | 6% |
+| The new disk (a533de8) | 83.1, 74.6, 75.0 | 68.0, 69.2, 67.4 | 4.85 | 10% |
+| The stop at the target (2fcfe82) | 152.6, 152.8, 118.6 | 130.2, 131.8, 130.4 | 8.30 to 7.28 | 17%, from fewer clips; one run of the parent was faster |
 
 | 12 jobs of 4 versions | Without, s | With, s | Kept |
 |---|---|---|---|

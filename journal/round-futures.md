@@ -1,0 +1,73 @@
+# Rounds as futures
+
+## Problem
+
+A relay's process computed the back half of its round, and its sensors' hosts the front half, step by step with the
+protocol. So the clock stopped 10 s into a round of 109 s until the arithmetic was done. It could not wait longer: silent
+sensors can end a round that early, and only the steps themselves showed whether they had. Each of 232 processes also
+held a model, its buffers and, for a user's model, PyTorch's heap. Permits, an arena and the recomputation of open rounds
+at a restore existed only to manage that.
+
+## Decision
+
+The timeline and the arithmetic are separate. No size or time depends on a tensor, so a cell runs its whole timeline
+first, with messages that carry no tensor. It still holds the clock at its earliest possible end, which is now cheap and
+safe with silent or moving sensors. The trainer ends in a `RoundPlan`, a worker computes it, and the clock waits only
+when the relay must store the result. The digests and histories of `lab.toml` and `faults.toml` stayed the same (3 versions each).
+
+- **Cells and sensors stay with the hosts**, also on a cluster. Moving them to the workers' machines would make a lost machine a
+  fault of the fleet. With only arithmetic there, it loses nothing.
+- **One dispatcher** costs a copy of each payload, and 1.0% of a sweep's CPU. A socket that all workers read would save that, but nobody
+  would know which rounds a dead worker had, or which versions a machine holds.
+- **Each half has its own process**, so that activations still cross a process boundary, as the benchmark's conditions require.
+
+## Each change
+
+wildlife30, on a busy host. Runs alternated.
+
+| Whole sweep, 32 vCPUs | Wall, s | User, us a clip | Idle and I/O wait |
+|---|---|---|---|
+| Before (20bfcfb) | 76.8 (steal time), 67.6, 64.0 | 136, 131, 126 | 44, 38, 33 |
+| Futures, workers under `SCHED_BATCH` (3d67605) | 62.6, 60.9, 62.6 | 132, 130, 132 | 23, 20, 21 |
+| Also `SCHED_IDLE` and a core for each worker | 60.4, 59.0, 54.3 | 132, 130, 119 | 15, 12, 12 |
+
+| 16 jobs, 32 vCPUs, at de03537 | Wall, s | User and kernel, us a clip | Kept |
+|---|---|---|---|
+| An exchange for each step | 30.8 (first run of the machine), 24.0, 23.0 | 158, 130, 125 | For a job's own hosts |
+| A round's gradients in one exchange | 26.9, 22.8, 22.7 | 143, 122, 123 | Yes |
+| That, with `SCHED_IDLE` | 27.1, 25.5, 24.5 | 139, 130, 124 | No |
+| `SCHED_IDLE`, hosts on half of the cores | 26.3, 25.2, 24.0 | 132, 124, 120 | No |
+| `SCHED_IDLE`, each host on one core | 28.0, 26.0, 24.6 | 142, 132, 124 | No |
+| `SCHED_IDLE`, each worker on one core, huge pages | 24.4, 22.3, 21.7 | 137, 128, 123 | Yes (179b0cb), without the huge pages |
+
+| 16 jobs, 8 vCPUs, two runs | Wall, s |
+|---|---|
+| Before | 71.8, 61.5 |
+| Futures | 61.7, 58.8 |
+| `SCHED_IDLE` | 55.9, 53.1 |
+| A core for each worker | 63.1, 58.1 |
+| Both | 55.8, 61.0 |
+| Both, with huge pages | 54.9, 63.0 |
+| Both, with the two halves in one process | 57.9, 59.4 |
+| `nice 10` and a core for each worker | 61.1, 59.0 |
+
+Identical runs there differ by 10%, so that table establishes only that joining the halves and huge pages gain nothing large.
+
+## A cheap round
+
+A relay and its sensors' host woke five times a round. The aim was one exchange from a plan of arrays, with no protocol code at each step.
+The history limits that. A relay logs a gradient only after the sensor has logged its activations, and the sensor logs the
+gradient's use only after that. So a kill at any point leaves two logs that agree. Any batching writes one log ahead of the
+other, and a kill in between would leave a false violation of F3, in whichever order they are written.
+
+The batching is therefore used only where hosts fail together: such a job replays from a checkpoint, or records the interruption. The cell predicts
+the remaining gradients and hands them out at once, and the unchanged trainer must then send exactly those. So the steps' logic stands
+once, and a round takes two exchanges. The protocol's own code at each step was about 1.5% of the sweep's CPU, too little for a second implementation.
+
+## Failures and wrong guesses
+
+- Warm workers were expected to halve the interpreter's time in the relays. User time did not move; the gain is all from idle cores.
+  A sampled profile afterwards: workers 44%, relays 23%, satellites 18%, coordinators 6%, sensors' hosts 4%. Outside the kernels it
+  is flat. The largest item is a relay's packing and writing of its payload, at 3%.
+- `SCHED_IDLE` alone was slower on 32 cores, with 38 to 41 us a clip idle instead of 27 to 34. The likely cause is that the load balancer ignores processes of so little weight.
+- An idle process gets 0.3% of a contended core, so the policy needed a way back. A starved worker exits, and the pool restarts at normal priority.
