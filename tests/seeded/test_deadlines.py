@@ -16,6 +16,8 @@ SEEDS = {
     "commit_during_a_download": 5006632,
     "close_before_readmission": 5002263,
     "handoff_on_a_long_lossy_route": 5294565,
+    "offers_circle_a_silent_successor": 7146886,
+    "two_lost_successors_in_a_short_pass": 7170073,
 }
 
 

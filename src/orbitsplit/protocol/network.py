@@ -94,7 +94,8 @@ class Network:
     def _forward_packet(self, packet: Packet) -> None:
         context = self._context
         for child in packet.branch.children:
-            if self._backoff.is_delayed(child.satellite):
+            # A route's last hop is tried anyway: every detour could end at a silent link too.
+            if child.children and self._backoff.is_delayed(child.satellite):
                 self._start_detour(packet, child)
             elif self._plan.get_contact(context.node, child.satellite, context.now_us) is None:
                 self._route_packet(packet, _list_destinations(child))

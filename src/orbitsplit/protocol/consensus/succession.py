@@ -1,5 +1,7 @@
 """When an aggregator sets, and which satellite receives the handoff."""
 
+from itertools import filterfalse
+
 from orbitsplit.contacts.plan import RegionPass
 from orbitsplit.protocol.consensus.peers import PeerMonitor
 from orbitsplit.protocol.consensus.record import Record, get_domain
@@ -10,6 +12,7 @@ from orbitsplit.protocol.policies import SuccessorCandidate, rank_option
 from orbitsplit.units import NEVER_US, SECOND_US, to_seconds
 
 NO_REGION = -1
+ALTERNATE_COUNT = 2  # probed while the successor is silent, because they may be lost as well
 SUCCESSOR_SEARCH_US = 4 * 3600 * SECOND_US  # within the blocks that a contact plan retains
 
 
@@ -67,6 +70,7 @@ class Succession:
         self._context = context
         self._monitor = monitor
         self.successor: RegionPass | None = None
+        self._alternates: list[int] = []
         self._handoff_us = NEVER_US
         self._offered_us: int | None = None
         self.resend_us = 0  # of an offer that may have been lost
@@ -91,6 +95,9 @@ class Succession:
             self.successor = None
         if self.successor and self.is_offered():
             return
+        if self.successor and self._monitor.has_missed_probe(self.successor.satellite):
+            for satellite in filterfalse(self._monitor.is_suspected, self._alternates):
+                self._monitor.probe_member(satellite)
         if self.successor and not (
             self._monitor.is_suspected(self.successor.satellite) or self.successor.end_us <= now_us
         ):
@@ -104,6 +111,8 @@ class Succession:
         candidates.sort(key=lambda entry: get_domain(entry.satellite) == get_domain(context.node))
         if candidates:
             self.successor = candidates[0]
+            satellites = list(dict.fromkeys(entry.satellite for entry in candidates))
+            self._alternates = satellites[1 : 1 + ALTERNATE_COUNT]
             self._handoff_us = find_handoff_us(context.environment, now_us, self.pass_end_us)
             context.emit_observation(
                 SuccessorChosen(now_us, context.node, self.successor.satellite)
