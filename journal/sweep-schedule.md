@@ -43,6 +43,11 @@ runs on it differ by up to 10%.
 
 The peak PSS was 5.0, 5.3 and 5.8 GiB for 3, 5 and 8 jobs, so 16 GiB does not limit 8 cores.
 
+Five jobs on 8 cores stay, which is 1.6 cores a job. Starting the last jobs at once, on up to 1.6 times the cores (b576c79),
+was removed again: three more alternating runs took 59.4, 59.5 and 56.8 s with it, and 61.2, 59.7 and 54.4 s without.
+The new order is within the noise too. It stays, because an unfinished sweep then has results of every setting.
+None of the three was timed on 32 cores, where the end is a larger share of the time.
+
 ## On 32 machines
 
 512 jobs on 32 machines of 8 cores, and one more for the launcher. Each row is one run. Efficiency is relative to the sum

@@ -167,16 +167,6 @@ def test_fleet_that_must_share_processes_gets_few_by_default():
     assert fit_process_count(size, 500, machine) == 500
 
 
-@pytest.mark.parametrize(
-    ("pending_count", "memory_gib", "is_expected_to_fit"),
-    [(3, 32, True), (4, 32, False), (0, 32, False), (1, 3, False)],
-)
-def test_last_jobs_overcommit_the_cores_only(pending_count, memory_gib, is_expected_to_fit):
-    task = msgspec.structs.replace(create_task(), hosts_key="key", pending_count=pending_count)
-    demand, machine = Resources(2, 1.0, GIB), Resources(998, 5, memory_gib * GIB)
-    assert capacity.can_fit_task(task, demand, [demand] * 5, machine) == is_expected_to_fit
-
-
 def test_jobs_on_standing_hosts_share_the_memory_of_the_largest_rounds():
     def create_shared_task(step_clip_count):
         size = msgspec.structs.replace(LAB_SIZE, uses_pytorch=True, step_clip_count=step_clip_count)

@@ -4,7 +4,7 @@ import bisect
 import functools
 import math
 import shutil
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -36,9 +36,6 @@ PACKED_PROCESS_COUNT = 128
 JOBS_PER_CORE = 3
 # On standing hosts, a job needs no processes, so as many run as keep the cores busy.
 SHARED_JOB_CORE_COUNT = 1.6
-# A sweep's last jobs start at once if all then need at most this many times the cores. A job that
-# started late would end alone, and a job alone cannot fill the machine.
-LAST_JOBS_CORE_FACTOR = 1.6
 
 MIB = 1 << 20
 TASK_BYTE_COUNT = 300 * MIB
@@ -180,18 +177,6 @@ def fit_process_count(size: JobSize, process_limit: int | None, machine: Resourc
 def can_fit(demands: Iterable[Resources], machine: Resources) -> bool:
     totals = [sum(column) for column in zip(*demands, strict=True)]
     return all(total <= limit + 1e-6 for total, limit in zip(totals, machine, strict=True))
-
-
-def can_fit_task(
-    task: Task, demand: Resources, other_demands: Sequence[Resources], machine: Resources
-) -> bool:
-    """Like `can_fit`, but the last jobs of a sweep may overcommit the cores."""
-    if can_fit([demand, *other_demands], machine):
-        return True
-    return bool(task.hosts_key and task.pending_count) and can_fit(
-        [demand._replace(core_count=task.pending_count * demand.core_count), *other_demands],
-        machine._replace(core_count=LAST_JOBS_CORE_FACTOR * machine.core_count),
-    )
 
 
 @functools.lru_cache(maxsize=4096)  # A cluster's launcher asks for every worker at every poll.

@@ -20,7 +20,7 @@ from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import (
     Resources,
     add_hosts_resources,
-    can_fit_task,
+    can_fit,
     estimate_shared_resources,
     measure_machine,
 )
@@ -123,15 +123,14 @@ class LocalExecutor:
             add_hosts_resources(hosts, task, self._machine)
             if sum(other.hosts_key == task.hosts_key for other in self._running) >= MAX_JOB_COUNT:
                 return False
-        demands = list(hosts.values())
+        demands = [*hosts.values(), estimate_shared_resources(task, self._machine)]
         for other, running in self._running.items():
             demand = estimate_shared_resources(other, self._machine, running.is_finishing)
             # Jobs and short tasks compete for cores only with their own kind, so that a
             # verification neither waits for a job to end nor delays the next one.
             is_same_class = (other.kind == "job") == (task.kind == "job")
             demands.append(demand if is_same_class else demand._replace(core_count=0))
-        demand = estimate_shared_resources(task, self._machine)
-        return can_fit_task(task, demand, demands, self._machine)
+        return can_fit(demands, self._machine)
 
     def _list_used_hosts(self, *tasks: Task) -> set[str]:
         return {task.hosts_key for task in (*self._running, *tasks)}

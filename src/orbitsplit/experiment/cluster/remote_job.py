@@ -106,7 +106,7 @@ class RemoteJob:
             visible_names = [name for name in names if resume and not name.startswith(".")]
             archive = msgspec.msgpack.encode(pack_files(self._directory, visible_names))
         # Like a sweep's job, it returns to a checkpoint after an unplanned fault.
-        task = msgspec.structs.replace(self.task, resume=resume, is_in_sweep=True, pending_count=0)
+        task = msgspec.structs.replace(self.task, resume=resume, is_in_sweep=True)
         request = msgspec.structs.replace(
             self._request, task=task, attempt_id=attempt.progress.attempt_id
         )
