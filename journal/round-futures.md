@@ -64,6 +64,10 @@ The batching is therefore used only where hosts fail together: such a job replay
 the remaining gradients and hands them out at once, and the unchanged trainer must then send exactly those. So the steps' logic stands
 once, and a round takes two exchanges. The protocol's own code at each step was about 1.5% of the sweep's CPU, too little for a second implementation.
 
+A cell's hold also cost a wake-up of its own. Until a job's first fault, a sensor that never moves is certain to take every step,
+so the hold can be the round's end. Four versions of the lab's fleet then took 9,542 wake-ups of nodes instead of 10,338, and the lab's
+history stayed the same. That is too little to time on the sweep.
+
 ## Failures and wrong guesses
 
 - Warm workers were expected to halve the interpreter's time in the relays. User time did not move; the gain is all from idle cores.

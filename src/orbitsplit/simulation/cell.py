@@ -94,10 +94,11 @@ class Cell:
         self._transmit_sends()
         ends_us = [link.end_us for link in self._links.values() if link.end_us > now_us]
         has_open_link = any(self._links[sensor].end_us > now_us for sensor in sensors)
-        hold_us = min(
-            trainer.earliest_end_us if has_open_link else now_us,
-            min([horizon_us, *ends_us]) - self._slot_us,
-        )
+        limit_us = min([horizon_us, *ends_us]) - self._slot_us
+        if trainer.fastest_end_us <= limit_us and self._has_certain_sensor(sensors):
+            self._hold_us = trainer.fastest_end_us  # usually the result's slot, which saves one
+            return
+        hold_us = min(trainer.earliest_end_us if has_open_link else now_us, limit_us)
         # Cells share the slots at which they hold the clock.
         self._hold_us = hold_us - hold_us % world.timing.poll_us
         if self._hold_us <= now_us:
@@ -185,6 +186,16 @@ class Cell:
             merged[index] = reply
         for index in sorted(merged):
             self._transmit_message(exchange[index][0], None, merged[index])
+
+    def _has_certain_sensor(self, sensors: list[int]) -> bool:
+        """Return whether one of `sensors` will take every step, unless a fault comes first."""
+        world = self._world
+        return (
+            self._conditions.is_undisturbed
+            and self._time_us < self._common_link.end_us
+            and not world.scenario.round.step_timeout_s
+            and not all(map(world.mobility.is_mobile.item, sensors))
+        )
 
     def _get_pending_us(self) -> int:
         """Return the time of the earliest event that has not been handled."""

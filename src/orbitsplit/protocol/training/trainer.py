@@ -63,6 +63,7 @@ class Trainer:
         self._previous: tuple[int, dict[int, int]] = (-1, {})  # invited_us and step_counts
         self.timeout_us = NEVER_US
         self.earliest_end_us = 0  # of the round, as long as one sensor's link stays open
+        self.fastest_end_us = 0  # as long as one sensor takes every step
         self.clip_count = 0  # of the last round that ended
         self.plan: RoundPlan | None = None  # of that round, until its arithmetic is done
         self.effects = TrainingEffects()
@@ -88,6 +89,7 @@ class Trainer:
         )
         self.timeout_us = now_us + timeouts_us[0]
         fastest_us = self._list_durations(sensors, is_slowest=False)
+        self.fastest_end_us = now_us + sum(fastest_us)
         self.earliest_end_us = now_us + min(
             sum(fastest_us), compute_step_timeout_us(environment.scenario, fastest_us[0])
         )
