@@ -4,18 +4,21 @@
 case runs `--scenario`; fault_scenarios.py generates the others' scenarios from the seed.
 """
 
+import itertools
 import random
 import shutil
 import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
 from fault_scenarios import generate_scenario
 from harness import (
+    POOL_ROLES,
     PROGRAM,
     REPOSITORY_DIRECTORY,
     SCENARIO_DIRECTORY,
@@ -24,8 +27,10 @@ from harness import (
     JobFailureError,
     Status,
     create_parser,
+    export_history,
     open_campaign,
     print_result,
+    request_cold_start,
 )
 
 from orbitsplit.records.run import Run
@@ -36,6 +41,16 @@ CHECKER_COMMANDS = {
 }
 STOP_DURATION_S = 3
 REPAIR_VERSION_COUNT = 4  # between satellite losses, so that each pair is within the promises
+POOL_VERSION_COUNT = 10
+POOL_SIGNAL_INTERVAL_VERSIONS = 0.15  # the mean
+# Without these, a sweep has no standing hosts, and few rounds get their gradients in one exchange.
+QUIET_OPTIONS = (
+    "--set=faults=[]",
+    "--set=links.loss_fraction=0",
+    "--set=links.duplicate_fraction=0",
+    "--set=links.impairments=[]",
+    "--set=mobility.mobile_fraction=0.03",
+)
 
 
 class Case:
@@ -49,6 +64,7 @@ class Case:
         self.scenario_path: Path | None = None
         self.subcommand = "run"
         self.jobs: list[Job] = []
+        self.counts: Counter[str] = Counter()
         self._campaign = campaign
 
     @property
@@ -238,6 +254,71 @@ def run_sweep_with_kills(case: Case) -> list[Path]:
     return directories
 
 
+def signal_pool(case: Case, role: str) -> None:
+    """SIGKILL, stop briefly, or stop until the hang timeout, some of the processes with `role`."""
+    job, generator = case.job, case.generator
+    pids = job.list_pool_pids(job.run.status, role)
+    pids = generator.sample(pids, generator.randint(min(len(pids), 1), len(pids)))
+    action = generator.choices(["kill", "pause", "hang"], [6, 3, 1])[0]
+    number = signal.SIGKILL if action == "kill" else signal.SIGSTOP
+    pids = [pid for pid in pids if job.signal_process(pid, number)]
+    case.counts[f"{action}_{role}"] += len(pids)
+    if action == "pause":
+        time.sleep(generator.random())
+        for pid in pids:
+            job.signal_process(pid, signal.SIGCONT)
+
+
+def run_pool_signals(case: Case) -> list[Path]:
+    """Signal the pool throughout a job, and resume it twice from frequent checkpoints."""
+    case.write_scenario(generate_scenario(case.seed, 60, POOL_VERSION_COUNT, True))
+    options = ("--set=runtime.checkpoint_interval_s=1", "--set=runtime.hang_timeout_s=4")
+    case.start_job(*options)
+    progress, roles, resume_versions = 0.0, itertools.cycle(POOL_ROLES), [7, 3]
+    while progress < POOL_VERSION_COUNT and case.job.wait_for_own_status():
+        case.job.wait_for_progress(progress)
+        signal_pool(case, next(roles))
+        if resume_versions and progress > resume_versions[-1]:
+            resume_versions.pop()
+            case.kill_launcher()
+            case.start_job(*options, "--resume")
+        progress += case.generator.uniform(0, 2 * POOL_SIGNAL_INTERVAL_VERSIONS)
+    case.wait_for_success()
+    if missed := [role for role in POOL_ROLES if not case.counts[f"kill_{role}"]]:
+        raise JobFailureError(f"SIGKILL found no {missed}")
+    directory, case.output = case.output, case.directory / "reference"
+    case.start_job("--processes=1")
+    case.wait_for_success()
+    if export_history(directory) != export_history(case.output):
+        raise JobFailureError("the history differs from that of one undisturbed process")
+    return [directory]
+
+
+def run_cold_sweep(case: Case) -> list[Path]:
+    """Kill a sweep on standing hosts twice, and continue its jobs from their disks and logs."""
+    seeds, case.subcommand = [case.seed + index * 10**6 for index in range(3)], "sweep"
+    text = generate_scenario(case.seed, 30, 12, False).partition("\n")[2]
+    case.write_scenario(f"{text}grid.seed = {seeds}\n")
+    directories = [case.output / "jobs" / f"seed-{seed}" for seed in seeds]
+    seen_manifests = []
+    for version in (2, 7):
+        case.start_job(*QUIET_OPTIONS)
+        case.job.watch_run(directories[0])
+        case.wait_for_version(version)
+        case.kill_launcher()
+        for run in map(Run, directories):
+            if not run.summary and run.get_version_path(1).exists():
+                seen_manifests.append((run.path, run.manifests))
+                request_cold_start(run.path)
+    case.start_job(*QUIET_OPTIONS)
+    case.wait_for_success()
+    for directory, manifests in seen_manifests:
+        run = Run(directory)
+        if run.manifests[: len(manifests)] != manifests or not run.summary["cold_start_count"]:
+            raise JobFailureError(f"{directory.name} changed a version, or made no cold start")
+    return directories
+
+
 CASES = {
     "scheduled-full": partial(run_scheduled_faults, relay_count=200),
     "sweep": run_sweep_with_kills,
@@ -246,6 +327,8 @@ CASES = {
     "resumes-full": run_resumes,
     "scheduled": partial(run_scheduled_faults, relay_count=70),
     "periodic": run_periodic_kills,
+    "pool": run_pool_signals,
+    "cold-sweep": run_cold_sweep,
 }
 
 
@@ -269,7 +352,7 @@ def run_case(campaign: Campaign, campaign_seed: int, name: str) -> None:
         key: sum(len(Run(directory).summary.get(key, ())) for directory in directories)
         for key in ("faults", "unfired_faults", "unplanned_faults")
     }
-    print_result(case=name, seed=case.seed, **counts, failure_count=len(failures))
+    print_result(case=name, seed=case.seed, **counts, **case.counts, failure_count=len(failures))
     for message in failures:
         campaign.expect(False, f"{case.directory}: {message}")
     if not failures:

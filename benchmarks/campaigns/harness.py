@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -26,6 +27,7 @@ TINY_SCENARIO_PATH = REPOSITORY_DIRECTORY / "tests" / "scenarios" / "tiny.toml"
 PROGRAM = (sys.executable, "-m", "orbitsplit")
 POLL_INTERVAL_S = 0.005
 EXIT_TIMEOUT_S = 20  # for a job's processes, after the death of their launcher
+POOL_ROLES = ("dispatcher", "worker", "worker_child")  # each is the parent of the next
 
 Status = dict[str, Any]
 Item = TypeVar("Item")
@@ -58,6 +60,16 @@ def is_alive(process: psutil.Process) -> bool:
     with contextlib.suppress(psutil.NoSuchProcess):
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
     return False
+
+
+def request_cold_start(directory: Path) -> None:
+    """Make the interrupted job in `directory` continue as after a replay that failed."""
+    (directory / DIVERGENCE_FILE).parent.mkdir(exist_ok=True)
+    (directory / DIVERGENCE_FILE).write_text("the campaign asked for a cold start")
+
+
+def export_history(directory: Path) -> bytes:
+    return subprocess.check_output([*PROGRAM, "history", directory])
 
 
 class Job:
@@ -143,6 +155,32 @@ class Job:
         selected = set(names)
         pids = [entry["pid"] for entry in status["processes"] if selected & set(entry["nodes"])]
         return sum(self.signal_process(pid, number) is not None for pid in pids)
+
+    def list_pool_pids(self, status: Status, role: str) -> list[int]:
+        """Return the pids with one of `POOL_ROLES`, in the pools that can serve `status`'s job.
+
+        A dispatcher is a child of the coordinator or of the hosts' parent, and has children.
+        """
+        host_pids = [entry["pid"] for entry in status["processes"]]
+        coordinator = self.find_process(status["coordinator_pid"])
+        host = next(filter(None, map(self.find_process, host_pids)), None)
+        if not (coordinator and host):
+            return []
+        children: defaultdict[int, list[int]] = defaultdict(list)
+        parent_pids = {coordinator.pid}
+        for process in psutil.process_iter(["ppid"]):
+            children[process.info["ppid"]].append(process.pid)
+            if process.pid == host.pid:
+                parent_pids.add(process.info["ppid"])
+        pids = [
+            pid
+            for parent_pid in parent_pids
+            for pid in children[parent_pid]
+            if children[pid] and pid not in (*host_pids, status["evaluator_pid"])
+        ]
+        for _ in range(POOL_ROLES.index(role)):
+            pids = [child for pid in pids for child in children[pid]]
+        return pids
 
     def has_version(self, number: int) -> bool:
         return self.run.get_version_path(number).exists()
@@ -241,8 +279,7 @@ class Campaign:
     ) -> Job:
         """With `is_cold`, it continues from its disks and logs, as after a replay that failed."""
         if is_cold:
-            (job.directory / DIVERGENCE_FILE).parent.mkdir(exist_ok=True)
-            (job.directory / DIVERGENCE_FILE).write_text("the campaign asked for a cold start")
+            request_cold_start(job.directory)
         command = self.format_command(job.directory, settings, ["--resume", *options])
         return Job(job.directory, command, self.timeout_s)
 
@@ -275,10 +312,7 @@ class Campaign:
         """Run the ended `job` again without an interruption. Its history must be the same."""
         with self.start_job(f"{job.directory.name}-uninterrupted", settings) as reference:
             self.expect_success(reference)
-            actual, expected = (
-                subprocess.check_output([*PROGRAM, "history", other.directory])
-                for other in (job, reference)
-            )
+            actual, expected = export_history(job.directory), export_history(reference.directory)
         return self.expect(
             actual == expected, "the history differs from an uninterrupted job's", job
         )

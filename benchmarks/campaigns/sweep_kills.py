@@ -1,9 +1,9 @@
 """Signals the processes of a sweep on standing hosts, and compares it with an undisturbed sweep.
 
 Each signal is a SIGKILL, a short SIGSTOP or a SIGSTOP beyond the hang timeout, of a standing host,
-the hosts' parent, a coordinator, an evaluator, the fork server or the launcher. No job may fail,
-each must have the undisturbed job's history, and no process or temporary file may remain. Sweeps
-with an odd seed save checkpoints.
+the hosts' parent, a coordinator, an evaluator, the fork server, the launcher, or a process of the
+pool. No job may fail, each must have the undisturbed job's history, and no process or temporary
+file may remain. Sweeps with an odd seed save checkpoints.
 """
 
 import contextlib
@@ -11,7 +11,6 @@ import glob
 import random
 import shutil
 import signal
-import subprocess
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -20,11 +19,12 @@ from pathlib import Path
 
 import psutil
 from harness import (
-    PROGRAM,
+    POOL_ROLES,
     TINY_SCENARIO_PATH,
     Campaign,
     Job,
     create_parser,
+    export_history,
     is_alive,
     open_campaign,
     print_result,
@@ -32,7 +32,7 @@ from harness import (
 
 from orbitsplit.records.run import Run
 
-ROLES = ("host", "parent", "coordinator", "evaluator", "server", "launcher")
+ROLES = ("host", "parent", "coordinator", "evaluator", "server", "launcher", *POOL_ROLES)
 ACTIONS = ("kill", "kill", "pause", "hang")
 SIGNAL_COUNT = 4  # of each sweep; a job fails at its fifth interruption without progress
 HANG_TIMEOUT_S = 4
@@ -75,6 +75,9 @@ class Sweep:
             coordinator = self.launcher.find_process(status.get("coordinator_pid"))
             if not coordinator or status["state"] != "running" or not status["processes"]:
                 continue
+            if role in POOL_ROLES:
+                pids += self.launcher.list_pool_pids(status, role)
+                continue
             with contextlib.suppress(psutil.NoSuchProcess):
                 host_pids = [entry["pid"] for entry in status["processes"]]
                 pids += {
@@ -113,10 +116,7 @@ class Sweep:
         ]
 
     def read_histories(self) -> dict[str, bytes]:
-        return {
-            run.path.name: subprocess.check_output([*PROGRAM, "history", run.path])
-            for run in self.list_runs()
-        }
+        return {run.path.name: export_history(run.path) for run in self.list_runs()}
 
 
 @contextlib.contextmanager
