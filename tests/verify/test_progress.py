@@ -149,11 +149,48 @@ def test_failed_attempt_does_not_lengthen_the_training(late):
     late.assert_violation("P4", "the interval of 3W from 400 s was eligible")
 
 
-@pytest.mark.parametrize(("arrival_s", "rules"), [(800, [1]), (1170, [])])
-def test_relay_without_a_sensor_has_no_cycle_until_one_arrives(late, arrival_s, rules):
-    for relay in (0, 1):
-        late.history.append(events.TrainingStarted(411 * 10**6, relay, 2, 0))
-        late.history.append(events.SensorMoved(arrival_s * 10**6, 2 * relay, relay, 1))
+def add_empty_attempts(builder, times_s):
+    """Only relay 0 has contact, and it reports no sensor at `times_s`."""
+    remove_late_contacts(builder, [1])
+    builder.history += [events.TrainingStarted(time_s * 10**6, 0, 2, 0) for time_s in times_s]
+
+
+@pytest.mark.parametrize(
+    ("departed_sensors", "arrival_s", "rules"),
+    [([0, 1], 800, [1]), ([0, 1], 1170, []), ([0], 1170, [1])],
+)
+def test_relay_without_a_sensor_has_no_cycle_until_one_arrives(
+    late, departed_sensors, arrival_s, rules
+):
+    add_empty_attempts(late, [441])
+    for sensor in departed_sensors:
+        late.history.append(events.SensorMoved(430 * 10**6, sensor, 1, 1))
+        late.history.append(events.SensorMoved(arrival_s * 10**6, sensor, 0, 2))
+    assert list_violated_rules(late) == rules
+
+
+@pytest.mark.parametrize(
+    ("awake_fraction", "times_s", "rules"),
+    [
+        (1.0, [441], [1]),
+        (1.0, range(441, 1190, 20), [1]),
+        (0.5, [441], [1]),
+        (0.5, range(441, 1190, 20), []),
+    ],
+)
+def test_empty_attempt_beside_an_attached_sensor_needs_a_duty_cycle_and_retries(
+    late, awake_fraction, times_s, rules
+):
+    late.settings["sensors"] = {"awake_fraction": awake_fraction}
+    add_empty_attempts(late, times_s)
+    assert list_violated_rules(late) == rules
+
+
+@pytest.mark.parametrize(("mobile_fraction", "rules"), [(0.0, [1]), (0.5, [])])
+def test_crashed_sensor_may_have_left_without_a_row(late, mobile_fraction, rules):
+    late.settings["mobility"] = {"mobile_fraction": mobile_fraction}
+    late.add_fault("crash", [8, 9], 435, 436)
+    add_empty_attempts(late, [441])
     assert list_violated_rules(late) == rules
 
 

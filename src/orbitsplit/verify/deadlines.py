@@ -7,7 +7,6 @@ stops the clocks and closes the ground contacts while it lasts, and has no other
 import bisect
 from collections.abc import Sequence
 from functools import cached_property
-from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -16,12 +15,12 @@ from orbitsplit.records.events import (
     DEFECTS,
     ContributionRefused,
     GradientsSent,
-    SensorMoved,
     TrainingFinished,
     TrainingStarted,
 )
 from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs, compute_round_trip_us
+from orbitsplit.verify.empty_relays import list_empty_periods
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
 from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.ground_links import GroundLinks, RateLimit
@@ -298,7 +297,7 @@ class Deadlines:
         used_sensors: list[set[int]] = [set() for _ in range(names.relay_count)]
         for row in self._records.get_rows(GradientsSent) if faults else ():
             used_sensors[row.relay].update(row.sensors)
-        outages = self._list_empty_periods()
+        outages = list_empty_periods(self._records)
         for relay_outages, sensors in zip(outages, used_sensors, strict=True):
             relay_outages += [
                 (fault.time_us, fault.end_us)
@@ -306,23 +305,6 @@ class Deadlines:
                 if len(victims) == names.sensor_count or (sensors and sensors <= victims)
             ]
         return [[(first, last + round_trip_us) for first, last in item] for item in outages]
-
-    def _list_empty_periods(self) -> list[list[Interval]]:
-        """By relay, from each attempt without a sensor until one arrives, or the next attempt."""
-        records = self._records
-        periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
-        starts_us: dict[int, int] = {}
-        rows: list[TrainingStarted | SensorMoved] = [*records.get_rows(TrainingStarted)]
-        if any(row.sensor_count == 0 for row in records.get_rows(TrainingStarted)):
-            rows += records.get_rows(SensorMoved)
-        for row in sorted(rows, key=attrgetter("time_us")):
-            if row.relay in starts_us:
-                periods[row.relay].append((starts_us.pop(row.relay), row.time_us))
-            if isinstance(row, TrainingStarted) and row.sensor_count == 0:
-                starts_us[row.relay] = row.time_us
-        for relay, start_us in starts_us.items():
-            periods[relay].append((start_us, records.end_us))
-        return periods
 
     @cached_property
     def _training_periods(self) -> list[list[Interval]]:
