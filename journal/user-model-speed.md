@@ -5,7 +5,7 @@
 The targets are 1.4x a plain PyTorch pool for a sweep of a small model, 1.1x for one job, and 0.8x for ResNet-18.
 On 8 idle vCPUs a sweep of `residual` reached 0.65x, and one job 0.81x. The sweep spent 154 us a clip in the kernel,
 because each job forked 312 hosts from a process with PyTorch, and they then copied its pages.
-docs/learning.md has the current figures.
+docs/learning.md has the current figures. None was measured on 32 cores.
 
 ## Sweeps and small models
 
@@ -38,7 +38,7 @@ only kernels. A round's speed relative to the pool's, in one process, the two al
 Huge pages were expected to save TLB misses. They gained nothing, so only large models use them.
 
 **What remains.** In the sweep, the kernels take 42% of the machine, the interpreter 23%, PyTorch 14% and Linux 10%. A round of custom
-modules is at most 1.3x the pool's, and one of standard layers 1.8x, so only the latter can reach the targets. A custom module on the
+modules is at most 1.3x the pool's, and one of `mixed-pooling`'s standard layers 1.8x, so only the latter can reach the targets. A custom module on the
 sensors is the worst case: it makes 40 passes of 8 clips a round, where the pool makes 4 of 80.
 
 Not built: deferring each intercepted call, with a placeholder as its result, so that consecutive calls fuse into one autograd node.
