@@ -8,6 +8,7 @@ import shutil
 import pytest
 
 from orbitsplit import InputError, load_run, read_status, run_sweep
+from orbitsplit.records.layout import DIVERGENCE_FILE
 
 
 @pytest.fixture
@@ -68,6 +69,27 @@ def test_rerun_skips_finished_jobs_and_refuses_changed_settings(
     assert (first / "summary.json").read_bytes() == first_summary
     assert read_digests(second) == read_digests(reference_run[0])
     assert [row["status"] for row in read_results(directory)] == ["finished", "finished"]
+
+
+def test_sweep_names_jobs_with_a_cold_start_or_an_unfired_fault(
+    start_command, write_sweep, wait_for_exit, tmp_path
+):
+    directory = tmp_path / "output"
+    job_directory = directory / "jobs" / "seed-1"
+    arguments = ("sweep", write_sweep("seed = [1]"), "--output", directory, "--no-report")
+    arguments += ("--processes=1", "--set=stop.max_versions=12")
+    arguments += ("--set=faults=[{kind = 'pause', targets = ['relay-0'], at_s = 1e6}]",)
+    command = start_command(*arguments, shell_prefix=pin_to_one_core())
+    command.wait_for_version(job_directory, 1)
+    descendants = command.list_descendants()
+    command.process.kill()
+    command.expect_exit(-9)
+    wait_for_exit(descendants)
+    (job_directory / DIVERGENCE_FILE).parent.mkdir(exist_ok=True)
+    (job_directory / DIVERGENCE_FILE).write_text("the replay failed")
+    output = start_command(*arguments).expect_exit(0).stdout
+    assert "Warning: summary.json lists unplanned_faults in seed-1;" in output
+    assert "Warning: summary.json lists unfired_faults in seed-1;" in output
 
 
 def test_rerun_accepts_added_jobs_and_corrected_failed_jobs(write_sweep, tmp_path):

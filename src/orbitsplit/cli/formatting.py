@@ -3,6 +3,15 @@
 from collections.abc import Mapping
 from typing import Any
 
+# By key of summary.json, what it means for the results if that list has an entry.
+FAULT_WARNINGS = {
+    "unplanned_faults": (
+        "after a killed process or a cold start, the results can differ from an uninterrupted run "
+        "with this seed"
+    ),
+    "unfired_faults": "these [[faults]] never fired, so the results do not show their effect",
+}
+
 
 def format_duration(time_s: float) -> str:
     """Return `time_s` as hours:minutes:seconds."""

@@ -15,7 +15,7 @@ import typer
 
 import orbitsplit
 from orbitsplit.cli.conversions import export_contacts, import_recordings
-from orbitsplit.cli.formatting import describe_outcome, format_status
+from orbitsplit.cli.formatting import FAULT_WARNINGS, describe_outcome, format_status
 from orbitsplit.cli.inference import export_model, print_evaluation, write_detections
 from orbitsplit.cli.parameters import (
     Cluster,
@@ -159,13 +159,7 @@ def launch_job(
         )
     summary = result.summary or {}
     print(f"Job {describe_outcome(summary)}")
-    for key, consequence in (
-        (
-            "unplanned_faults",
-            "after a killed process or a cold start, the results can differ from an uninterrupted run with this seed",
-        ),
-        ("unfired_faults", "these [[faults]] never fired, so the results do not show their effect"),
-    ):
+    for key, consequence in FAULT_WARNINGS.items():
         if summary.get(key):
             print(f"Warning: summary.json lists {len(summary[key])} {key}; {consequence}")
     _exit_with_result([summary["status"]], result.verdict, result.report_path)
@@ -199,6 +193,9 @@ def launch_sweep(
     statuses = [job.get_status() for job in result.jobs]
     counts = ", ".join(f"{count} {status}" for status, count in sorted(Counter(statuses).items()))
     print(f"Jobs: {counts}\nResults: {result.path / 'results.csv'}")
+    for key, consequence in FAULT_WARNINGS.items():
+        if names := [job.name for job in result.jobs if (job.summary or {}).get(key)]:
+            print(f"Warning: summary.json lists {key} in {', '.join(names)}; {consequence}")
     _exit_with_result(statuses, result.verdict, result.report_path)
 
 
