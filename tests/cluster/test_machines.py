@@ -136,7 +136,7 @@ def test_frame_does_not_leave_before_the_root_has_the_history():
         peers = TcpPeers(own, b"", None, link, poller, lambda *_: None, 4)
         link.endpoints[1] = frames.Endpoint(*peer.getsockname(), b"ticket", 0)
         link.append_rows("history/relay-0.log", [RelayAdopted(0, 0, 0, b"")], True)
-        peers.send_frame(1, EnvelopeBatch(7, []), ())
+        peers.send_frame(1, EnvelopeBatch(7, []))
         request = root.receive(frames.RootRequest)
         peer.setblocking(False)
         with pytest.raises(BlockingIOError):

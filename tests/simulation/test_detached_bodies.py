@@ -32,7 +32,7 @@ class Hosts:
             for index in range(5)
         ]
 
-    def send_frame(self, host, frame, buffers):
+    def send_frame(self, host, frame):
         self.sent.append((host, frame))
 
     def send_packet(self, created_us=0):
@@ -41,7 +41,7 @@ class Hosts:
         packet = Packet(0, BODY, "record", MIN_DETACHED_BYTES, route, (), False)
         self.sent.clear()
         self.bodies[0].send_frame(
-            1, EnvelopeBatch(7, [Delivery(0, 0, created_us, 1, 1, 0, packet)]), ()
+            1, EnvelopeBatch(7, [Delivery(0, 0, created_us, 1, 1, 0, packet)])
         )
         self.bodies[0].flush_bodies()
         return list(self.sent)

@@ -8,7 +8,7 @@ enters the destination's process. No result depends on it. See journal/cluster.m
 import functools
 import os
 import tempfile
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import IO
 
 import msgspec
@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from orbitsplit.backends.exchanges import PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, PacketBody, PeerFrame
-from orbitsplit.backends.transport import Buffer
 from orbitsplit.protocol.messages import Packet, SatelliteMessage
 from orbitsplit.simulation.control import Delivery, DetachedBody, decode_detached_body
 from orbitsplit.simulation.link_quality import get_link_quality
@@ -52,7 +51,7 @@ class DetachedBodies:
         self._incomplete: list[EnvelopeBatch] = []
         self._void_until_us = -1
 
-    def send_frame(self, host: int, frame: PeerFrame, buffers: Sequence[Buffer]) -> None:
+    def send_frame(self, host: int, frame: PeerFrame) -> None:
         if self._is_enabled and isinstance(frame, EnvelopeBatch):
             for envelope in frame.envelopes:
                 packet = envelope.message
@@ -64,7 +63,7 @@ class DetachedBodies:
                         key = DetachedBody(envelope.creator, envelope.created_us, envelope.counter)
                         self._unsent.append((target, PacketBody(key, packet.body)))
                         envelope.message = replace(packet, body=msgspec.msgpack.encode(key))
-        self._send_frame(host, frame, buffers)
+        self._send_frame(host, frame)
 
     def flush_bodies(self) -> None:
         """Send the slot's bodies. They follow its batches, for which the next slot waits."""
@@ -73,7 +72,7 @@ class DetachedBodies:
             if host == self._index:  # the route leaves this process and returns
                 self.receive_body(frame)
             else:
-                self._send_frame(host, frame, ())
+                self._send_frame(host, frame)
 
     def receive_batch(self, batch: EnvelopeBatch) -> None:
         if self._is_enabled and not self._attach_bodies(batch):

@@ -1,14 +1,13 @@
 """Advances the timelines of a host's cells, and carries their exchanges with the sensors."""
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
 from msgspec.structs import replace
 
 from orbitsplit.backends.frames import PeerFrame, SensorBatch, SensorReplies
-from orbitsplit.backends.transport import Buffer
 from orbitsplit.simulation.cell import Deliveries, Replies
 from orbitsplit.simulation.drivers import RelayDriver
 from orbitsplit.simulation.host import Host
@@ -17,7 +16,7 @@ from orbitsplit.simulation.world import World
 
 
 class PeerSender(Protocol):
-    def send_frame(self, host: int, frame: PeerFrame, buffers: Sequence[Buffer]) -> None: ...
+    def send_frame(self, host: int, frame: PeerFrame) -> None: ...
 
 
 @dataclass(slots=True)
@@ -105,7 +104,7 @@ class Exchanges:
         exchange = self._open[cell.relay] = OpenExchange(driver, hosts)
         for host in hosts:
             batch = SensorBatch(self._index, cell.relay, cell.exchange_id, now_us, parts[host])
-            self._peers.send_frame(host, batch, ())
+            self._peers.send_frame(host, batch)
         if local_part:
             exchange.replies += self._host.deliver_to_sensors(local_part, now_us)
         self._settle_exchange(exchange, self._index)
@@ -145,4 +144,4 @@ class Exchanges:
             return  # The relay has crashed since.
         replies = self._host.deliver_to_sensors(batch.deliveries, batch.global_us)
         frame = SensorReplies(self._index, batch.relay, batch.exchange, replies)
-        self._peers.send_frame(batch.sender, frame, ())
+        self._peers.send_frame(batch.sender, frame)

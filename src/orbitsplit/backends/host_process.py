@@ -5,7 +5,7 @@ import resource
 import socket
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +16,7 @@ from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.peers import PeerHandler, Peers
-from orbitsplit.backends.transport import Buffer, Connection, Poller
+from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.backends.workers.clients import JobPoolClient, PoolClient, PoolLostError
 from orbitsplit.backends.workers.frames import RoundResult
 from orbitsplit.errors import describe_failure
@@ -76,9 +76,9 @@ class HostedJob:
         self.cpu_time_s = 0.0
         coordinator.send_frame(frames.Report(NEVER_US, [], []))
 
-    def send_frame(self, host: int, frame: frames.PeerFrame, buffers: Sequence[Buffer]) -> None:
+    def send_frame(self, host: int, frame: frames.PeerFrame) -> None:
         frame.job = self.job_id
-        self._peers.send_frame(host, frame, buffers)
+        self._peers.send_frame(host, frame)
 
     def handle_frame(self, frame: frames.HostFrame, payload: memoryview) -> None:
         if isinstance(frame, (frames.Grant, frames.CommandBatch)):

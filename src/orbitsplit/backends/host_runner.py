@@ -130,7 +130,7 @@ class HostRunner:
             driver.write_logs()
         token = create_token(self._index, self.host.now_us)
         for host, envelopes in self._unsent.items():
-            self._peers.send_frame(host, EnvelopeBatch(token, envelopes), ())
+            self._peers.send_frame(host, EnvelopeBatch(token, envelopes))
         self._slot, self._unsent = SlotResult([], [], []), {}
         if self._heap_limit:
             self._heap_limit.release_growth()

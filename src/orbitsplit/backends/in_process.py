@@ -2,13 +2,12 @@
 
 import functools
 import os
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from typing import Any
 
 from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.frames import PeerFrame
 from orbitsplit.backends.host_runner import HostRunner
-from orbitsplit.backends.transport import Buffer
 from orbitsplit.backends.workers.clients import InlineClient
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.simulation.control import Command, NodeRanges
@@ -18,7 +17,7 @@ from orbitsplit.simulation.world import World
 
 
 class NoPeers:
-    def send_frame(self, host: int, frame: PeerFrame, buffers: Sequence[Buffer]) -> None:
+    def send_frame(self, host: int, frame: PeerFrame) -> None:
         raise RuntimeError(f"a single host cannot send to host {host}")
 
 

@@ -3,13 +3,13 @@
 import socket
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 
 from orbitsplit.backends.frames import PeerFrame
-from orbitsplit.backends.transport import Buffer, Connection, Poller
+from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.errors import JobError
 
 LISTEN_BACKLOG = 4096
@@ -34,7 +34,7 @@ class Peers(ABC):
             listener.fileno(), lambda _: self._accept_stream(listener.accept()[0])
         )
 
-    def send_frame(self, host: int, frame: PeerFrame, buffers: Sequence[Buffer]) -> None:
+    def send_frame(self, host: int, frame: PeerFrame) -> None:
         """Send `frame`. A frame to a dead host is dropped; the coordinator voids it."""
         connection = self._outgoing.pop(host, None)
         if connection is None or connection.is_closed:
@@ -44,7 +44,7 @@ class Peers(ABC):
             connection = self._connect_host(host)
         if connection:
             self._outgoing[host] = connection
-            connection.send_frame(frame, buffers)
+            connection.send_frame(frame)
 
     def handle_change(self, host: int, is_alive: bool) -> None:
         """`host` has died or, with `is_alive`, has been replaced."""

@@ -1,7 +1,7 @@
 """Limits the heap that each of a job's hundreds of processes holds. It requires glibc.
 
-A job's processes keep freed memory, so that no step faults its buffers in again. But every relay
-would then hold its peak, although only some train at a time.
+A job's processes keep freed memory, so that no step faults its buffers in again. But every host
+would then hold its peak, although only some handle a large version at a time.
 """
 
 import contextlib

@@ -51,13 +51,12 @@ class TcpPeers(Peers):
         self._unadmitted: dict[socket.socket, bytes] = {}
         self._is_draining = False
 
-    def send_frame(self, host: int, frame: PeerFrame, buffers: Sequence[Buffer]) -> None:
+    def send_frame(self, host: int, frame: PeerFrame) -> None:
         self._root.flush_rows()
         if self._root.is_acknowledged():
-            super().send_frame(host, frame, buffers)
+            super().send_frame(host, frame)
         else:
-            copies = [bytes(buffer) for buffer in buffers]
-            self._root.defer_call(partial(super().send_frame, host, frame, copies))
+            self._root.defer_call(partial(super().send_frame, host, frame))
 
     def handle_change(self, host: int, is_alive: bool) -> None:
         super().handle_change(host, is_alive)

@@ -5,7 +5,6 @@ holds only numbers, so a process that has one trains without building the model 
 """
 
 import json
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -32,7 +31,6 @@ FusedLoss = tuple[int, int, float, float, float]
 Segments = tuple[tuple[int, int, int, int], ...]
 
 _DEFECTS = (None, "out_of_range", "non_finite")
-_VECTOR_COUNT = 8  # an upper bound on the copies of the model that a relay's round holds at once
 
 
 def fuse_chain(chain: Chain, settings: Training) -> FusedChain | None:
@@ -101,7 +99,7 @@ class FusedFronts:
 
 @dataclass(frozen=True)
 class BackPlan:
-    """What `FusedBack` needs. `max_byte_count` bounds the memory that its round allocates."""
+    """What `FusedBack` needs."""
 
     chain: FusedChain
     loss: FusedLoss
@@ -110,7 +108,6 @@ class BackPlan:
     back_segments: Segments
     value_count: int
     scale: float
-    max_byte_count: int
 
 
 def plan_back(
@@ -142,11 +139,6 @@ def plan_back(
             for name, indices in half.layout.slices.items()
         )
 
-    clip_byte_count = sum(  # of the outputs, masks and gradients
-        8 * math.prod(stage.kernel.output_shape)
-        for stage in model.back.stages
-        if isinstance(stage, ConvStage | LinearStage)
-    )
     value_count = merger.layout.value_count
     return BackPlan(
         chain,
@@ -156,8 +148,6 @@ def plan_back(
         list_segments(model.back),
         value_count,
         2.0 ** settings.get_fixed_point_bits(),
-        settings.sensors_per_round * settings.batch_size * clip_byte_count
-        + _VECTOR_COUNT * 4 * value_count,
     )
 
 
