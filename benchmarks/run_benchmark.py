@@ -139,6 +139,8 @@ def run_sweep(arguments: argparse.Namespace, options: list[str]) -> dict[str, fl
         "jobs": len(rows),
         "reached": len(versions),
         "jobs_with_violations": sum(row["verified"].lower() != "true" for row in rows),
+        "versions": sum(int(row["version_count"]) for row in rows),
+        "clips": clip_count,
         "median_target_version": statistics.median(versions or [0]),
         "max_target_version": max(versions, default=0),
         "disk_mb_per_job": disk_bytes / len(rows) / 1e6,
