@@ -52,6 +52,25 @@ def test_killed_pool_processes_change_no_result(
     assert read_history(directory) == read_history(expected)
 
 
+def test_idle_worker_exits_with_its_child(
+    start_command, tiny_scenario_path, wait_for_exit, tmp_path
+):
+    """Otherwise one round could go from worker to worker, and use up its attempts."""
+    directory = tmp_path / "run"
+    command = start_command(
+        "run", tiny_scenario_path, "--output", directory, "--no-report", f"--set={LIMIT}"
+    )
+    command.wait_for_version(directory, 1)
+    dispatcher = find_dispatcher(directory)
+    coordinator, workers = dispatcher.parent(), dispatcher.children()
+    coordinator.suspend()  # No further round begins.
+    for child in [child for worker in workers for child in worker.children()]:
+        child.kill()
+    wait_for_exit(workers)
+    coordinator.resume()
+    command.expect_exit(0)
+
+
 @pytest.mark.parametrize(
     ("statement", "expected_text"),
     [("os._exit(1)", "processes died while they trained"), ("1 / 0", "ZeroDivisionError")],

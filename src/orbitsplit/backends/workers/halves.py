@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from orbitsplit.backends.forking import fork_child
-from orbitsplit.backends.transport import RequestStream
+from orbitsplit.backends.transport import Poller, RequestStream
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult
 from orbitsplit.errors import JobError, describe_failure
 from orbitsplit.learning.learner import Learner, Update
@@ -54,14 +54,16 @@ class JoinedHalves:
 class SplitHalves(JoinedHalves):
     """A child runs the sensors' half, so activations and gradients cross a process boundary.
 
-    The two processes take turns. If the child dies, this process exits.
+    The two processes take turns. If the child dies, this process exits, also while it waits in
+    `poller`: its next round would otherwise lose an attempt.
     """
 
-    def __init__(self, get_learner: LearnerSource) -> None:
+    def __init__(self, get_learner: LearnerSource, poller: Poller) -> None:
         super().__init__(get_learner)
         self._descriptor = os.memfd_create("activations")
         self._child_cpu_time_s = 0.0
         self._stream = RequestStream(fork_child(self._serve_fronts)[1])
+        poller.add_descriptor(self._stream.stream.fileno(), lambda _: os._exit(1))
 
     def _compute_update(self, request: RoundRequest, file: bytes) -> Update:
         learner, memory, buffers = self._open_round(request)

@@ -21,8 +21,8 @@ def run_worker(
 ) -> None:
     """Return when the dispatcher closes `stream`."""
     lower_priority(idle_core)
-    halves = SplitHalves(get_learner) if is_split else JoinedHalves(get_learner)
     versions, poller = VersionCache(CACHE_BYTE_COUNT), Poller()
+    halves = SplitHalves(get_learner, poller) if is_split else JoinedHalves(get_learner)
 
     def handle_request(header: memoryview, version_file: memoryview) -> None:
         request = _decode_request(header)
