@@ -9,7 +9,6 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -60,6 +59,15 @@ def is_alive(process: psutil.Process) -> bool:
     with contextlib.suppress(psutil.NoSuchProcess):
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
     return False
+
+
+def list_child_pids(pids: Iterable[int]) -> list[int]:
+    """Unlike psutil, this reads no other process, so it is fast enough for a job's last round."""
+    children: list[int] = []
+    for pid in pids:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
+            children += map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
+    return children
 
 
 def request_cold_start(directory: Path) -> None:
@@ -162,24 +170,17 @@ class Job:
         A dispatcher is a child of the coordinator or of the hosts' parent, and has children.
         """
         host_pids = [entry["pid"] for entry in status["processes"]]
-        coordinator = self.find_process(status["coordinator_pid"])
-        host = next(filter(None, map(self.find_process, host_pids)), None)
-        if not (coordinator and host):
-            return []
-        children: defaultdict[int, list[int]] = defaultdict(list)
-        parent_pids = {coordinator.pid}
-        for process in psutil.process_iter(["ppid"]):
-            children[process.info["ppid"]].append(process.pid)
-            if process.pid == host.pid:
-                parent_pids.add(process.info["ppid"])
+        parent_pids = {status["coordinator_pid"]}
+        with contextlib.suppress(psutil.NoSuchProcess):
+            parent_pids.update(psutil.Process(pid).ppid() for pid in host_pids[:1])
+        other_pids = {*host_pids, status["evaluator_pid"]}
         pids = [
             pid
-            for parent_pid in parent_pids
-            for pid in children[parent_pid]
-            if children[pid] and pid not in (*host_pids, status["evaluator_pid"])
+            for pid in list_child_pids(filter(self.find_process, parent_pids))
+            if pid not in other_pids and list_child_pids([pid])
         ]
         for _ in range(POOL_ROLES.index(role)):
-            pids = [child for pid in pids for child in children[pid]]
+            pids = list_child_pids(pids)
         return pids
 
     def has_version(self, number: int) -> bool:
