@@ -116,9 +116,8 @@ def measure_job(arguments, address, directory):
 
 
 def check_job(run):
-    digest = hashlib.sha256()
-    for row in run.read_history():
-        digest.update(msgspec.msgpack.encode(row))
+    # A log of sensors interleaves the rows of several relays' rounds in any order.
+    digest = hashlib.sha256(b"".join(sorted(map(msgspec.msgpack.encode, run.read_history()))))
     checker = subprocess.run([sys.executable, CHECKER_PATH, "--run", run.path], stdout=sys.stderr)
     return {
         "history_digest": digest.hexdigest(),
