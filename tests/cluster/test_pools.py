@@ -138,6 +138,14 @@ def test_job_on_a_worker_uses_the_others_and_survives_its_root(cluster, scenario
     assert sum(count_remote_rounds(summary)) > 0
 
 
+def test_job_that_records_payloads_has_its_root_on_the_launcher(cluster, scenario_path, tmp_path):
+    overrides = [*LONG_JOB, "record.payloads=true"]
+    launcher = start_job(cluster, scenario_path, tmp_path / "run", overrides, span_machines="auto")
+    coordinator = psutil.Process(wait_for_version(tmp_path / "run", 1)["coordinator_pid"])
+    assert launcher.pid in [process.pid for process in coordinator.parents()]
+    assert launcher.wait(WAIT_TIMEOUT_S) == 0
+
+
 def test_fork_and_extension_run_on_a_worker(cluster, scenario_path, tmp_path):
     source = run_locally(scenario_path, tmp_path / "source", ["stop.max_versions=4"]).path
     overrides = ["stop.max_versions=6", "training.learning_rate=0.01"]

@@ -57,11 +57,13 @@ class SpanningJob:
         )
         recorded_type = _read_machine_type(directory)
         self._root_type = recorded_type or types.most_common(1)[0][0]
-        # On a worker, a job returns to the time before an unplanned fault, which clients saw.
+        # On a worker, a job returns to the time before an unplanned fault, which clients saw, and
+        # its payloads take longer to send back than the job takes to run.
         self._is_root_local = (
             self._waits_for_pools
             or self._root_type not in types
             or _has_unplanned_faults(directory)
+            or (scenario.record.payloads and self._root_type == tasks.get_machine_type())
         )
         if self._is_root_local:
             self._root_type = tasks.get_machine_type()
