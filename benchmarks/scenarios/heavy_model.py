@@ -1,4 +1,4 @@
-"""A residual network of 122,000 parameters that costs about 30 times the lab's model to train."""
+"""A residual network of 122,000 parameters that costs about 30 times the reference model to train."""
 
 import torch
 from torch import nn
