@@ -285,6 +285,10 @@ def test_dropout_draws_the_masks_of_pytorch(dropout):
     native, plain = (traced.split(Division(is_fast, is_fast)) for is_fast in (True, False))
     gradient = torch.randn(4, 3).numpy()
     assert are_close(*(take_step(split, images, gradient, 1) for split in (native, plain)), 1e-5)
+    torch_stages = [stage for stage in native.back.stages if isinstance(stage, TorchStage)]
+    assert [stage.abandoned_pass_count for stage in torch_stages] == [0] * isinstance(
+        dropout, Block
+    )
 
 
 @pytest.mark.parametrize(
