@@ -1,5 +1,6 @@
 """Runs and sweeps of earlier releases open, and continue with their defaults or are refused."""
 
+import json
 import shutil
 
 import pytest
@@ -59,6 +60,36 @@ def test_run_is_resumed_or_extended_and_keeps_its_versions(directory, version_co
     assert run.verdict.passed, run.verdict.format_text()
     assert (run.summary["status"], run.final_version) == ("finished", version_count)
     assert versions.items() <= read_file_states(directory).items()
+
+
+def test_continued_run_gets_the_current_format_version(directory, format_version):
+    run = resume_run(directory, {"stop.max_versions": 6})
+    assert (run.info["format_version"], run.initial_format_version) == (3, format_version)
+
+
+def test_finished_run_keeps_its_format_version_if_nothing_runs(format_version, tmp_path):
+    directory = unpack_directory(format_version, "finished", tmp_path / "run")
+    files = read_file_states(directory, "[rs]*.*")
+    assert resume_run(directory).info["format_version"] == format_version
+    assert read_file_states(directory, "[rs]*.*") == files
+
+
+@pytest.mark.parametrize(
+    ("name", "file_name", "resume_directory"),
+    [
+        ("interrupted", "run.json", resume_run),
+        ("sweep", "sweep.json", resume_sweep),
+        ("sweep", "jobs/seed-1/run.json", resume_sweep),
+    ],
+)
+def test_later_format_version_is_not_continued(name, file_name, resume_directory, tmp_path):
+    directory = unpack_directory(2, name, tmp_path / name)
+    path = directory / file_name
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"format_version": 99}))
+    files = read_file_states(directory, "**/[!.]*")
+    with pytest.raises(InputError, match="format_version is 99"):
+        resume_directory(directory, {"stop.max_versions": 8})
+    assert read_file_states(directory, "**/[!.]*") == files
 
 
 def test_run_keeps_its_defaults_under_either_scenario_file(directory):

@@ -31,6 +31,7 @@ from orbitsplit.experiment.result_table import ResultTable, format_rows
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
+from orbitsplit.records.run import check_format_version
 from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
 from orbitsplit.scenario.link_budget import check_crosslink_rate
 from orbitsplit.scenario.loading import read_assignments
@@ -112,6 +113,7 @@ def run_sweep(
         record = SweepRecord({}, FORMAT_VERSION, has_current_defaults=True)
         if os.path.isfile(directory / SWEEP_FILE):
             record = read_json(directory / SWEEP_FILE, SweepRecord)
+            check_format_version(directory / SWEEP_FILE, record.format_version)
         jobs = _load_jobs(sweep, overrides, directory, record.get_former_defaults())
         table = ResultTable(directory / RESULTS_FILE, jobs, progress_callback)
         cache_directory = stack.enter_context(

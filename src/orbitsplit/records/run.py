@@ -68,6 +68,11 @@ class Run:
         """The content of `run.json`: the facts that are fixed before the job starts."""
         return _read_json(self.path / RUN_FILE)
 
+    @property
+    def initial_format_version(self) -> int | None:
+        """The format in which the job began. A continuation raises only `format_version`."""
+        return self.info.get("initial_format_version", self.info.get("format_version"))
+
     @cached_property
     def settings(self) -> dict[str, Any]:
         """The resolved scenario. One without `strategy.revision` predates revision 2."""
@@ -264,16 +269,20 @@ def load_run(path: str | os.PathLike[str]) -> Run:
     info_path = run.path / RUN_FILE
     if not info_path.is_file():
         raise InputError(f"{run.path} is not a run directory: {_explain_missing_run(run.path)}")
-    format_version = run.info.get("format_version")
-    if format_version not in READABLE_FORMAT_VERSIONS:
-        raise InputError(
-            f"{info_path}: format_version is {format_version!r}, but this release of orbitsplit "
-            f"reads format_version 1 to {FORMAT_VERSION}; use the release that wrote the run"
-        )
+    check_format_version(info_path, run.info.get("format_version"))
     for key in ("satellite_count", "relay_count", "sensor_count"):
         if not isinstance(run.info.get(key), int):
             raise InputError(f"{info_path}: {key} must be an integer, not {run.info.get(key)!r}")
     return run
+
+
+def check_format_version(path: Path, format_version: object) -> None:
+    """Raise InputError if this release cannot read the `format_version` of the file at `path`."""
+    if format_version not in READABLE_FORMAT_VERSIONS:
+        raise InputError(
+            f"{path}: format_version is {format_version!r}, but this release of orbitsplit "
+            f"reads format_version 1 to {FORMAT_VERSION}; use the release that wrote it"
+        )
 
 
 def _explain_missing_run(path: Path) -> str:

@@ -122,7 +122,7 @@ class _RuleChecker:
     def check_deliveries(self) -> None:
         """Rule 4. The relays of format 1 fetch nothing in the drain, so it is not judged there."""
         records = self._records
-        limit_us = records.stop_us if records.run.info["format_version"] == 1 else NEVER_US
+        limit_us = records.stop_us if records.run.initial_format_version == 1 else NEVER_US
         if limit_us < records.end_us:
             self._check.omissions.append(
                 "rule 4 in the drain, in which the relays of format 1 fetch no version"

@@ -77,7 +77,7 @@ class RunRecords:
         self.facts = _convert_file(run, RUN_FILE, run.info, RunFacts)
         # Not `load_scenario`: the job's input files need not exist where it is verified.
         self.scenario = _convert_file(run, SCENARIO_FILE, run.settings, Scenario)
-        if run.info["format_version"] == 1:
+        if run.initial_format_version == 1:
             self.scenario = apply_format_1_defaults(self.scenario)
         self.pass_window_us = to_microseconds(self.facts.pass_window_s)
         self.slot_us = self.scenario.links.slot_ms * 1000

@@ -44,7 +44,7 @@ def read_former_defaults(directory: Path) -> FormerDefaults:
     distance_km = settings.get("mobility", {}).get("max_distance_km")
     has_unlimited_moves = distance_km == UNLIMITED_DISTANCE_KM
     with contextlib.suppress(InputError):
-        has_format_1 = run.info.get("format_version") == 1
+        has_format_1 = run.initial_format_version == 1
         has_unlimited_moves |= "max_move_distance_km" not in run.info
     has_zero_phase = settings.get("constellation", {}).get("first_node_longitude_deg") == 0
     return FormerDefaults(

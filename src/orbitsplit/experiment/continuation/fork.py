@@ -18,7 +18,7 @@ from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
 from orbitsplit.experiment.output_directory import initialize_run_directory
 from orbitsplit.records import layout
-from orbitsplit.records.files import FORMAT_VERSION, format_version_stem, sync_tree
+from orbitsplit.records.files import format_version_stem, sync_tree
 from orbitsplit.records.run import Run, load_run
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.conversion import convert_scenario
@@ -98,10 +98,10 @@ def initialize_fork(directory: Path, scenario: Scenario, source_path: Path, vers
 
 
 def _check_version(source: Run, version: int, scenario: Scenario) -> None:
-    if source.info["format_version"] != FORMAT_VERSION:
+    if source.initial_format_version == 1:
         raise InputError(
-            f"--fork {source.path}: this release cannot replay a run of format "
-            f"{source.info['format_version']}; run its scenario.toml again, and fork that"
+            f"--fork {source.path}: this release cannot replay a run of format 1; "
+            "run its scenario.toml again, and fork that"
         )
     stop_s = source.read_stop_time_s() or math.inf
     final_version = sum(time_s < stop_s for time_s in source.read_commit_times_s().values()) - 1

@@ -11,7 +11,7 @@ from orbitsplit.experiment.continuation.defaults import read_recorded_inputs
 from orbitsplit.experiment.continuation.rewind import Rewind, find_stop, read_rewind
 from orbitsplit.experiment.inputs import LIMIT_KEYS, flatten_table
 from orbitsplit.records import layout
-from orbitsplit.records.run import Run
+from orbitsplit.records.run import Run, check_format_version
 
 COMPLETE_STATUSES = ("finished", "target_not_reached")
 _START_NAMES = (layout.RUN_FILE, layout.REWIND_FILE, layout.CHECKPOINT_COPY_DIRECTORY)
@@ -33,9 +33,12 @@ class StoredJob:
 
 
 def read_stored_job(directory: Path) -> StoredJob:
+    """Raise InputError if a later release wrote the job."""
     if not directory.is_dir():
         return StoredJob()
     run, inputs, inputs_error = Run(directory), None, ""
+    if (format_version := read_format_version(run)) is not None:
+        check_format_version(directory / layout.RUN_FILE, format_version)
     try:
         inputs = read_recorded_inputs(directory)
     except InputError as error:
@@ -55,6 +58,13 @@ def read_stored_job(directory: Path) -> StoredJob:
         rewind=read_rewind(directory),
         has_disks_on_cluster=(directory / layout.CLUSTER_AGENTS_FILE).exists(),
     )
+
+
+def read_format_version(run: Run) -> int | None:
+    """Return None if the run has no readable run.json."""
+    with contextlib.suppress(InputError):
+        return run.info.get("format_version")
+    return None
 
 
 def find_last_checkpoint(directory: Path) -> str:

@@ -7,14 +7,16 @@ from pathlib import Path
 
 from orbitsplit.experiment.continuation.decision import Continuation
 from orbitsplit.experiment.continuation.rewind import request_extension
+from orbitsplit.experiment.continuation.stored_job import read_format_version
 from orbitsplit.experiment.output_directory import (
     LAUNCHER_NAMES,
     initialize_run_directory,
     remove_temporary_files,
+    write_json,
     write_settings,
 )
 from orbitsplit.records import layout
-from orbitsplit.records.files import sync_directory
+from orbitsplit.records.files import FORMAT_VERSION, sync_directory
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
 
@@ -31,6 +33,9 @@ def apply_continuation(
         _supersede_records(directory)
         initialize_run_directory(directory, scenario, inputs)
         return
+    if continuation.action == "keep":
+        return
+    _raise_format_version(directory)
     if continuation.is_replayed:
         for name in _END_FILES:
             (directory / name).unlink(missing_ok=True)
@@ -40,8 +45,16 @@ def apply_continuation(
             (directory / name).unlink(missing_ok=True)
     if continuation.action == "extend":
         request_extension(directory)
-    if continuation.action != "keep":  # Last, so that no summary stands beside a limit it lacks.
-        write_settings(directory, scenario, inputs)
+    # Last, so that no summary stands beside a limit it lacks.
+    write_settings(directory, scenario, inputs)
+
+
+def _raise_format_version(directory: Path) -> None:
+    """Make earlier releases refuse the run: they cannot read the settings and rows that it gains."""
+    run = Run(directory)
+    if read_format_version(run) not in (None, FORMAT_VERSION):
+        info = run.info | {"initial_format_version": run.initial_format_version}
+        write_json(directory / layout.RUN_FILE, info | {"format_version": FORMAT_VERSION})
 
 
 def _supersede_records(directory: Path) -> None:
