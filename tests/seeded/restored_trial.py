@@ -3,6 +3,7 @@
 `python -m tests.seeded.restored_trial FIRST_SEED END_SEED` runs a range of seeds.
 """
 
+import os
 import random
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from tests.seeded.scenarios import draw_specification
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.in_process import InProcessBackend
 from orbitsplit.backends.recovery import list_satellite_disks
+from orbitsplit.compiled import DISABLING_VARIABLE
 from orbitsplit.records.log import read_rows
 from orbitsplit.simulation.checkpoint import restore_simulation, save_simulation
 from orbitsplit.simulation.drivers import RelayDriver
@@ -28,9 +30,17 @@ DESCRIPTOR_LIMIT = 600
 REPOSITORY = Path(__file__).parents[2]
 
 
-class UnsyncedFiles(RunFiles):
+class UnsyncedFiles:
+    """It wraps `RunFiles`, because a compiled class cannot have an interpreted subclass."""
+
+    def __init__(self, *arguments):
+        self._files = RunFiles(*arguments)
+
+    def __getattr__(self, name):
+        return getattr(self._files, name)
+
     def commit(self, node, time_us, stores, needs_sync):
-        super().commit(node, time_us, stores, needs_sync=False)
+        self._files.commit(node, time_us, stores, needs_sync=False)
 
 
 class SavedJob:
@@ -144,6 +154,8 @@ def compare_restored_job(seed, directory, segment_count):
         output = subprocess.check_output(
             [sys.executable, "-m", "tests.seeded.restored_trial", "--segment", *arguments],
             cwd=REPOSITORY,
+            # Compiled and interpreted modules read each other's checkpoints.
+            env=os.environ | ({DISABLING_VARIABLE: "1"} if index % 3 == 2 else {}),
         )
         counts["open_rounds"] += int(output)
     actual, expected = read_record(directory / "restored"), read_record(directory / "expected")
