@@ -74,7 +74,7 @@ class Gateway:
                 self._add_request(self._uplink.waiting, node, message, self._pop_request(node))
             case m.CancelRequest():
                 self._pop_request(node)
-            case m.UploadPart(header) if self._is_stale(header.base_version):
+            case m.UploadPart(header=header) if self._is_stale(header.base_version):
                 self._submitter.submit_request(header.relay, m.Submission(header, None))
             case m.UploadPart():
                 self._submitter.submit_part(message)

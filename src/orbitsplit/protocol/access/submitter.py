@@ -125,12 +125,14 @@ class Submitter:
         match request.message, reply:
             case m.BootQuery(nonce=nonce), m.BootReply() if reply.nonce == nonce:
                 pass
-            case m.Submission(header), m.OutcomeReply(outcome) if (
+            case m.Submission(header=header), m.OutcomeReply(outcome=outcome) if (
                 header.base_version == outcome.base_version
                 and header.payload_digest == outcome.payload_digest
             ):
                 pass
-            case m.Submission(header), m.MissingBytes() if header.has_prefix(reply.digest_prefix):
+            case m.Submission(header=header), m.MissingBytes() if header.has_prefix(
+                reply.digest_prefix
+            ):
                 is_arriving = self._context.now_us < request.arrival_us
                 lost_end = min(reply.end, request.sent_offset) if is_arriving else reply.end
                 self._send_parts(request, header, reply.start, lost_end)
