@@ -1,16 +1,9 @@
 """Fixtures for all test packages."""
 
-import sys
 from pathlib import Path
 
 import pytest
 from hypothesis import HealthCheck, settings
-
-from orbitsplit.compiled import CompiledImporter
-
-# Compiled classes refuse test doubles and ignore patched methods. So this process runs the source,
-# and the processes that tests start run the compiled modules, if they are built.
-sys.meta_path[:] = [entry for entry in sys.meta_path if not isinstance(entry, CompiledImporter)]
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
 

@@ -4,10 +4,7 @@ The public names are imported on first use, so that `import orbitsplit` stays fa
 """
 
 import importlib
-import sys
 from typing import TYPE_CHECKING
-
-from orbitsplit.compiled import CompiledImporter
 
 if TYPE_CHECKING:
     from orbitsplit.data.audio import import_audio
@@ -23,8 +20,6 @@ if TYPE_CHECKING:
     from orbitsplit.records.run import Run, load_run
     from orbitsplit.scenario import Scenario, load_scenario, load_sweep
     from orbitsplit.verify import verify_run
-
-sys.meta_path.insert(0, CompiledImporter())
 
 __all__ = [
     "InputError",

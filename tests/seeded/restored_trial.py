@@ -3,7 +3,6 @@
 `python -m tests.seeded.restored_trial FIRST_SEED END_SEED` runs a range of seeds.
 """
 
-import os
 import random
 import subprocess
 import sys
@@ -17,7 +16,6 @@ from tests.seeded.scenarios import draw_specification
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.in_process import InProcessBackend
 from orbitsplit.backends.recovery import list_satellite_disks
-from orbitsplit.compiled import DISABLING_VARIABLE
 from orbitsplit.records.log import read_rows
 from orbitsplit.simulation.checkpoint import restore_simulation, save_simulation
 from orbitsplit.simulation.drivers import RelayDriver
@@ -30,17 +28,9 @@ DESCRIPTOR_LIMIT = 600
 REPOSITORY = Path(__file__).parents[2]
 
 
-class UnsyncedFiles:
-    """It wraps `RunFiles`, because a compiled class cannot have an interpreted subclass."""
-
-    def __init__(self, *arguments):
-        self._files = RunFiles(*arguments)
-
-    def __getattr__(self, name):
-        return getattr(self._files, name)
-
+class UnsyncedFiles(RunFiles):
     def commit(self, node, time_us, stores, needs_sync):
-        self._files.commit(node, time_us, stores, needs_sync=False)
+        super().commit(node, time_us, stores, needs_sync=False)
 
 
 class SavedJob:
@@ -154,8 +144,6 @@ def compare_restored_job(seed, directory, segment_count):
         output = subprocess.check_output(
             [sys.executable, "-m", "tests.seeded.restored_trial", "--segment", *arguments],
             cwd=REPOSITORY,
-            # Compiled and interpreted modules read each other's checkpoints.
-            env=os.environ | ({DISABLING_VARIABLE: "1"} if index % 3 == 2 else {}),
         )
         counts["open_rounds"] += int(output)
     actual, expected = read_record(directory / "restored"), read_record(directory / "expected")

@@ -7,7 +7,6 @@ import hashlib
 from collections.abc import Iterable
 from pathlib import Path
 
-from orbitsplit.compiled import compute_source_digest
 from orbitsplit.learning import kernels
 
 
@@ -22,7 +21,6 @@ def _compute_build_digest() -> str:
 
 
 # Of the Python source. Processes with equal values understand each other's messages.
-SOURCE_DIGEST = compute_source_digest()
-# Also of the native module and its instruction set, which determine the rounding. The compiled
-# modules are not part of it, because their results and checkpoints equal the source's.
+SOURCE_DIGEST = _compute_digest(sorted(Path(__file__).parents[1].glob("**/*.py")))
+# Also of the native module and its instruction set, which determine the rounding.
 BUILD_DIGEST = _compute_build_digest()

@@ -13,7 +13,6 @@ import numpy as np
 from orbitsplit.backends.build_identity import BUILD_DIGEST
 from orbitsplit.backends.descriptions import format_ranges
 from orbitsplit.backends.processes import read_cpu_name
-from orbitsplit.compiled import load_library
 from orbitsplit.data.preprocessing import describe_preprocessing
 from orbitsplit.data.skew import list_class_holders
 from orbitsplit.experiment.job.results import Results
@@ -46,7 +45,6 @@ def describe_provenance(world: World) -> dict[str, Any]:
         "packages": packages,
         "cpu": read_cpu_name(),
         "build": BUILD_DIGEST,
-        "has_compiled_modules": load_library() is not None,
         "input_sha256": hashes,
     }
 
