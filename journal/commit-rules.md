@@ -31,6 +31,8 @@ Of 1,188 trials with a rule (seeds from 1,000,000,000), 8 violated a promise, no
 | 1082 (P4) | Restarted sensors needed a confirmed version during a gap. | None |
 | 27, 758 (P4) | Not read; 27 missed by 2 s. | None |
 
+With the streamed uploads and the shared backoff, 27, 304, 627 and 758 run clean, as do the first 400 seeds. 1082 still misses, by 2.5 s.
+
 ## Long rounds
 
 The shortening was not pointless: rule 3 of P4 limits a round that holds an acknowledged contribution whatever the coverage.
