@@ -56,6 +56,18 @@ The two sets of single machines have only one in common, on which `heavy.toml` t
 new code were not timed alternately. On 16 machines, a traced version of `heavy.toml` had all results after 1.2 s and ended after 2.0 s.
 Further gains need cheaper slots, or a root with more cores.
 
+Whole commands with the root on a worker, in seconds, without verification and the report:
+
+| Job | One worker | Several workers |
+|---|---|---|
+| `lab.toml`, 4 versions; 4 workers | 10.2, 10.6, 11.3 | 7.8, 8.7, 8.9 |
+| Its fork at version 2 | 13.7, 14.1, 15.2 | 9.1, 10.6, 10.6 |
+| Its extension to 6 | 16.8, 17.0, 17.3 | 12.4, 13.8, 14.4 |
+| `heavy.toml`; 8 workers | 77 to 110, without Dask | 26.5, 27.1, 25.5 |
+| `dense.toml`; 8 workers | 25 to 34, without Dask | 13.5, 13.6, 11.2 |
+| `lab.toml`, 6 versions; 8 workers | 7.4 to 11.1, without Dask | 9.9, 11.2, 6.6 |
+
+The first three rows alternated. Only the last three rows' clusters had the workers' `SCHED_IDLE`, which is newer than all other figures here.
 
 ## What each change gained
 
@@ -90,6 +102,7 @@ A pause or a partition lasted 6 to 9 s. A slowed machine ran nine busy loops a c
 | `compact`, TLS | The same | The launcher's machine: a power loss and two kills | No payloads | The same digest and history |
 | `spread` | The same | The launcher's machine: three power losses and three kills | Passed | The same digest and history, no cold start |
 | `spread`, three jobs, and one with TLS | `lab.toml`, 24 versions, 5 to 7 workers | Each job: at least one pause, partition, slowing and destruction | Passed | 3 to 5 machines fenced and no cold start. With `hang_timeout_s = 6`, a fence cost 10 to 17 s. |
+| `compact`, root on a worker | `dense.toml`, 30 versions | Seven kills of the root's worker | No payloads | The last five came before any new checkpoint, so the job failed, as it does after five such attempts. `--resume` gave the same digest and history. |
 
 ## Wrong guesses
 
@@ -99,6 +112,6 @@ A pause or a partition lasted 6 to 9 s. A slowed machine ran nine busy loops a c
 - The first comparison of histories hashed the logs in file order, and found a difference. Two runs on one machine differ in the same way:
   a log of sensors interleaves several relays' rounds in the order of wall time. The comparison now sorts the rows.
 - A job with `record.payloads` first had its root on a worker too. Its 30 versions of `dense.toml` ended after three kills of the root, but their
-  5 GB had not reached the launcher 110 s later, and its checkpoints' copies lagged by 15 s. Such a job's root is now the launcher's machine.
+  2.6 GB had not reached the launcher 110 s later, and each kill returned it almost to its start. Such a job's root is now the launcher's machine.
 - A pool first served any number of roots. It asks one client for a missing version, so a root that fell silent at that moment would have
   blocked its successor. A pool now drops its former root.
