@@ -67,6 +67,14 @@ def test_continued_run_gets_the_current_format_version(directory, format_version
     assert (run.info["format_version"], run.initial_format_version) == (3, format_version)
 
 
+def test_extended_run_of_format_1_keeps_the_time_of_its_first_stop(tmp_path):
+    directory = unpack_directory(1, "finished", tmp_path / "run")
+    stop_time_s = load_run(directory).read_stop_time_s()
+    for version_count in (6, 7):
+        run = resume_run(directory, {"stop.max_versions": version_count})
+        assert run.info["format_1_stop_time_s"] == stop_time_s < run.read_stop_time_s()
+
+
 def test_finished_run_keeps_its_format_version_if_nothing_runs(format_version, tmp_path):
     directory = unpack_directory(format_version, "finished", tmp_path / "run")
     files = read_file_states(directory, "[rs]*.*")

@@ -404,6 +404,15 @@ def test_delivery_in_format_1_is_judged_until_training_stops(builder):
     assert list_violated_rules(builder) == [4]
 
 
+@pytest.mark.parametrize(("stop_time_s", "violated_rules"), [(None, [4]), (500, [])])
+def test_continued_format_1_is_exempt_only_in_its_own_drain(builder, stop_time_s, violated_rules):
+    builder.facts |= {"initial_format_version": 1, "format_1_stop_time_s": stop_time_s}
+    builder.add_transmission(0, 1, 800, 801, 10)
+    assert list_violated_rules(builder) == violated_rules
+    delay_adoptions(builder, 1, 303)
+    assert 4 in list_violated_rules(builder)
+
+
 @pytest.mark.parametrize(("victim", "exempt_count"), [(0, 1), (5, 0)])
 def test_third_loss_exempts_only_if_it_is_involved(create_builder, victim, exempt_count):
     builder = create_builder(round_starts_s=(0, 200, 400, 1000), upload_times_s={2: 985})

@@ -122,8 +122,8 @@ class _RuleChecker:
     def check_deliveries(self) -> None:
         """Rule 4. The relays of format 1 fetch nothing in the drain, so it is not judged there."""
         records = self._records
-        limit_us = records.stop_us if records.run.initial_format_version == 1 else NEVER_US
-        if limit_us < records.end_us:
+        drain_start_us, drain_end_us = _find_format_1_drain(records)
+        if drain_start_us < records.end_us:
             self._check.omissions.append(
                 "rule 4 in the drain, in which the relays of format 1 fetch no version"
             )
@@ -133,6 +133,7 @@ class _RuleChecker:
                 continue
             index = bisect.bisect_left(receptions, version, key=itemgetter(1))
             is_delivered = index < len(receptions)
+            limit_us = drain_start_us if commit_us < drain_end_us else NEVER_US
             end_us = min(receptions[index][0] if is_delivered else records.end_us, limit_us)
             if is_delivered:
                 self._applied_rules.add(4)
@@ -245,3 +246,18 @@ def _check_uploads(records: RunRecords, check: Check) -> None:
                 f"ranges {ranges} of {expected_count} bytes",
                 records.has_entry_gap(manifest, entry),
             )
+
+
+def _find_format_1_drain(records: RunRecords) -> tuple[int, int]:
+    """Return the start and the end of the drain that format 1 recorded, or NEVER_US twice."""
+    if records.run.info["format_version"] == 1:
+        return records.stop_us, NEVER_US
+    if records.facts.format_1_stop_time_s is None:
+        return NEVER_US, NEVER_US
+    start_us = to_microseconds(records.facts.format_1_stop_time_s)
+    resume_times_us = (
+        row.time_us
+        for row in records.get_rows(events.ColdStarted)
+        if row.reason == "resume" and row.time_us >= start_us
+    )
+    return start_us, min(resume_times_us, default=NEVER_US)

@@ -47,6 +47,7 @@ class RunFacts(msgspec.Struct):
     version_byte_count: int
     frozen_names: list[str] = []
     region_names: list[str] = []
+    format_1_stop_time_s: float | None = None  # only in a continued run of format 1
 
 
 class ManifestEntry(msgspec.Struct, gc=False):

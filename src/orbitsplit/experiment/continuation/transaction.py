@@ -54,6 +54,8 @@ def _raise_format_version(directory: Path) -> None:
     run = Run(directory)
     if read_format_version(run) not in (None, FORMAT_VERSION):
         info = run.info | {"initial_format_version": run.initial_format_version}
+        if info["format_version"] == 1:  # An extension deletes this row, and may keep the drain.
+            info["format_1_stop_time_s"] = run.read_stop_time_s()
         write_json(directory / layout.RUN_FILE, info | {"format_version": FORMAT_VERSION})
 
 
