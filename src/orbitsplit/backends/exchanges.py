@@ -35,10 +35,8 @@ class Exchanges:
         host: Host,
         peers: PeerSender,
         submit_round: Callable[[RelayDriver], None],
-        hosts_fail_together: bool,
     ) -> None:
         """`submit_round` is called for a relay whose timeline has produced a round's plan."""
-        self._plans_steps = hosts_fail_together
         self._first_relay = world.names.satellite_count
         self._placement = placement
         self._index = index
@@ -91,7 +89,7 @@ class Exchanges:
             self._answer_batch(self._batches.popleft())
         while self._runnable:
             driver = self._runnable.pop(next(iter(self._runnable)))
-            if driver.advance_cell(self._plans_steps):
+            if driver.advance_cell():
                 self._submit_round(driver)
             if driver.cell.exchange:
                 self._start_exchange(driver)

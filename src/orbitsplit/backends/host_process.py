@@ -58,15 +58,7 @@ class HostedJob:
         (world, placement, _), self._storage, command_log = create_job(start)
         self._bodies = DetachedBodies(world, placement, index, self, self._accept_batch)
         self._runner = HostRunner(
-            world,
-            placement,
-            index,
-            self._storage,
-            command_log,
-            self._bodies,
-            rounds,
-            start.job,
-            self._is_shared,
+            world, placement, index, self._storage, command_log, self._bodies, rounds, start.job
         )
         self.exchanges = self._runner.exchanges
         self.requests: deque[frames.Grant | frames.CommandBatch] = deque()

@@ -41,7 +41,6 @@ class HostRunner:
         peers: PeerSender,
         rounds: RoundClient,
         job_id: int = 0,
-        hosts_fail_together: bool = True,
     ) -> None:
         self._node_hosts = placement.node_hosts
         self._index = index
@@ -51,9 +50,7 @@ class HostRunner:
         self._rounds = rounds
         self._job_id = job_id
         self.host = Host(world, placement, index, storage, command_log)
-        self.exchanges = Exchanges(
-            world, placement, index, self.host, peers, self._submit_round, hosts_fail_together
-        )
+        self.exchanges = Exchanges(world, placement, index, self.host, peers, self._submit_round)
         self._unsettled: list[RelayDriver] = []
         self._is_settling = False
         byte_count = len(world.learner.initial_version)

@@ -15,13 +15,11 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from orbitsplit.protocol.context import TrainingJob
-from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.protocol.training.steps import (
     Activations,
     FromSensor,
     FrontWeights,
-    Gradient,
     StepMessage,
     ToSensor,
     measure_step_message,
@@ -30,7 +28,7 @@ from orbitsplit.protocol.training.trainer import Trainer
 from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.link_quality import PERFECT_QUALITY, get_link_quality
 from orbitsplit.simulation.world import World
-from orbitsplit.units import NEVER_US, compute_transmission_us, round_up, to_microseconds
+from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
 _Message = TypeVar("_Message", bound=StepMessage)
 Deliveries = list[tuple[int, ToSensor]]  # each with its arrival time
@@ -62,11 +60,9 @@ class Cell:
         # Before its `end_us`, this is every sensor's link, and a message is handled once for all.
         self._common_link = SensorLink(0, 0.0, 0)
         self._time_us = self._granted_us = self._horizon_us = self._hold_us = boot_us
-        self._first_horizon_us = boot_us  # of the round: until then, no fault has touched it
         self.result_us = NEVER_US  # when the relay takes the trainer's result
         self.exchange_id = (boot_us, 0)
         self.exchange: Deliveries = []  # handed out, and not yet answered
-        self._planned: Deliveries = []  # handed out before the trainer has sent them
 
     def start_round(self, now_us: int, horizon_us: int, job: TrainingJob) -> None:
         world, trainer = self._world.get_phase(job.info.number), self.trainer
@@ -89,7 +85,7 @@ class Cell:
                 world.sensors.step_us.item(sensor),
             )
             self._schedule_departure(sensor)
-        self._granted_us, self._horizon_us, self._first_horizon_us = now_us, horizon_us, horizon_us
+        self._granted_us, self._horizon_us = now_us, horizon_us
         self._find_common_link()
         self._transmit_sends()
         ends_us = [link.end_us for link in self._links.values() if link.end_us > now_us]
@@ -149,12 +145,8 @@ class Cell:
         """Stop waiting for any sensor. The round ends with the steps that it has completed."""
         self.reopen_links(time_us, set(self._links), have_restarted=True)
 
-    def run_events(self, plans_steps: bool) -> None:
-        """Run until an exchange must be answered or the limit is reached.
-
-        With `plans_steps`, one exchange can hold all remaining gradients of a round. The sensors'
-        history then precedes the relay's, so neither may outlive the other's process.
-        """
+    def run_events(self) -> None:
+        """Run until an exchange must be answered or the limit is reached."""
         events, trainer = self._events, self.trainer
         while not self.exchange and (time_us := self._get_pending_us()) <= self._get_limit_us():
             self._time_us, was_training = time_us, trainer.is_training()
@@ -165,8 +157,6 @@ class Cell:
                         trainer.handle_message(time_us, received)
                 else:
                     self._start_exchange()
-                    if plans_steps:
-                        self._plan_steps()
             elif self._departures and self._departures[0][0] <= time_us:
                 trainer.handle_departure(time_us, heapq.heappop(self._departures)[1])
             else:
@@ -250,36 +240,6 @@ class Cell:
                     limit_us = min(limit_us, time_us + step_us)
         self.exchange_id = (self.exchange_id[0], self.exchange_id[1] + 1)
 
-    def _plan_steps(self) -> None:
-        """Add the later gradients to the exchange, if nothing can change their times."""
-        if self._events or len(self.exchange) != 1:
-            return
-        time_us, gradient = self.exchange[0]
-        if not isinstance(gradient, Gradient):
-            return
-        world, attachments = self._world, gradient.attachments
-        relay_step_s = world.get_phase(gradient.tag.base_version).learner.relay_step_s
-        gradient_byte_count = measure_step_message(gradient, world)
-        reply_byte_count = measure_step_message(Activations(attachments, gradient.tag), world)
-        end_us = min(self._common_link.end_us, self._first_horizon_us, self._horizon_us) - 1
-        timeouts_us, tag = self.trainer.list_later_timeouts(gradient), gradient.tag
-        started_us = self.trainer.timeout_us - timeouts_us[0] if timeouts_us else 0
-        for timeout_us in timeouts_us if time_us <= end_us else ():
-            reply_us = self._find_arrival_us(time_us + self._common_link.step_us, reply_byte_count)
-            time_us = self._find_arrival_us(
-                reply_us + to_microseconds(relay_step_s), gradient_byte_count
-            )
-            if reply_us > started_us + timeout_us or time_us > end_us:
-                break
-            started_us, tag = reply_us, replace(tag, step=tag.step + 1)
-            self._planned.append((time_us, Gradient(attachments, tag)))
-        self.exchange += self._planned
-
-    def _find_arrival_us(self, start_us: int, byte_count: int) -> int:
-        """Return when a message on the common link arrives."""
-        duration_us = compute_transmission_us(byte_count, self._common_link.kbit_s)
-        return round_up(start_us + duration_us, self._slot_us)
-
     def _select_open(self, message: _Message, time_us: int) -> _Message | None:
         """Return `message` for the sensors whose link is open at `time_us`."""
         if time_us < self._common_link.end_us:
@@ -315,10 +275,10 @@ class Cell:
         """Without `compute_us`, each sensor first computes for its own step time."""
         slot_us, quality = self._slot_us, self._quality
         byte_count = measure_step_message(message, self._world)
-        end_us, _, step_us = self._common_link
+        end_us, kbit_s, step_us = self._common_link
         if time_us < end_us:
             start_us = time_us + (step_us if compute_us is None else compute_us)
-            arrival_us = self._find_arrival_us(start_us, byte_count)
+            arrival_us = round_up(start_us + compute_transmission_us(byte_count, kbit_s), slot_us)
             if arrival_us < end_us:
                 self._add_event(arrival_us, message)
                 return
@@ -340,10 +300,5 @@ class Cell:
             self._add_event(arrival_us, replace(message, attachments=attachments))
 
     def _add_event(self, arrival_us: int, message: ToSensor | FromSensor) -> None:
-        if self._planned and isinstance(message, Gradient):
-            check_invariant(
-                self._planned.pop(0) == (arrival_us, message), "a gradient differs from its plan"
-            )
-            return
         self._counter += 1
         heapq.heappush(self._events, (arrival_us, self._counter, message))

@@ -217,10 +217,10 @@ class RelayDriver(Driver):
         slot_us = self.context.timing.slot_us
         return min(horizon_us, round_up(max(self.machine.abandon_us, now_us), slot_us) + slot_us)
 
-    def advance_cell(self, plans_steps: bool) -> bool:
+    def advance_cell(self) -> bool:
         """Run the cell to its next exchange. Return whether that has produced a round's plan."""
         had_plan = self.cell.trainer.plan is not None
-        self.cell.run_events(plans_steps)
+        self.cell.run_events()
         self.write_logs()
         return not had_plan and self.cell.trainer.plan is not None
 

@@ -7,8 +7,6 @@ result, which is what lets a cell run ahead of the global clock.
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from orbitsplit.learning.learner import Update
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.protocol.context import Environment, TrainingJob
@@ -126,17 +124,6 @@ class Trainer:
                 self._refuse_message(message, {sensor: attachment}, reason, current.step_counts)
         if not current.awaited:
             self.complete_step(now_us)
-
-    def list_later_timeouts(self, gradient: Gradient) -> list[int]:
-        """Return the timeouts of the steps after `gradient`, if it goes to every awaited sensor."""
-        current = self._round
-        if (
-            current is None
-            or current.tag != replace(gradient.tag, step=gradient.tag.step + 1)
-            or current.awaited != gradient.attachments
-        ):
-            return []
-        return current.timeouts_us[current.tag.step : -1]
 
     def handle_departure(self, now_us: int, sensor: int) -> None:
         """Stop waiting for `sensor`, whose link the link layer has found closed."""
