@@ -11,7 +11,7 @@ import struct
 import sys
 from collections import deque
 from collections.abc import Callable, Mapping
-from types import BuiltinMethodType, FunctionType, MethodDescriptorType, MethodType
+from types import FunctionType, MethodType
 from typing import Any, Protocol
 
 import msgspec
@@ -81,13 +81,6 @@ def _list_value_fields(kind: type) -> tuple[str, ...] | None:
     return None
 
 
-def _list_attributes(value: object) -> tuple[str, ...]:
-    """Return the names in alphabetical order, which is the same whether the class is compiled."""
-    names = {*getattr(value, "__dict__", ()), *getattr(value, "__slots__", ())}
-    names.update(name for name in getattr(value, "__mypyc_attrs__", ()) if hasattr(value, name))
-    return tuple(sorted(names - {"__dict__"}))
-
-
 def _require_state_class(kind: object) -> type:
     if isinstance(kind, type) and (
         kind.__module__.startswith(STATE_PACKAGES)
@@ -115,7 +108,7 @@ class _Encoder:
             return value if is_small else [_BLOB, self._blobs.write_blob(value)]
         if kind is tuple or kind is frozenset:
             return [_TUPLE if kind is tuple else _FROZENSET, *self._encode_items(value)]
-        if kind is MethodType or kind is BuiltinMethodType:  # of an interpreted or compiled class
+        if kind is MethodType:
             return [_METHOD, self.encode_value(value.__self__), value.__name__]
         if kind is DetachedBody:
             self._blobs.require_body(value)
@@ -155,7 +148,7 @@ class _Encoder:
         tag, names = _VALUE, self._value_fields[kind]
         if names is None:
             tag = _INSTANCE
-            names = _list_attributes(value)
+            names = tuple(getattr(value, "__dict__", ())) + tuple(getattr(kind, "__slots__", ()))
         index = self.class_indices.setdefault((kind, names), len(self.class_indices))
         return [tag, index, *self._encode_items([getattr(value, name) for name in names])]
 
@@ -220,12 +213,12 @@ class _Decoder:
         generator.setstate((version, struct.unpack(f"<{len(words) // 4}I", words), next_gauss))
         return self._add_object(generator)
 
-    def _decode_method(self, owner: Any, name: str) -> Any:
+    def _decode_method(self, owner: Any, name: str) -> MethodType:
         instance = self.decode_value(owner)
         function = getattr(_require_state_class(type(instance)), name, None)
-        if not isinstance(function, (FunctionType, MethodDescriptorType)):
+        if not isinstance(function, FunctionType):
             raise TypeError(f"{type(instance).__name__} has no method {name}")
-        return getattr(instance, name)
+        return MethodType(function, instance)
 
     def _decode_value_type(self, class_index: int, *items: Any) -> Any:
         kind, names = self._classes[class_index]
@@ -238,7 +231,7 @@ class _Decoder:
 
     def _decode_instance(self, class_index: int, *items: Any) -> Any:
         kind, names = self._classes[class_index]
-        instance = self._add_object(kind.__new__(kind))  # type: ignore[call-overload]
+        instance = self._add_object(object.__new__(kind))
         for name, value in zip(names, self._decode_items(items), strict=True):
             setattr(instance, name, value)
         return instance
