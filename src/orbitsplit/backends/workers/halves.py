@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from orbitsplit.backends.forking import fork_child
+from orbitsplit.backends.processes import create_memory_file
 from orbitsplit.backends.transport import Poller, RequestStream
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult
 from orbitsplit.errors import JobError, describe_failure
@@ -60,7 +61,7 @@ class SplitHalves(JoinedHalves):
 
     def __init__(self, get_learner: LearnerSource, poller: Poller) -> None:
         super().__init__(get_learner)
-        self._descriptor = os.memfd_create("activations")
+        self._descriptor = create_memory_file("activations")
         self._child_cpu_time_s = 0.0
         self._stream = RequestStream(fork_child(self._serve_fronts)[1])
         poller.add_descriptor(self._stream.stream.fileno(), lambda _: os._exit(1))
