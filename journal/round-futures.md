@@ -33,7 +33,7 @@ wildlife30, on a busy host. Runs alternated.
 
 | 16 jobs, 32 vCPUs, at de03537 | Wall, s | User and kernel, us a clip | Kept |
 |---|---|---|---|
-| An exchange for each step | 30.8 (first run of the machine), 24.0, 23.0 | 158, 130, 125 | For a job's own hosts |
+| An exchange for each step | 30.8 (first run of the machine), 24.0, 23.0 | 158, 130, 125 | Yes |
 | A round's gradients in one exchange | 26.9, 22.8, 22.7 | 143, 122, 123 | No: [reverted](#a-cheap-round) |
 | That, with `SCHED_IDLE` | 27.1, 25.5, 24.5 | 139, 130, 124 | No |
 | `SCHED_IDLE`, hosts on half of the cores | 26.3, 25.2, 24.0 | 132, 124, 120 | No |
