@@ -57,5 +57,9 @@ class RestartError(Exception):
     """A job's attempt ends without a result, and the scheduler starts another."""
 
 
+class ReplayDivergedError(RestartError):
+    """A replay differs from the stored job, so the next attempt makes a cold start."""
+
+
 class HostsLostError(RestartError):
     """A process that a job shares with others has died, so the job must start again."""

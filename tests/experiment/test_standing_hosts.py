@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 import pytest
 from benchmarks.campaigns.harness import REPOSITORY_DIRECTORY, TINY_SCENARIO_PATH, is_alive
+from msgspec.structs import replace
 from sgp4.exporter import export_tle
 from sgp4.io import fix_checksum
 
@@ -19,7 +20,7 @@ import orbitsplit
 from orbitsplit.backends.standing_hosts import JOBS_PER_COLLECTION
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.local_executor import LocalExecutor
-from orbitsplit.experiment.output_directory import initialize_run_directory
+from orbitsplit.experiment.output_directory import initialize_run_directory, write_scenario
 from orbitsplit.orbits.constellation import build_orbits
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.world import build_world
@@ -152,6 +153,19 @@ def test_failure_of_one_job_does_not_disturb_another(runner, tmp_path):
     failed, finished = runner.run_jobs(["training.learning_rate=1e30"], [])
     assert "training diverged" in failed["reason"]
     assert finished["final_digest"] == run_separate_job([], tmp_path / "alone")
+
+
+def test_diverged_replay_leaves_the_shared_hosts_running(runner):
+    runner.wait_for_results([task := runner.start_job([])])
+    hosts, directory = runner.list_hosts(), Path(task.directory)
+    (directory / "summary.json").unlink()
+    write_scenario(directory, load_scenario(["training.learning_rate=0.01"]))
+    runner.executor.start_task(task := replace(task, resume=True))
+    (result,) = runner.wait_for_results([task])
+    assert result.outcome == "lost"
+    assert "did not reproduce version 1" in result.reason
+    assert len(hosts) >= HOST_COUNT
+    assert runner.list_hosts() == hosts
 
 
 def test_user_code_never_runs_on_shared_hosts(runner, tmp_path):

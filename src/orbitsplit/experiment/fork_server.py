@@ -201,7 +201,8 @@ class ForkServer:
         child.connection.close()
         del self._children[pid]
         result = child.result or self._tasks.create_failure(child.task, loss_reason, "lost")
-        if result.outcome == "lost" and child.task.hosts_key in self._hosts:
+        may_hold_files = result.outcome == "lost" and not result.has_released_hosts
+        if may_hold_files and child.task.hosts_key in self._hosts:
             self._lose_hosts(child.task.hosts_key, "a job that shared its processes was lost")
         self._launcher.send_frame(TaskEnded(result))
 

@@ -13,7 +13,7 @@ from typing import NoReturn
 
 import msgspec
 
-from orbitsplit.errors import InputError, JobError, RestartError
+from orbitsplit.errors import InputError, JobError, ReplayDivergedError
 from orbitsplit.experiment.continuation.backup import (
     commit_backup,
     copy_log_prefixes,
@@ -89,7 +89,7 @@ class Replay:
                 "while they were written"
             )
         write_atomically(self._directory / layout.DIVERGENCE_FILE, reason.encode(), sync=True)
-        raise RestartError(f"{reason}; the job continues with a cold start")
+        raise ReplayDivergedError(f"{reason}; the job continues with a cold start")
 
     def commit_replay(self) -> None:
         """Let the new disks and logs, which must be synced, replace the former ones."""
