@@ -107,6 +107,11 @@ def test_replay_after_a_power_loss_gives_an_uninterrupted_history(run_campaign):
     assert [(job["loss_count"], job["unconfirmed_count"]) for job in jobs] == [(2, 0), (2, 0)]
 
 
-def test_sweep_on_standing_hosts_gives_undisturbed_histories_after_signals(run_campaign):
-    *_, total = run_campaign("sweep_kills", "--sweeps=1", "--jobs=4", "--processes=16")
+@pytest.mark.parametrize(
+    "roles", [("server", "launcher", "host", "parent"), ("dispatcher", "worker")], ids="-".join
+)
+def test_sweep_on_standing_hosts_gives_undisturbed_histories_after_signals(run_campaign, roles):
+    *_, total = run_campaign(
+        "sweep_kills", "--sweeps=1", "--jobs=4", "--processes=16", "--roles", *roles
+    )
     assert total == {"signal_count": 4, "failure_count": 0}
