@@ -108,7 +108,10 @@ def test_an_upload_needs_a_grant_only_if_the_relays_can_fill_the_uplink(
     sent_counts = Counter()
     for part in parts:
         sent_counts[part.base_version] += part.byte_count
-    assert max(sent_counts.values()) < 1.25 * byte_count  # Only what missed a pass is repeated.
+    if is_direct:  # No part missed the end of its pass.
+        assert set(sent_counts.values()) == {byte_count}
+    else:  # A full uplink delays a part beyond its pass, and only its rest is repeated.
+        assert max(sent_counts.values()) < 1.25 * byte_count
 
 
 def test_a_relay_abandons_a_training_that_has_gone_stale(tmp_path):
