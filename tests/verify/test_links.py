@@ -29,6 +29,30 @@ def test_f1_accepts_a_rotation_only_without_round_handoff(builder):
     assert builder.assert_clean().get_check("F1").measures["timely_rotation_count"] == 1
 
 
+def fork_handoff_setting(builder, has_handoff_before, version):
+    builder.settings = {
+        "round": {"handoff": not has_handoff_before},
+        "before_fork": [{"version": version, "round": {"handoff": has_handoff_before}}],
+    }
+
+
+def test_f1_judges_a_late_handoff_by_the_setting_of_its_own_round(late):
+    fork_handoff_setting(late, True, 99)
+    late.assert_violation("F1", "satellite-0 set at 300 s while it held the round")
+    fork_handoff_setting(late, False, 0)
+    late.assert_violation("F1", "satellite-0 set at 300 s while it held the round")
+    fork_handoff_setting(late, True, 0)
+    assert "round.handoff = false" in late.assert_clean().get_check("F1").detail
+
+
+def test_f1_counts_a_handoff_before_a_fork_as_a_handoff(builder):
+    fork_handoff_setting(builder, True, 99)
+    measures = builder.assert_clean().get_check("F1").measures
+    assert (measures["timely_handoff_count"], measures["timely_rotation_count"]) == (1, 0)
+    builder.events[1].mechanism = builder.events[2].cause = "rotation"
+    builder.assert_violation("F1", "by rotation at 280 s, but round.handoff = true")
+
+
 def test_f1_no_handoff(builder):
     del builder.events[1:3]
     builder.assert_violation("F1", "no other term began")

@@ -41,6 +41,7 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
     offers = records.get_rows(events.HandoffStarted)
     offer_times_us = np.array([offer.time_us for offer in offers], np.int64)
     margins_us: list[int] = []
+    timely_counts: Counter[str] = Counter()  # by mechanism, which a fork can change
     exemption_counts: Counter[str] = Counter()
     for index, term in enumerate(terms):
         next_term = terms[index + 1] if index + 1 < len(terms) else None
@@ -54,6 +55,7 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
         _check_pass_end(records, check, term, certain_until_us)
         if next_term and next_term.cause in _PLANNED_CAUSES and end_us <= term.pass_end_us:
             margins_us.append(term.pass_end_us - end_us)
+            timely_counts[next_term.cause] += 1
         elif end_us > term.pass_end_us and (term_offers or term.pass_end_us < records.stop_us):
             if exemption := _find_exemption(records, term, term_offers, held_until_us):
                 exemption_counts[exemption] += 1
@@ -67,7 +69,8 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
     takeover_count = sum(term.cause == "takeover" for term in terms)
     min_margin_s = to_seconds(min(margins_us)) if margins_us else None
     mechanism = "handoff" if records.scenario.round.handoff else "rotation"
-    note = f"{len(margins_us)} {mechanism}s in time"
+    timely_counts.setdefault(mechanism, 0)
+    note = " and ".join(f"{count} {name}s" for name, count in timely_counts.items()) + " in time"
     if margins_us:
         note += f" (least margin {min_margin_s:.1f} s)"
     check.notes.append(f"{note}, {takeover_count} takeovers")
@@ -77,7 +80,7 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
     check.applies = bool(offers or margins_us or exemption_counts)
     check.measures.update(
         failed_handoff_count=failed_count,
-        **{"timely_handoff_count": 0, f"timely_{mechanism}_count": len(margins_us)},
+        **{f"timely_{name}_count": timely_counts[name] for name in ("handoff", *timely_counts)},
         min_margin_s=min_margin_s,
         takeover_count=takeover_count,
         late_handoff_counts=dict(exemption_counts),
