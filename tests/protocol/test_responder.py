@@ -1,51 +1,28 @@
-"""The aggregator's replies to version queries, in a round without a scheduled close."""
+"""The aggregator's replies to queries for an outcome."""
 
-import pytest
-from msgspec.structs import replace
-from tests.protocol.harness import RecordingNetwork, create_context, create_ring_scenario
+from unittest import mock
 
-from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.aggregation.closing import RoundSchedule
-from orbitsplit.protocol.aggregation.ledger import Ledger
+from tests.protocol.harness import (
+    RecordingNetwork,
+    create_context,
+    create_header,
+    create_ring_scenario,
+)
+
+from orbitsplit.protocol.aggregation.ledger import UNKNOWN, Ledger
 from orbitsplit.protocol.aggregation.responder import Responder
 from orbitsplit.simulation.cold_start import create_first_write
 from orbitsplit.simulation.world import build_world
 
-GATEWAY = 7
 
-
-@pytest.fixture
-def aggregator(tmp_path):
-    world = build_world(create_ring_scenario(tmp_path, overrides={"round.handoff": False}))
-    first, context, network = (
-        create_first_write(world),
-        create_context(world, 0),
-        RecordingNetwork(),
-    )
+def test_a_contribution_whose_payload_has_not_arrived_gets_no_outcome(tmp_path):
+    world, network = build_world(create_ring_scenario(tmp_path)), RecordingNetwork()
+    first, header = create_first_write(world), create_header(0, b"payload")
     ledger = Ledger(
         first.record.round, first.blobs, world.learner.merger, max_staleness=4, relays=world.relays
     )
-    responder = Responder(context, network, ledger, RoundSchedule(world), None)
-    responder.confirmed, responder.confirmed_blobs = first.record, first.blobs
-    return context, network, ledger, responder
-
-
-@pytest.mark.parametrize(("delay_us", "expected_gateways"), [(-1, [GATEWAY]), (0, [])])
-def test_a_commit_is_sent_to_a_gateway_that_takes_its_parent_as_current(
-    aggregator, delay_us, expected_gateways
-):
-    context, network, _, responder = aggregator
-    responder.handle_version_query(GATEWAY, m.VersionQuery(-1))
-    ((_, reply),) = network.take_sent()
-    context.now_us = reply.current_until_us + delay_us
-    responder.publish_version(responder.confirmed)
-    assert [gateway for gateway, _ in network.take_sent()] == expected_gateways
-
-
-def test_a_reply_during_the_write_of_a_commit_is_current_only_for_that_write(aggregator):
-    context, network, ledger, responder = aggregator
-    ledger.versions = (*ledger.versions, replace(ledger.get_latest(), number=1))
-    responder.handle_version_query(GATEWAY, m.VersionQuery(0))
-    ((_, reply),) = network.take_sent()
-    assert reply.info.number == 0
-    assert reply.current_until_us == context.timing.write_us
+    assert ledger.get_outcome(header).reason == UNKNOWN
+    responder = Responder(create_context(world, 0), network, ledger, mock.Mock(), mock.Mock())
+    responder.add_request(1, header)
+    responder.reply_immediately()
+    assert network.take_sent() == []
