@@ -16,9 +16,9 @@ def add_timer(owner: type, name: str, counters: "memoryview[float]") -> None:
     method: Callable[..., Any] = getattr(owner, name)
 
     @functools.wraps(method)
-    def call_method(*arguments: Any) -> Any:
+    def call_method(*arguments: Any, **keywords: Any) -> Any:
         started_s = time.thread_time()
-        result = method(*arguments)
+        result = method(*arguments, **keywords)
         counters[os.getpid() % len(counters)] += time.thread_time() - started_s
         return result
 
