@@ -1,7 +1,7 @@
 """Measures a job at 0.1, 1, 3 and 10 times the lab's relays and sensors, or plots such results.
 
     python benchmarks/scaling_benchmark.py > scaling.jsonl
-    python benchmarks/scaling_benchmark.py --plot scaling.jsonl docs/images/scaling.png
+    python benchmarks/scaling_benchmark.py --plot scaling.jsonl scaling.png
 
 The two small fleets have the lab's 80 satellites. The threefold has 480, linked as the tenfold's.
 """

@@ -80,3 +80,16 @@ history stayed the same. That is too little to time on the sweep.
   is flat. The largest item is a relay's packing and writing of its payload, at 3%.
 - `SCHED_IDLE` alone was slower on 32 cores, with 38 to 41 us a clip idle instead of 27 to 34. The likely cause is that the load balancer ignores processes of so little weight.
 - An idle process gets 0.3% of a contended core, so the policy needed a way back. A starved worker exits, and the pool restarts at normal priority.
+
+## Result
+
+All changes since release cdc722c, alternately with it, on a busy host. Every job verified clean. Ratios are of median clips per second.
+
+| Wall, s | Release | Now | Ratio | Target |
+|---|---|---|---|---|
+| `sweep.toml`, 32 vCPUs (54a3da9; third runs with `--pss`) | 78.3 (steal time), 65.5, 65.7 | 59.4, 53.3, 56.7 | 1.14 | 1.5 |
+| `long_sweep.toml`, 32 vCPUs (fc3f6d4) | 116.9, 107.8, 107.5 | 87.9, 84.4, 84.2 | 1.28 | 1.4 |
+| `sweep.toml`, 8 vCPUs (191c5a9), with `--pss` | 155.3, 157.0, 155.1 | 119.5, 141.3, 137.2 | 1.11 | 1.3 |
+
+All three targets are missed. The sweep has 181 versions instead of 184, and the long sweep 480 on both sides. The gain is
+mostly idle time: user time a clip fell by about 4%. The sweep's peak PSS fell from 10.8 to 9.6 GiB.
