@@ -35,6 +35,7 @@ from orbitsplit.backends.peers import UnixPeers, connect_when_listening, create_
 from orbitsplit.backends.socket_directory import open_short_path
 from orbitsplit.backends.transport import Poller
 from orbitsplit.backends.workers.pool import SOCKET_NAME, PoolSettings, WorkerPool
+from orbitsplit.backends.workers.priority import lower_priority
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.errors import HostsLostError
 from orbitsplit.learning.memory import occupy_free_heap
@@ -84,9 +85,7 @@ def _serve_jobs(
 
     stream.close()
     # Other jobs have work for every core, so a message need not preempt a step of training.
-    with contextlib.suppress(OSError):  # A container may forbid it.
-        if os.sched_getscheduler(0) == os.SCHED_OTHER:  # Any other policy is the user's choice.
-            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    lower_priority(idle_core=None)
     poller = Poller()
     request_wakeup = watch_syncs(poller)
     with open_short_path(directory) as short_directory:
