@@ -1,7 +1,8 @@
 """Directories that earlier releases wrote for `format-1/scenario.toml`, and their continuation.
 
-Release 5a3c2b2 wrote those in `format-1/`, and cdc722c those in `format-2/`: `finished`,
-`interrupted` (at version 2), `central` (finished) and `sweep` (finished, with the job `seed-1`).
+Release 5a3c2b2 wrote those in `format-1/`, cdc722c those in `format-2/`, and 8374605 those in
+`format-3/`: `finished`, `interrupted` (at version 2; in format 3 with a checkpoint), `central`
+(finished) and `sweep` (finished, with the job `seed-1`).
 """
 
 import shutil

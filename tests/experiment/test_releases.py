@@ -27,7 +27,7 @@ from orbitsplit.backends.recovery import recover_versions
 VERSION_PATTERN = "versions/00000[0-4].*"  # up to the stop
 
 
-@pytest.fixture(params=[1, 2], ids=["format-1", "format-2"])
+@pytest.fixture(params=[1, 2, 3], ids=["format-1", "format-2", "format-3"])
 def format_version(request):
     return request.param
 
@@ -64,7 +64,7 @@ def test_run_is_resumed_or_extended_and_keeps_its_versions(directory, version_co
 
 def test_continued_run_gets_the_current_format_version(directory, format_version):
     run = resume_run(directory, {"stop.max_versions": 6})
-    assert (run.info["format_version"], run.initial_format_version) == (3, format_version)
+    assert (run.info["format_version"], run.initial_format_version) == (4, format_version)
 
 
 def test_extended_run_of_format_1_keeps_the_time_of_its_first_stop(tmp_path):
@@ -100,6 +100,7 @@ def test_later_format_version_is_not_continued(name, file_name, resume_directory
     assert read_file_states(directory, "**/[!.]*") == files
 
 
+@pytest.mark.parametrize("format_version", [1, 2])
 def test_run_keeps_its_defaults_under_either_scenario_file(directory):
     path = directory / "scenario.toml"
     scenario = load_scenario(path)
@@ -113,11 +114,18 @@ def test_run_keeps_its_defaults_under_either_scenario_file(directory):
 @pytest.mark.parametrize(
     ("key", "value"), [("strategy.revision", 2), ("mobility.max_distance_km", 300)]
 )
+@pytest.mark.parametrize("format_version", [1, 2])
 def test_assigned_current_default_is_refused(directory, key, value):
     files = read_file_states(directory)
     with pytest.raises(InputError, match=key):
         resume_run(directory, {key: value, "stop.max_versions": 8})
     assert read_file_states(directory) == files
+
+
+def test_run_of_format_3_keeps_its_defaults(tmp_path):
+    directory = unpack_directory(3, "interrupted", tmp_path / "run")
+    resume_run(directory, {"stop.max_versions": 6})
+    assert get_former_settings(directory) == (2, 300)
 
 
 def test_fork_keeps_its_sources_defaults_when_it_is_extended(tmp_path):

@@ -9,8 +9,8 @@ from pathlib import Path
 
 from orbitsplit.records.sync_queue import get_sync_queue
 
-FORMAT_VERSION = 3
-READABLE_FORMAT_VERSIONS = (1, 2, 3)
+FORMAT_VERSION = 4
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4)
 SECTOR_BYTES = 512
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
