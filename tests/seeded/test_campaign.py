@@ -8,6 +8,7 @@ from tests.seeded.explain import explain_seed
 from tests.seeded.mutations import MUTATIONS, REPOSITORY
 from tests.seeded.promises import ViolationError
 from tests.seeded.scenarios import FIRST_COMMIT_RULE_SEED, get_profile
+from tests.seeded.test_rare_branches import DIRECTED_TRIALS
 from tests.seeded.trial import Trial
 
 from orbitsplit.protocol.relay import Relay
@@ -24,8 +25,7 @@ BATCH_SIZES = {
     "orbits": (1, 4),
     "long_job": (1, 1),
 }
-MAX_SEARCH_SEED_COUNT = 1000  # About 1% of the seeds reach `refused_duplicate`.
-FIRST_SEARCH_SEEDS = {"within_budget": [1662, 2242, 3250]}  # These do, which shortens the search.
+MAX_SEARCH_SEED_COUNT = 1000  # Over 10% of the seeds reach each branch without a directed trial.
 
 
 def list_seeds(profile, start, stop, first_seed=0):
@@ -55,8 +55,8 @@ def test_seeds_keep_the_promises_under_buffer_and_all(profile):
 @pytest.mark.parametrize("profile", REQUIRED_BRANCHES)
 def test_seeds_reach_every_rare_branch(profile):
     # Any change of the protocol redraws the schedules, so the seeds are searched, not listed.
-    unreached = Counter(REQUIRED_BRANCHES[profile])
-    for seed in FIRST_SEARCH_SEEDS.get(profile, []) + list_seeds(profile, 0, MAX_SEARCH_SEED_COUNT):
+    unreached = Counter(set(REQUIRED_BRANCHES[profile]).difference(DIRECTED_TRIALS))
+    for seed in list_seeds(profile, 0, MAX_SEARCH_SEED_COUNT):
         unreached -= run_seed(seed)[2]
         if not unreached:
             break
