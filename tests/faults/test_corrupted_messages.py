@@ -69,7 +69,6 @@ def run_corrupted_job(repository_directory, directory, model, message_type, *opt
     return process.returncode, process.stdout + process.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="The aggregator does not hash a whole payload.")
 @pytest.mark.parametrize("model", MODEL_OPTIONS)
 def test_corrupted_payload_is_uploaded_again(repository_directory, tmp_path, model):
     """The verdict recomputes each version from the checksums that the relays logged."""

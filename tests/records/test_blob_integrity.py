@@ -8,9 +8,6 @@ import pytest
 
 from orbitsplit.backends.blob_connection import BlobConnection
 from orbitsplit.backends.transport import Poller
-from orbitsplit.protocol.access.download import Download
-from orbitsplit.protocol.consensus.record import VersionInfo
-from orbitsplit.protocol.messages import VersionPart
 from orbitsplit.records.shared_blobs import (
     MIN_SHARED_BYTE_COUNT,
     compute_digest,
@@ -21,7 +18,6 @@ from orbitsplit.records.shared_blobs import (
 DATA = bytes(range(256)) * (MIN_SHARED_BYTE_COUNT // 256)
 
 
-@pytest.mark.xfail(strict=True, reason="Shared files are not sealed.")
 @pytest.mark.parametrize(
     "change_file",
     [
@@ -38,7 +34,6 @@ def test_shared_file_cannot_change(change_file):
     assert blob == DATA
 
 
-@pytest.mark.xfail(strict=True, reason="The receiver trusts the writer's digest.")
 def test_receiver_computes_the_digest_of_a_shared_file():
     sender_stream, receiver_stream = socket.socketpair()
     blob, received = create_blob(DATA), []
@@ -54,14 +49,3 @@ def test_receiver_computes_the_digest_of_a_shared_file():
         poller.dispatch_events(None)
     assert get_file(received[0])
     assert compute_digest(received[0]) == hashlib.sha256(DATA).digest()
-
-
-@pytest.mark.xfail(strict=True, reason="A relay does not hash a version of one part.")
-def test_relay_does_not_take_a_whole_version_with_other_bytes():
-    info = VersionInfo(1, hashlib.sha256(b"version").digest(), b"", b"", 0)
-    download = Download()
-    download.add_part(
-        VersionPart(version=1, offset=0, data=bytes(7), byte_count=7, info=info, next_version_us=0)
-    )
-    with pytest.raises(Exception, match="differs from its digest"):
-        download.take_version()

@@ -5,22 +5,18 @@ import socket
 from unittest.mock import Mock
 
 import pytest
-from msgspec.structs import replace
-from tests.protocol.harness import create_ring_scenario
 
 from orbitsplit.backends.transport import Connection, Poller
+from orbitsplit.backends.workers import worker
 from orbitsplit.backends.workers.clients import InlineClient
 from orbitsplit.backends.workers.dispatcher import Dispatcher
 from orbitsplit.backends.workers.frames import RoundRequest
+from orbitsplit.errors import JobError
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.consensus.record import compute_digest
 from orbitsplit.protocol.invariants import InvariantError
 from orbitsplit.protocol.messages import VersionPart
-from orbitsplit.simulation import links
-from orbitsplit.simulation.cold_start import create_first_write
-from orbitsplit.simulation.conditions import RUNNING, Conditions
-from orbitsplit.simulation.world import build_world
 
 FILE, WRONG_FILE = b"weights", b"weighty"
 REQUEST = RoundRequest(0, compute_digest(FILE), RoundPlan(7, 0, 3, 0, {}, [], {}, True), True)
@@ -60,19 +56,21 @@ def test_relay_rejects_a_wrong_file_that_it_assembled():
         download.take_version()
 
 
-@pytest.mark.parametrize(
-    "changes", [{"data": WRONG_FILE}, {"byte_count": len(FILE) - 1}, {"data": FILE + b"0"}]
-)
-def test_downlink_hashes_a_file_once_and_rejects_other_bytes(tmp_path, monkeypatch, changes):
-    """The dispatcher has one copy of a version, so it does not see what a later relay was served."""
-    world = build_world(create_ring_scenario(tmp_path))
-    relay, conditions = world.names.satellite_count, Conditions(world)
-    conditions.states[0] = conditions.states[relay] = RUNNING
-    satellite_links = links.SatelliteLinks(world, conditions, 0, 0)
-    info = replace(create_first_write(world).record.round.versions[0], digest=compute_digest(FILE))
-    part = VersionPart(0, info, len(FILE), 0, FILE, 0)
-    monkeypatch.setattr(links, "compute_digest", hash_file := Mock(wraps=compute_digest))
-    satellite_links.transmit_messages(0, [(relay, part, "version")] * 3)
-    assert hash_file.call_count == 1
+@pytest.mark.parametrize("data", [WRONG_FILE, FILE + b"0"])
+def test_relay_rejects_a_wrong_file_of_one_part(data):
+    download, info = Download(), Mock(digest=compute_digest(FILE))
+    download.add_part(VersionPart(3, info, len(FILE), 0, data, 0))
     with pytest.raises(InvariantError, match="differs from its digest"):
-        satellite_links.transmit_messages(0, [(relay, replace(part, **changes), "version")])
+        download.take_version()
+
+
+def test_worker_exits_on_a_wrong_file(monkeypatch):
+    monkeypatch.setattr(worker, "lower_priority", Mock())
+    streams, get_learner = socket.socketpair(), Mock()
+    with contextlib.closing(Poller()) as poller:
+        dispatcher = Connection(streams[0], poller, Mock())
+        dispatcher.send_frame(REQUEST, [WRONG_FILE])
+        with pytest.raises(JobError, match=FAILURE):
+            worker.run_worker(get_learner, False, False, None, streams[1])
+        dispatcher.close()
+    assert not get_learner.called

@@ -30,7 +30,7 @@ from orbitsplit.simulation.world import World
 MAX_DESCRIPTOR_COUNT = 16  # of one write, and so of one read
 _ANCILLARY_BYTE_COUNT = socket.CMSG_SPACE(4 * MAX_DESCRIPTOR_COUNT)
 _REFERENCE_HEADER = b"\xc0"  # None in MessagePack, which is no other frame's header
-_REFERENCE = struct.Struct("<32sQQ")  # the file's digest, and the payload's start and stop in it
+_REFERENCE = struct.Struct("<QQ")  # the payload's start and stop in its file
 
 
 class _DescriptorStream:
@@ -102,7 +102,7 @@ class BlobConnection(Connection):
     def send_frame(self, header: object, buffers: Sequence[Buffer] = ()) -> None:
         if len(buffers) == 1 and (file := get_file(buffers[0])) and not self.is_closed:
             self._descriptor_stream.unsent_files.append(file)
-            super().send_frame(None, [_REFERENCE.pack(file.digest, *get_range(file, buffers[0]))])
+            super().send_frame(None, [_REFERENCE.pack(*get_range(file, buffers[0]))])
             buffers = ()
         super().send_frame(header, buffers)
 

@@ -7,6 +7,8 @@ See journal/large-models.md.
 """
 
 import ctypes
+import fcntl
+import functools
 import itertools
 import mmap
 import os
@@ -18,21 +20,25 @@ from typing import cast
 import numpy as np
 
 from orbitsplit.records.partial_versions import Buffer, hash_blob
-from orbitsplit.threads import map_in_threads
 
 MIN_SHARED_BYTE_COUNT = 1 << 20
 _DESCRIPTORS_PER_FILE = 2  # `mmap` keeps a duplicate
 _DESCRIPTOR_LIMIT_DIVISOR = 4  # The other descriptors are for sockets, disks and logs.
-_MFD_CLOEXEC = 1
+# Linux's values, which conda's Pythons lack
+_MFD_CLOEXEC, _MFD_ALLOW_SEALING, _F_ADD_SEALS = 1, 2, 1033
+_SEALS = 2 | 4 | 8  # F_SEAL_SHRINK, F_SEAL_GROW and F_SEAL_WRITE
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
 class BlobFile(mmap.mmap):
-    """This process's only mapping of one file. Nothing writes to the file once it is mapped."""
+    """This process's only mapping of one file. The file is sealed, so no process can change it."""
 
     descriptor: int
-    digest: bytes  # computed by the process that wrote the file
     address: int
+
+    @functools.cached_property
+    def digest(self) -> bytes:
+        return hash_blob(memoryview(self))
 
 
 _open_files = weakref.WeakValueDictionary[int, BlobFile]()  # by inode
@@ -40,7 +46,7 @@ _open_files = weakref.WeakValueDictionary[int, BlobFile]()  # by inode
 
 def create_memory_file(name: str) -> int:
     """Return the descriptor of an empty file in memory. conda's Pythons lack `os.memfd_create`."""
-    descriptor: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC)
+    descriptor: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
     if descriptor < 0:
         error_number = ctypes.get_errno()
         raise OSError(error_number, f"memfd_create({name!r}): {os.strerror(error_number)}")
@@ -52,28 +58,24 @@ def create_blob(data: Buffer) -> bytes:
     if len(data) < MIN_SHARED_BYTE_COUNT or get_file(data) or not _can_open_file():
         return retain_blob(data)
     descriptor = create_memory_file("blob")
-
-    def write_file() -> bytes:
-        with open(descriptor, "wb", closefd=False) as stream:
-            stream.write(data)
-        return b""
-
-    tasks = [lambda: hash_blob(data), write_file]
-    digest, _ = map_in_threads(lambda task: task(), tasks)
-    return open_blob(descriptor, digest, 0, len(data))
+    with open(descriptor, "wb", closefd=False) as stream:
+        stream.write(data)
+    fcntl.fcntl(descriptor, _F_ADD_SEALS, _SEALS)
+    return open_blob(descriptor, 0, len(data))
 
 
-def open_blob(descriptor: int, digest: bytes, start: int, stop: int) -> bytes:
+def open_blob(descriptor: int, start: int, stop: int) -> bytes:
     """Return a range of the file of `descriptor`, which this function takes ownership of."""
     inode = os.fstat(descriptor).st_ino
     if (file := _open_files.get(inode)) is not None:
         os.close(descriptor)
         return cast(bytes, memoryview(file)[start:stop])
-    file = BlobFile(descriptor, 0, access=mmap.ACCESS_READ)
+    # Before Linux 6.7, a sealed file has no shared mapping. A read-only private one copies no page.
+    file = BlobFile(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
     weakref.finalize(file, os.close, descriptor)
     if not _can_open_file():
         return file[start:stop]
-    file.descriptor, file.digest, file.address = descriptor, digest, _get_address(file)
+    file.descriptor, file.address = descriptor, _get_address(file)
     _open_files[inode] = file
     return cast(bytes, memoryview(file)[start:stop])
 
@@ -115,7 +117,7 @@ def join_blobs(parts: Sequence[bytes]) -> bytes:
 
 
 def compute_digest(data: Buffer) -> bytes:
-    """Return `hash_blob(data)`, which is already known if `data` is a whole shared value."""
+    """Return `hash_blob(data)`, which each process computes only once for a whole shared value."""
     if (file := get_file(data)) and len(data) == len(file):
         return file.digest
     return hash_blob(data)

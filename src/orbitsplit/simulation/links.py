@@ -22,7 +22,6 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
     BULK_KINDS,
     LOGGED_KINDS,
@@ -36,7 +35,6 @@ from orbitsplit.protocol.messages import (
 )
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.records.events import Row, Transmission, TransmissionLost
-from orbitsplit.records.shared_blobs import compute_digest, get_file
 from orbitsplit.simulation.channel import Channel, Completion, Transfer
 from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
@@ -127,7 +125,6 @@ class SatelliteLinks(Links):
         ]
         qualities = (self._crosslink_quality, *self._region_qualities)
         self._is_perfect = all(quality == PERFECT_QUALITY for quality in qualities)
-        self._hashed_version = (b"", compute_digest(b""))  # the last file, and its digest
         self._poll_period = (-1, 0)  # the index of a pass window, and the period in it
         self._has_contact_faults = bool(
             links.contact_failure_fraction or links.contact_early_end_fraction
@@ -206,8 +203,6 @@ class SatelliteLinks(Links):
                 self._report_undelivered(now_us, self._node, destination, message)
                 continue
             if destination >= self._satellite_count:
-                if isinstance(message, VersionPart):
-                    self._check_version(message)
                 transfer.is_polled = (
                     kind == "version"
                     and self._downlink.count_transfers() >= UNPOLLED_DOWNLOAD_COUNT
@@ -246,20 +241,6 @@ class SatelliteLinks(Links):
                 self._complete_transfers(now_us, channel.advance_time(slot_end_us))
         if self._crosslinks:
             self._remove_empty_channels()
-
-    def _check_version(self, part: VersionPart) -> None:
-        """A relay hashes only a file that it joins from several parts."""
-        if part.info is None or len(part.data) < part.byte_count:
-            return
-        file, digest = self._hashed_version
-        if part.data is not file:
-            digest = compute_digest(part.data)
-            if not get_file(part.data):  # A shared file has a cached digest, and is not retained.
-                self._hashed_version = (part.data, digest)
-        check_invariant(
-            (digest, len(part.data)) == (part.info.digest, part.byte_count),
-            "a served version differs from its digest",
-        )
 
     def _report_delay(self, now_us: int, transfer: Transfer) -> None:
         packet = transfer.message

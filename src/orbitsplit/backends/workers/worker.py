@@ -10,10 +10,10 @@ from orbitsplit.backends.workers.frames import RoundResult, decode_request
 from orbitsplit.backends.workers.halves import JoinedHalves, LearnerSource, SplitHalves
 from orbitsplit.backends.workers.priority import lower_priority
 from orbitsplit.backends.workers.versions import BaseVersionCache
-from orbitsplit.errors import describe_failure
+from orbitsplit.errors import JobError, describe_failure
 from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, use_huge_pages
 from orbitsplit.records.packing import pack_value
-from orbitsplit.records.shared_blobs import MIN_SHARED_BYTE_COUNT, retain_blob
+from orbitsplit.records.shared_blobs import MIN_SHARED_BYTE_COUNT, compute_digest, retain_blob
 
 CACHE_BYTE_COUNT = 6 << 20  # The dispatcher keeps a cache of this size for each worker.
 
@@ -33,6 +33,8 @@ def run_worker(
     def handle_request(header: memoryview, version_file: memoryview) -> None:
         request = decode_request(header)
         file = versions.add_file(request.version_digest, retain_blob(version_file))
+        if version_file and compute_digest(file) != request.version_digest:
+            raise JobError(request.reject_version().failure)  # A new worker gets the file again.
         if len(file) >= MIN_LARGE_VERSION_BYTE_COUNT:
             use_huge_pages()
         try:

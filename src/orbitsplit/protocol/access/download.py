@@ -30,9 +30,7 @@ class Download:
         if part is None or part.info is None or len(file) < part.byte_count:
             return None
         self.version, self._parts = -1, Parts()
-        # A file of one part was checked on the downlink, once for all of a gateway's relays.
         check_invariant(
-            file is part.data or compute_digest(file) == part.info.digest,
-            "a downloaded version differs from its digest",
+            compute_digest(file) == part.info.digest, "a downloaded version differs from its digest"
         )
         return part.info, file, self._next_version_us

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.parts import Parts
-from orbitsplit.protocol.consensus.record import NO_TERM
+from orbitsplit.protocol.consensus.record import NO_TERM, compute_digest
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.network import Network
 from orbitsplit.units import NEVER_US
@@ -28,6 +28,12 @@ class PendingRequest:
     timeout_us: int = NEVER_US  # no reply is due before the upload's last byte has arrived
     attempt_count: int = 0
     is_unaccepted: bool = False  # A part reached this satellite after it had stepped down.
+
+    def drop_damaged_payload(self, header: m.ContributionHeader) -> None:
+        """The aggregator would drop it again, so the relay must repeat it."""
+        payload = self.parts.get_prefix()
+        if len(payload) == header.byte_count and compute_digest(payload) != header.payload_digest:
+            self.parts = Parts()
 
 
 class Submitter:
@@ -138,6 +144,7 @@ class Submitter:
             case m.Submission(header=header), m.MissingBytes() if header.has_prefix(
                 reply.digest_prefix
             ):
+                request.drop_damaged_payload(header)
                 is_arriving = self._context.now_us < request.arrival_us
                 lost_end = min(reply.end, request.sent_offset) if is_arriving else reply.end
                 self._send_parts(request, header, reply.start, lost_end)

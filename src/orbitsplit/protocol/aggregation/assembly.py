@@ -27,11 +27,7 @@ class UploadAssembler:
         self._assemblies: dict[int, Assembly] = {}  # by relay
 
     def add_part(self, gateway: int, part: UploadPart) -> bytes | None:
-        """Return the payload if `part` completes it.
-
-        Joined parts must match the header's digest, or all are dropped. A single part is the
-        payload that its relay has hashed, and a link delivers a message intact or not at all.
-        """
+        """Return the payload if `part` completes it. If its digest differs, drop all its parts."""
         header = part.header
         check_invariant(
             part.offset + len(part.data) <= header.byte_count, "a part ends after its upload"
@@ -46,9 +42,9 @@ class UploadAssembler:
             return None
         if len(part.data) < header.byte_count:
             self._context.count_branch("upload_assembled_from_parts")
-            if compute_digest(payload) != header.payload_digest:
-                assembly.parts = Parts()
-                return None
+        if compute_digest(payload) != header.payload_digest:
+            assembly.parts = Parts()
+            return None
         return payload
 
     def lacks_bytes(self, part: UploadPart) -> bool:
