@@ -5,8 +5,6 @@ import pytest
 from orbitsplit import load_scenario
 from orbitsplit.scenario.sweep import load_sweep
 
-pytestmark = pytest.mark.xfail(strict=True, reason="Keys are split at every dot.")
-
 SCALES = {"head.weight": 0.0, "0": 1.0, "a[1]": 2.0, " b": 3.0, "": 4.0}
 TABLE = "{ " + ", ".join(f'"{key}" = {value}' for key, value in SCALES.items()) + " }"
 

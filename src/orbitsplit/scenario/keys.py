@@ -1,5 +1,6 @@
 """Dotted keys: parsing, formatting and lookup in TOML tables."""
 
+import contextlib
 import difflib
 import functools
 import json
@@ -9,6 +10,7 @@ from typing import Any
 
 Key = tuple[str | int, ...]
 """Table keys and array indices from the top level down."""
+_QUOTED_PART = re.compile(r'(.*?)\.("(?:[^"\\]|\\.)*")([.\[].*|)', re.DOTALL)
 
 
 class SettingError(ValueError):
@@ -25,14 +27,22 @@ def create_value_error(key: Key, value: object, cause: str) -> SettingError:
 
 @functools.lru_cache(maxsize=4096)
 def parse_key(text: str) -> Key:
-    """Parse `fleet.regions[0].name` or `fleet.regions.0.name`."""
+    """Parse `fleet.regions[0].name` or `fleet.regions.0.name`. A part in double quotes is literal."""
+    if match := _QUOTED_PART.fullmatch(text):
+        head, name, tail = match.groups()
+        with contextlib.suppress(ValueError):  # Otherwise it is reported as an unknown key.
+            return (*parse_key(head), json.loads(name), *parse_key(f"_{tail}")[1:])
     parts = [part.strip() for part in re.sub(r"\[(\d+)\]", r".\1", text).split(".")]
     return tuple(int(part) if re.fullmatch(r"\d{1,9}", part) else part for part in parts)
 
 
 def format_key(key: Key) -> str:
-    parts = (f"[{part}]" if isinstance(part, int) else f".{part}" for part in key)
+    parts = (f"[{part}]" if isinstance(part, int) else f".{_quote_name(part)}" for part in key)
     return "".join(parts).removeprefix(".")
+
+
+def _quote_name(name: str) -> str:
+    return name if parse_key(name) == (name,) else json.dumps(name, ensure_ascii=False)
 
 
 def format_value(value: object, max_length: int = 200) -> str:
@@ -69,12 +79,15 @@ def flatten_tables(value: object, key: Key = ()) -> Iterator[tuple[Key, Any]]:
     """Yield the key and value of everything in nested tables that is not itself a table.
 
     An empty table of a factory's arguments gives None, which removes those of earlier layers.
+    The keys of a table among those arguments are the factory's own, so they are not parsed.
     """
     if isinstance(value, dict):
         if not value and key and is_arguments_name(key[-1]):
             yield key, None
+        is_literal = any(map(is_arguments_name, key[:-1]))
         for name, item in value.items():
-            yield from flatten_tables(item, key + parse_key(str(name)))
+            parts = (str(name),) if is_literal else parse_key(str(name))
+            yield from flatten_tables(item, key + parts)
     else:
         yield key, value
 
