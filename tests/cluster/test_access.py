@@ -27,7 +27,6 @@ OTHER_USER_ID = 65534
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 
-@pytest.mark.xfail(strict=True, reason="Handshakes are serial.")
 @pytest.mark.parametrize("uses_tls", [False, True])
 def test_idle_connections_stay_open_while_the_root_is_admitted(create_certificate, uses_tls):
     certificate, key = create_certificate("cluster")
@@ -84,7 +83,6 @@ UNSAFE_CREATORS = [
 ]
 
 
-@pytest.mark.xfail(strict=True, reason="The scratch directory is not checked.")
 @pytest.mark.parametrize("create_entry", UNSAFE_CREATORS)
 def test_worker_avoids_a_scratch_directory_that_is_not_private(parent_directory, create_entry):
     create_entry(parent_directory / "orbitsplit")
@@ -95,7 +93,6 @@ def test_worker_avoids_a_scratch_directory_that_is_not_private(parent_directory,
     assert tasks._get_scratch_directory() == directory  # It may hold a job's disks.
 
 
-@pytest.mark.xfail(strict=True, reason="The scratch directory is not checked.")
 @pytest.mark.parametrize("create_entry", UNSAFE_CREATORS)
 def test_worker_without_a_private_directory_names_it(parent_directory, create_entry):
     for name in ("orbitsplit", f"orbitsplit-{os.geteuid()}"):
@@ -104,7 +101,6 @@ def test_worker_without_a_private_directory_names_it(parent_directory, create_en
         tasks.prepare_worker([])
 
 
-@pytest.mark.xfail(strict=True, reason="The scratch directory is not checked.")
 @pytest.mark.parametrize("create_entry", UNSAFE_CREATORS[:2])
 def test_worker_refuses_a_parent_whose_entries_a_stranger_can_replace(
     parent_directory, create_entry
@@ -133,9 +129,6 @@ for address in addresses:
 """
 
 
-@pytest.mark.xfail(
-    strict=True, reason="The documented commands use neither TLS nor a private port."
-)
 @needs_root
 @pytest.mark.skipif(
     not all(map(shutil.which, ("unshare", "ip", "openssl"))), reason="needs unshare, ip and openssl"

@@ -91,5 +91,5 @@ class _PoolServer:
         """The sockets close with the process."""
 
     def _accept_roots(self, listener: socket.socket, credentials: wire.Credentials) -> None:
-        while True:
-            self._streams.put(wire.accept_root(listener, credentials).stream)
+        for _, root in wire.iterate_roots(listener, credentials):
+            self._streams.put(root.stream)

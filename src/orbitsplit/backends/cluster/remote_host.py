@@ -32,7 +32,7 @@ def run_remote_host(
     with wire.create_listener(address) as root_listener, agent:
         endpoint = Endpoint(address, listener.getsockname()[1], ticket, os.getpid())
         RequestStream(agent).send((endpoint, root_listener.getsockname()[1]))
-        control, logs = (wire.accept_root(root_listener, credentials).stream for _ in range(2))
+        control, logs = (root.stream for root in wire.accept_roots(root_listener, credentials, 2))
     poller = Poller()
     root = RootLink(logs, poller, lambda: os._exit(0))
     descriptor_count = count_free_descriptors(placement.host_count) // 2

@@ -1,8 +1,12 @@
 """Blocking connections from the root to the agents and the hosts, and who may open them."""
 
+import contextlib
 import hmac
+import itertools
 import os
+import select
 import socket
+from collections.abc import Generator
 
 import msgspec
 
@@ -10,7 +14,7 @@ from orbitsplit.backends.cluster.tls import TlsSettings, wrap_stream
 from orbitsplit.backends.transport import RequestStream, receive_exactly
 
 TOKEN_BYTES = 32
-HANDSHAKE_TIMEOUT_S = 5.0
+MAX_HANDSHAKE_COUNT = 128  # Beyond this number, the oldest incomplete one is dropped.
 
 
 class Credentials(msgspec.Struct, frozen=True):
@@ -33,27 +37,94 @@ def create_listener(address: str) -> socket.socket:
     return socket.create_server((address, 0), family=get_family(address), backlog=4096)
 
 
-def accept_root(listener: socket.socket, credentials: Credentials) -> RequestStream:
-    """Return the first connection that answers a challenge with the secret."""
-    while True:
-        stream, challenge = listener.accept()[0], os.urandom(TOKEN_BYTES)
+class _Handshake:
+    """The listener's side of a challenge. It never blocks."""
+
+    def __init__(self, stream: socket.socket, credentials: Credentials, index: int) -> None:
+        stream.setblocking(False)
+        self.stream = wrap_stream(configure_stream(stream), credentials.tls, is_server=True)
+        self.index = index
+        self._unsent = os.urandom(TOKEN_BYTES)
+        self._expected = hmac.digest(credentials.secret, self._unsent, "sha256")
+        self._answer = b""
+
+    def advance_exchange(self) -> bool:
+        """Return whether the peer has proved that it holds the secret. Raise OSError if it cannot."""
         try:
-            stream.settimeout(HANDSHAKE_TIMEOUT_S)
-            stream = wrap_stream(configure_stream(stream), credentials.tls, is_server=True)
-            stream.sendall(challenge)
-            expected = hmac.digest(credentials.secret, challenge, "sha256")
-            if hmac.compare_digest(receive_exactly(stream, TOKEN_BYTES), expected):
-                stream.settimeout(None)
-                return RequestStream(stream)
-        except OSError:
-            pass
-        stream.close()
+            while self._unsent:
+                self._unsent = self._unsent[self.stream.send(self._unsent) :]
+            while len(self._answer) < TOKEN_BYTES:
+                if not (data := self.stream.recv(TOKEN_BYTES - len(self._answer))):
+                    raise ConnectionError("the peer has closed the connection")
+                self._answer += data
+        except BlockingIOError:
+            return False
+        if not hmac.compare_digest(self._answer, self._expected):
+            raise ConnectionError("the peer has another secret")
+        return True
+
+
+def iterate_roots(
+    listener: socket.socket, credentials: Credentials
+) -> Generator[tuple[int, RequestStream], None, None]:
+    """Yield each connection that answers a challenge, with its index in the order of arrival.
+
+    The handshakes are concurrent. Raise TimeoutError if `listener`'s timeout passes without an event.
+    """
+    handshakes: dict[int, _Handshake] = {}  # by descriptor, the oldest first
+    poll, indices, timeout_s = select.poll(), itertools.count(), listener.gettimeout()
+    poll.register(listener, select.POLLIN)
+
+    def remove_handshake(descriptor: int) -> socket.socket:
+        poll.unregister(descriptor)
+        return handshakes.pop(descriptor).stream
+
+    try:
+        while events := poll.poll(None if timeout_s is None else 1000 * timeout_s):
+            # The listener is last, so that a new connection does not evict one that is ready.
+            descriptor = min((event[0] for event in events), key=listener.fileno().__eq__)
+            if descriptor == listener.fileno():
+                if len(handshakes) >= MAX_HANDSHAKE_COUNT:
+                    remove_handshake(next(iter(handshakes))).close()
+                stream = listener.accept()[0]
+                try:
+                    handshake = _Handshake(stream, credentials, next(indices))
+                except OSError:  # The peer has already disconnected.
+                    stream.close()
+                    continue
+                handshakes[descriptor := handshake.stream.fileno()] = handshake
+                poll.register(descriptor, select.POLLIN)
+            handshake = handshakes[descriptor]
+            try:
+                is_admitted = handshake.advance_exchange()
+            except OSError:
+                remove_handshake(descriptor).close()
+                continue
+            if is_admitted:
+                remove_handshake(descriptor).setblocking(True)
+                yield handshake.index, RequestStream(handshake.stream)
+        raise TimeoutError(f"no root has connected within {timeout_s} s")
+    finally:
+        for handshake in handshakes.values():
+            handshake.stream.close()
+
+
+def accept_roots(
+    listener: socket.socket, credentials: Credentials, count: int
+) -> list[RequestStream]:
+    """Return the first `count` connections of the root, in the order in which it opened them."""
+    with contextlib.closing(iterate_roots(listener, credentials)) as roots:
+        return [stream for _, stream in sorted(itertools.islice(roots, count))]
+
+
+def accept_root(listener: socket.socket, credentials: Credentials) -> RequestStream:
+    return accept_roots(listener, credentials, 1)[0]
 
 
 def connect_listener(
     address: str, port: int, credentials: Credentials, timeout_s: float
 ) -> RequestStream:
-    """Connect as the root, to a listener in `accept_root`."""
+    """Connect as the root, to a listener in `iterate_roots`."""
     stream = configure_stream(socket.create_connection((address, port), timeout_s))
     stream = wrap_stream(stream, credentials.tls, is_server=False)
     try:

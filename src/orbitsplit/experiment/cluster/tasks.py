@@ -25,6 +25,7 @@ from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, POOL_LIST_N
 from orbitsplit.backends.cluster.tls import TlsSettings
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.experiment.capacity import Resources, measure_machine
+from orbitsplit.experiment.cluster.scratch import prepare_scratch_directory
 from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessions
 from orbitsplit.experiment.continuation.stored_job import find_last_checkpoint
 from orbitsplit.experiment.executor import Task, TaskResult
@@ -41,7 +42,6 @@ from orbitsplit.records.layout import (
 )
 from orbitsplit.records.run import Run
 
-SCRATCH_NAME = "orbitsplit"
 HEARTBEAT_TOPIC = "orbitsplit-heartbeat"
 HEARTBEAT_INTERVAL_S = 0.5
 PROGRESS_TOPIC = "orbitsplit-progress"
@@ -349,9 +349,7 @@ def _publish_progress(attempt_id: str, directory: Path, is_computed: bool) -> No
 
 def _get_scratch_directory() -> Path:
     """Return a directory beside the worker's own, which Dask deletes when the worker restarts."""
-    directory = Path(distributed.get_worker().local_directory).parent / SCRATCH_NAME
-    directory.mkdir(mode=0o700, exist_ok=True)
-    return directory
+    return prepare_scratch_directory(Path(distributed.get_worker().local_directory).parent)
 
 
 def _write_inputs(directory: Path, scenario_text: str, inputs: dict[str, bytes]) -> None:
