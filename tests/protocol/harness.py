@@ -65,6 +65,7 @@ def create_context(world, node, boot_us=0, disk=None, backlog=None):
     device = SimpleNamespace(
         read=disk.get,
         has_value=disk.__contains__,
+        list_keys=lambda: list(disk),
         get_link_backlog=lambda: backlog,
         is_transmitting=lambda node: False,
     )

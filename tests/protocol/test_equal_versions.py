@@ -29,7 +29,6 @@ def create_write(first, version):
     return m.Write(record, first.blobs | blobs)
 
 
-@pytest.mark.xfail(strict=True, reason="a replica keeps a blob by its version's number")
 @pytest.mark.parametrize("has_restarted", [False, True])
 def test_replica_keeps_the_blob_of_an_archived_version_with_another_number(tmp_path, has_restarted):
     world, disk = build_world(create_ring_scenario(tmp_path)), {}

@@ -66,6 +66,8 @@ class Device(Protocol):
     def has_value(self, key: str) -> bool:
         """Return whether `read` would return a value. It reads and checks the same bytes."""
 
+    def list_keys(self) -> list[str]: ...
+
     def get_link_backlog(self) -> Mapping[int, int]:
         """Return, for each crosslink with a queue, the time at which the queue is empty."""
 

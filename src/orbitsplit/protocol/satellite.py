@@ -23,9 +23,9 @@ class Satellite:
         """`installed` is the coordinator's record at a cold start. No node creates one itself."""
         self._context = context
         self._network = Network(context)
-        self._replica = Replica(context)
-        self._election = Election(context, self._network, self._replica, self._become_aggregator)
         self._holder = ArchiveHolder(context, self._network, self._get_recorded_version)
+        self._replica = Replica(context, self._holder.archived_digests)
+        self._election = Election(context, self._network, self._replica, self._become_aggregator)
         self._submitter = Submitter(context, self._network)
         self._gateway = Gateway(context, self._submitter)
         self._aggregator: Aggregator | None = None

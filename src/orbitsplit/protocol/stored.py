@@ -58,6 +58,12 @@ def read_archived_info(read: Reader, number: int) -> VersionInfo | None:
     return None if data is None else decode_version_info(data)
 
 
+def list_archived_infos(read: Reader, keys: Iterable[str]) -> list[VersionInfo]:
+    """Return the intact archive entries among a disk's `keys`, in the order of their numbers."""
+    infos = (read_archived_info(read, number) for number in sorted(parse_version_keys(keys)))
+    return [info for info in infos if info]
+
+
 def read_version(read: Reader, info: VersionInfo | None) -> StoredVersion | None:
     if info is None:
         return None

@@ -51,6 +51,9 @@ class Driver:
     def has_value(self, key: str) -> bool:
         return self._storage.has_value(self.node, key)
 
+    def list_keys(self) -> list[str]:
+        return self._storage.list_keys(self.node)
+
     def get_link_backlog(self) -> Mapping[int, int]:
         return self.links.get_backlog()
 
@@ -140,7 +143,7 @@ class SatelliteDriver(Driver):
             world, storage, SatelliteLinks(world, conditions, node, boot_us), node, boot_us
         )
         if boot_us:
-            digests = parse_blob_keys(storage.list_keys(node))
+            digests = parse_blob_keys(self.list_keys())
             intact = [digest for digest in digests if read_blob(self.read, digest) is not None]
             self.links.log.append(DiskListed(boot_us, node, intact))
         self.machine = Satellite(self.context, installed)

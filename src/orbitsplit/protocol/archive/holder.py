@@ -19,6 +19,7 @@ from orbitsplit.protocol.stored import (
     StoredVersion,
     format_blob_key,
     format_version_key,
+    list_archived_infos,
     read_archived_info,
     read_blob,
     read_version,
@@ -41,6 +42,12 @@ class ArchiveHolder:
         self._checked_us: dict[int, int] = {}
         self._corrupt: set[int] = set()  # the versions that failed a check, until their repair
         self._shard_indices: list[int] = []
+        # The blobs that the disk's archive names. Versions with equal bytes share one.
+        self.archived_digests = {
+            digest
+            for info in list_archived_infos(context.read, context.device.list_keys())
+            for digest in (info.digest, info.manifest_digest)
+        }
 
     def confirm_copies(self) -> bool:
         """Read every version from the disk. Return whether none is corrupt or awaits its repair."""
@@ -148,6 +155,7 @@ class ArchiveHolder:
             context.store_value(format_blob_key(info.digest), version.file)
             context.store_value(format_blob_key(info.manifest_digest), version.manifest)
             context.store_value(format_version_key(info.number), prefix_digest(encode(info)))
+            self.archived_digests.update((info.digest, info.manifest_digest))
             self._record_check(info.number, is_intact=True)
 
     def _send_versions(self, destination: int, numbers: tuple[int, ...]) -> None:

@@ -5,7 +5,7 @@ which counts in no quorum until a membership change readmits it. The disk matter
 start and for `recover`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from orbitsplit.protocol.consensus.record import (
     NO_POSITION,
@@ -23,12 +23,14 @@ from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import BlobPart, Prepare, ReplicaStatus, Resignation, Vote, Write
 from orbitsplit.protocol.observations import CorruptionDetected
-from orbitsplit.protocol.stored import format_blob_key, format_version_key, read_blob, read_record
+from orbitsplit.protocol.stored import format_blob_key, read_blob, read_record
 
 
 class Replica:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, archived_digests: Container[bytes] = ()) -> None:
+        """`archived_digests` is a live view of the blobs that this disk's archive names."""
         self._context = context
+        self._archived_digests = archived_digests
         self.member = Member(context.node, context.incarnation)
         self.record: Record | None = None  # what this incarnation stored
         self._disk_record = read_record(context.read)
@@ -167,10 +169,6 @@ class Replica:
         if self._disk_record is None:
             return
         used = set(record.list_blob_digests())
-        for version in self._disk_record.round.versions:
-            digests = {version.digest, version.manifest_digest}
-            if not digests <= used and self._context.read(format_version_key(version.number)):
-                used |= digests  # the archive on this disk holds them too
         for digest in self._disk_record.list_blob_digests():
-            if digest not in used:
+            if digest not in used and digest not in self._archived_digests:
                 self._context.delete_value(format_blob_key(digest))
