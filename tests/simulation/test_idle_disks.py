@@ -11,8 +11,6 @@ from orbitsplit.protocol.stored import format_blob_key, read_record
 from orbitsplit.simulation.storage import DiskLostError
 from orbitsplit.units import SECOND_US
 
-pytestmark = pytest.mark.xfail(strict=True, reason="only archive holders scrub their disks")
-
 
 def run_windows(simulation, window_count):
     end_us = simulation.now_us + window_count * WINDOW_S * SECOND_US

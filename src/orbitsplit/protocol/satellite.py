@@ -1,5 +1,7 @@
 """The program that every satellite runs. It passes each message to the role that handles it."""
 
+from collections.abc import Collection
+
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.gateway import Gateway
 from orbitsplit.protocol.access.submitter import Submitter
@@ -16,6 +18,7 @@ from orbitsplit.protocol.invariants import InvariantError
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.stored import StoredVersion, read_blob
 from orbitsplit.records.events import HandoffArrived
+from orbitsplit.units import round_up
 
 
 class Satellite:
@@ -29,6 +32,7 @@ class Satellite:
         self._submitter = Submitter(context, self._network)
         self._gateway = Gateway(context, self._submitter)
         self._aggregator: Aggregator | None = None
+        self._schedule_scrub()
         if installed:
             record = installed.record
             self._submitter.handle_announcement(
@@ -151,7 +155,7 @@ class Satellite:
             case m.Retire():
                 self._election.retire_replica(message.position)
             case m.BlobQuery():
-                blobs, timing = replica.read_blobs(message.missing), self._context.timing
+                blobs, timing = self._read_blobs(message.missing), self._context.timing
                 for part in split_blobs(blobs, timing.part_byte_count, message.missing):
                     network.send(source, part, "record")
             case m.Handoff() if self._election.can_accept_handoff(message):
@@ -160,6 +164,24 @@ class Satellite:
                     HandoffArrived(self._context.now_us, self._context.node, source, mechanism)
                 )
                 self._election.start_campaign(mechanism, message)
+
+    def _schedule_scrub(self) -> None:
+        """Use the next multiple of W, so that all satellites share one slot."""
+        context = self._context
+        scrub_us = round_up(context.now_us + 1, context.timing.pass_window_us)
+        context.set_timer(self._scrub_disk, scrub_us)
+
+    def _scrub_disk(self) -> None:
+        """Detect damage without a write, so that faults over 3W apart do not take effect at once."""
+        if missing := self._replica.scrub_record():
+            self._network.send(self._replica.current_term.satellite, m.BlobQuery(missing))
+        self._schedule_scrub()
+
+    def _read_blobs(self, digests: Collection[bytes]) -> dict[bytes, bytes]:
+        """An aggregator has its record's blobs in memory, whatever the state of its disk."""
+        in_memory = self._aggregator.responder.confirmed_blobs if self._aggregator else {}
+        blobs = {digest: in_memory[digest] for digest in digests if digest in in_memory}
+        return blobs | self._replica.read_blobs(digest for digest in digests if digest not in blobs)
 
     def _get_recorded_version(self, number: int) -> StoredVersion | None:
         return self._aggregator.responder.get_version(number) if self._aggregator else None

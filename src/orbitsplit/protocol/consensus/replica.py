@@ -21,7 +21,15 @@ from orbitsplit.protocol.consensus.record import (
 from orbitsplit.protocol.consensus.transfer import BlobAssembler
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
-from orbitsplit.protocol.messages import BlobPart, Prepare, ReplicaStatus, Resignation, Vote, Write
+from orbitsplit.protocol.messages import (
+    BlobPart,
+    MissingBlobs,
+    Prepare,
+    ReplicaStatus,
+    Resignation,
+    Vote,
+    Write,
+)
 from orbitsplit.protocol.observations import CorruptionDetected
 from orbitsplit.protocol.stored import format_blob_key, read_blob, read_record
 
@@ -42,6 +50,7 @@ class Replica:
         self.assembler = BlobAssembler()
         self._pending: Record | None = None  # of the current term, while it lacks blobs
         self._absent_digests: list[bytes] = []  # those of `_pending` that the disk lacks
+        self._corrupt_digests: list[bytes] = []  # those of `record` that failed the last scrub
 
     def get_position(self) -> Position:
         return self.record.get_position() if self.record else NO_POSITION
@@ -71,6 +80,25 @@ class Replica:
                 context.emit_observation(CorruptionDetected(context.now_us, context.node))
                 break
         return blobs
+
+    def scrub_record(self) -> MissingBlobs:
+        """Store the record again if it is corrupt, and return its corrupt blobs.
+
+        A satellite without a record accesses its disk too, which detects the loss of the file.
+        """
+        context = self._context
+        has_intact_record = context.has_value(RECORD_KEY)
+        if self.record is None:
+            return {}
+        if not has_intact_record:
+            context.store_value(RECORD_KEY, prefix_digest(encode(self.record)))
+        self._corrupt_digests = [
+            digest
+            for digest in self.record.list_blob_digests()
+            if not self._has_intact_blob(digest)
+        ]
+        self._store_repaired_blobs()
+        return self.assembler.find_missing(self._corrupt_digests)
 
     def accept_term(self, term: Term) -> bool:
         """Ignore terms below `term` from now on, unless the current one is higher."""
@@ -120,6 +148,7 @@ class Replica:
 
     def handle_part(self, part: BlobPart) -> ReplicaStatus:
         self.assembler.add_part(part)
+        self._store_repaired_blobs()
         if self._pending and not self.assembler.find_missing(self._absent_digests):
             self._store_pending(self._pending)
         return self.get_status()
@@ -131,6 +160,12 @@ class Replica:
         self.resignation = resignation
         self.last_contact_us, self.silence_timeout_us = self._context.now_us, 0
         return True
+
+    def _store_repaired_blobs(self) -> None:
+        for digest in list(self._corrupt_digests):
+            if (blob := self.assembler.blobs.get(digest)) is not None:
+                self._context.store_value(format_blob_key(digest), blob)
+                self._corrupt_digests.remove(digest)
 
     def _store_pending(self, record: Record) -> None:
         """Store `record` with its blobs, if all of them are here."""
@@ -154,6 +189,7 @@ class Replica:
         context.store_value(RECORD_KEY, prefix_digest(encode(record)))
         self.record = self._disk_record = record
         self._pending = self.resignation = None
+        self._corrupt_digests = []
         self.assembler.retain_blobs(())
 
     def _has_intact_blob(self, digest: bytes) -> bool:
