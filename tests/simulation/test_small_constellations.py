@@ -25,7 +25,6 @@ def create_mesh_scenario(directory, satellite_count, faults):
     return scenario
 
 
-@pytest.mark.xfail(strict=True, reason="a cold start requires five running satellites")
 @pytest.mark.parametrize("disk", ["intact", "empty"])
 @pytest.mark.parametrize(
     ("satellite_count", "restarted"), [(5, ["satellite-3"]), (6, ["satellite-3", "satellite-4"])]

@@ -12,6 +12,7 @@ from orbitsplit.protocol.aggregation.ledger import DUPLICATE, STALE, create_firs
 from orbitsplit.protocol.consensus.record import (
     NO_ARCHIVE,
     NO_TERM,
+    QUORUM_SIZE,
     REPLICA_COUNT,
     Member,
     Record,
@@ -57,28 +58,30 @@ def create_first_write(world: World) -> Write:
 
 
 def assign_epoch(world: World, write: Write, now_us: int, satellites: list[int]) -> Write:
-    """Return `write` for a new replica set among `satellites`, which all boot at `now_us`."""
+    """Return `write` for a new replica set with a quorum among `satellites`, which boot at `now_us`."""
     available = set(satellites)
     risen = [
         entry.satellite for entry in rank_passes(world, now_us) if entry.satellite in available
     ]
-    for first in dict.fromkeys(risen + satellites):
-        routes = world.router.find_routes(first, available - {first}, now_us, 0)
-        if len(routes) >= REPLICA_COUNT - 1:
+    nearest: list[int] = []
+    for candidate in dict.fromkeys(risen + satellites):
+        routes = world.router.find_routes(candidate, available - {candidate}, now_us, 0)
+        if len(routes) >= len(nearest):
+            nearest = [candidate, *sorted(routes, key=lambda node: (routes[node].arrival_us, node))]
+        if len(nearest) >= REPLICA_COUNT:
             break
-    else:
+    if len(nearest) < QUORUM_SIZE:
         raise JobError(
-            f"no {REPLICA_COUNT} running satellites can reach each other over crosslinks, so no "
+            f"no {QUORUM_SIZE} running satellites can reach each other over crosslinks, so no "
             "round can be replicated; `orbitsplit plan` shows the crosslinks' reach"
         )
-    nearest = [
-        first,
-        *sorted(routes, key=lambda satellite: (routes[satellite].arrival_us, satellite)),
-    ]
+    first = nearest[0]
     # A quorum needs links at one time, so a domain of its own counts only among those connected now.
     connected = world.plan.find_component(first, now_us)
     by_domain = {get_domain(node): node for node in reversed(nearest) if node in connected}
-    chosen = list(dict.fromkeys([*by_domain.values(), *nearest]))[:REPLICA_COUNT]
+    # A member that is down counts as a lost one, which the aggregator replaces or readmits.
+    others = [*satellites, *range(world.names.satellite_count)]
+    chosen = list(dict.fromkeys([*by_domain.values(), *nearest, *others]))[:REPLICA_COUNT]
     incarnation = now_us // 1000
     record = replace(
         write.record,
