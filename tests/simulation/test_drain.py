@@ -18,10 +18,10 @@ def start_trial(scenario):
     return trial, trial._simulation
 
 
-@pytest.mark.xfail(strict=True, reason="the drain allows a repair 6W in total")
 def test_drain_waits_while_a_repair_makes_progress(tmp_path):
     version_count = 100
-    scenario = create_ring_scenario(tmp_path, satellite_count=5, relay_count=1, end_s=40_000)
+    overrides = {"stop.max_commit_gap_s": 3 * WINDOW_S}  # It does not limit the repair.
+    scenario = create_ring_scenario(tmp_path, 5, 1, end_s=40_000, overrides=overrides)
     trial, simulation = start_trial(scenario)
     while len(trial.versions) < version_count:
         simulation.run_slot()
@@ -46,7 +46,6 @@ def test_drain_waits_while_a_repair_makes_progress(tmp_path):
     assert all(len(list_holders(trial, number)) >= 3 for number in range(len(trial.versions)))
 
 
-@pytest.mark.xfail(strict=True, reason="the drain's timeout starts at the stop")
 def test_relays_learn_of_a_long_round_that_commits_after_the_drains_timeout(tmp_path):
     regions = [
         {"name": "alps", "latitude_deg": 46, "longitude_deg": 10, "relay_count": 2},
@@ -71,7 +70,6 @@ def test_relays_learn_of_a_long_round_that_commits_after_the_drains_timeout(tmp_
     assert [row for row in history if isinstance(row, ContributionLost)] == []
 
 
-@pytest.mark.xfail(strict=True, reason="the drain waits at most 48 h for a contact")
 def test_drain_waits_for_a_contact_that_the_plan_has_after_three_days(tmp_path):
     return_s, overrides = 3 * 86_400, {"stop.max_time_s": 20, "round.duration_s": 1000}
     scenario = create_ring_scenario(tmp_path, satellite_count=5, relay_count=1, overrides=overrides)

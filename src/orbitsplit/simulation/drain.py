@@ -3,16 +3,17 @@
 from collections.abc import Callable, Iterator
 
 from orbitsplit.contacts.rows import Rows
+from orbitsplit.protocol.archive.layout import compute_hop_us
 from orbitsplit.protocol.consensus.record import Member
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.supervisor import Supervisor
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, SECOND_US, to_microseconds
 
-REPAIR_WINDOW_COUNT = 6  # how long the end of a job waits for lost copies to be rebuilt
+REPAIR_WINDOW_COUNT = 6  # how long the end of a job waits for a repair that makes no progress
 # A drain continues beyond stop.max_commit_gap_s, in steps, for a relay in a coverage gap.
 DRAIN_EXTENSION_US = 3600 * SECOND_US
-MAX_DRAIN_US = 48 * DRAIN_EXTENSION_US
+MAX_DRAIN_US = 48 * DRAIN_EXTENSION_US  # unless a plan's file lists a later contact
 
 
 class Drain:
@@ -20,14 +21,17 @@ class Drain:
         self._world = world
         self._progress = progress
         self._supervisor = supervisor
-        self.extended_until_us = 0
+        self._extended_until_us = 0
+        self.empty_round_us = 0  # when the round was last empty: no commit was due until then
         self._drained_us = NEVER_US
-        self._loss_us = 0  # of the last unplanned crash
+        self._repair_us = 0  # of the last unplanned crash, or the last progress of a repair
+        # The last `Holder.version_count`, by shard index, satellite and incarnation.
+        self._version_counts: dict[tuple[int, int, int], int] = {}
         self._next_confirmation_us = 0
 
     def record_loss(self, now_us: int) -> None:
         """Restart the timeout of the repair."""
-        self._loss_us = now_us
+        self._repair_us = now_us
 
     def is_finished(
         self, now_us: int, since_us: int, confirm_copies: Callable[[set[int]], bool]
@@ -36,7 +40,14 @@ class Drain:
 
         `confirm_copies` returns whether the given holders have read their copies from their disks.
         """
-        if not self._progress.is_round_empty() or not self._are_relays_drained(now_us, since_us):
+        # A long round's relays learn no outcome before its commit.
+        since_us = max(since_us, self._progress.commit_us)
+        if since_us > self._drained_us:
+            self._drained_us = NEVER_US
+        if not self._progress.is_round_empty():
+            return False
+        self.empty_round_us = now_us
+        if not self._are_relays_drained(now_us, since_us):
             return False
         self._drained_us = min(self._drained_us, now_us)
         timing, holders = self._world.timing, self._find_complete_holders()
@@ -44,25 +55,41 @@ class Drain:
             if confirm_copies(holders):
                 return True
             self._next_confirmation_us = now_us + timing.tick_us
-        waited_us = now_us - max(self._drained_us, self._loss_us)
-        return waited_us > REPAIR_WINDOW_COUNT * timing.pass_window_us
+        return self._has_repair_timed_out(now_us)
+
+    def _has_repair_timed_out(self, now_us: int) -> bool:
+        """A shard grows with the job, so each version that a holder gains restarts the timeout."""
+        world, write = self._world, self._progress.confirmed
+        for index, shard in enumerate(write.shards if write else ()):
+            for holder in shard.holders:
+                key = (index, holder.satellite, holder.incarnation)
+                if holder.version_count > self._version_counts.get(key, 0):
+                    self._repair_us = now_us
+                self._version_counts[key] = holder.version_count
+        transfer_us = world.plan.hop_diameter * compute_hop_us(world)
+        timeout_us = REPAIR_WINDOW_COUNT * world.timing.pass_window_us + transfer_us
+        return now_us - max(self._drained_us, self._repair_us) > timeout_us
 
     def _are_relays_drained(self, now_us: int, since_us: int) -> bool:
         """An unreachable relay times out, and its contribution is recorded as lost."""
         timeout_us = to_microseconds(self._world.scenario.stop.max_commit_gap_s)
-        if now_us <= max(since_us + timeout_us, self.extended_until_us):
+        if now_us <= max(since_us + timeout_us, self._extended_until_us):
             return next(self._iterate_undrained_nodes(), None) is None
         if self._is_awaiting_pass(now_us, since_us):
-            self.extended_until_us = now_us + DRAIN_EXTENSION_US
+            self._extended_until_us = now_us + DRAIN_EXTENSION_US
             return False
         return True
 
     def _is_awaiting_pass(self, now_us: int, since_us: int) -> bool:
         """Return whether an undrained relay has had under 3W of usable contact since `since_us`."""
         plan, nodes = self._world.plan, list(self._iterate_undrained_nodes())
-        end_us = min(since_us + MAX_DRAIN_US, plan.get_coverage_end_us() or NEVER_US)
+        coverage_end_us = plan.get_coverage_end_us()
+        end_us = since_us + MAX_DRAIN_US if coverage_end_us is None else coverage_end_us
         if not nodes or now_us >= end_us or self._drained_us != NEVER_US:
             return False
+        if now_us >= since_us + MAX_DRAIN_US:
+            sources = set(plan.list_ground_contacts(now_us, end_us)["source"].tolist())
+            nodes = [node for node in nodes if node in sources]
         contacts = plan.list_ground_contacts(since_us, now_us)
         return not all(
             self._has_enough_contact(contacts[contacts["source"] == node], since_us, now_us)

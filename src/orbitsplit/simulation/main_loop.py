@@ -197,7 +197,7 @@ class Simulation:
         now_us = self.now_us
         if now_us >= self._check_us:
             self._schedule_check()
-            since_us = max(self._fault_end_us, self._drain.extended_until_us)
+            since_us = max(self._fault_end_us, self._drain.empty_round_us)
             self._liveness.check_commit_gap(now_us, since_us, self._is_stopped)
         if now_us >= self._get_pending_stop_us():
             self.stop_reason, self._is_stopped, self._stop_us = (
