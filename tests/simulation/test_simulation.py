@@ -10,17 +10,18 @@ from orbitsplit.records.events import FaultFired
 from orbitsplit.units import SECOND_US
 
 
-def test_resume_waits_until_enough_satellites_are_up():
+@pytest.mark.parametrize(("running_count", "must_wait"), [(2, True), (3, False)])
+def test_resume_waits_until_enough_satellites_are_up(running_count, must_wait):
     # The past fault needs an index in the scenario's schedule.
     trial = next(trial for trial in map(Trial, range(20)) if trial.world.scenario.faults)
     trial._crash_fraction = 0
-    satellites = list(range(3, trial.world.names.satellite_count))
+    satellites = list(range(running_count, trial.world.names.satellite_count))
     trial.events.append(FaultFired(0, 0, "crash", satellites, "intact", 600 * SECOND_US, 0.0))
     trial._start_simulation(60 * SECOND_US)
     trial._simulation.faults.cancel_faults()
     trial._run_recovery()
     assert len(trial.versions) >= 2
-    assert trial.versions[1].time_us > 600 * SECOND_US
+    assert (trial.versions[1].time_us > 600 * SECOND_US) == must_wait
 
 
 def test_cold_start_refuses_a_version_with_the_same_weights_and_another_manifest():
