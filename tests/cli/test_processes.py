@@ -46,15 +46,16 @@ def test_processes_keep_the_launchers_affinity(start_command, tiny_scenario_path
 
 
 def test_interrupted_launchers_leave_no_process_and_resume(
-    start_command, tiny_scenario_path, read_digests, wait_for_exit, tmp_path
+    start_command, tiny_scenario_path, read_digests, wait_for_exit, version_gate, tmp_path
 ):
     directory, temporary_directory = tmp_path / "run", tmp_path / "temporary"
     temporary_directory.mkdir()
     arguments = ("run", tiny_scenario_path, "--output", directory, "--resume", "--no-report")
     arguments += ("--set", "stop.max_versions=16")
     for signal_number, exit_status in ((signal.SIGKILL, -signal.SIGKILL), (signal.SIGINT, 130)):
-        command = start_command(*arguments, environment={"TMPDIR": str(temporary_directory)})
-        command.wait_for_version(directory, len(read_digests(directory)) + 1)
+        environment = version_gate.environment | {"TMPDIR": str(temporary_directory)}
+        command = start_command(*arguments, environment=environment)
+        version_gate.wait_for_version(command, directory, len(read_digests(directory)) + 1)
         command.get_coordinator().suspend()  # The job must not end during the checks.
         descendants = command.list_descendants()
         assert len(descendants) > 46
@@ -72,21 +73,29 @@ def test_interrupted_launchers_leave_no_process_and_resume(
 
 
 def test_run_resumes_after_its_coordinator_or_fork_server_fails(
-    start_command, tiny_scenario_path, read_digests, wait_for_exit, tmp_path, tmp_path_factory
+    start_command,
+    tiny_scenario_path,
+    read_digests,
+    wait_for_exit,
+    version_gate,
+    tmp_path,
+    tmp_path_factory,
 ):
     command = start_command(
         *("run", tiny_scenario_path, "--output", tmp_path, "--no-report", "--processes", 4),
         *("--set", "stop.max_versions=24", "--set", "runtime.hang_timeout_s=2"),
+        environment=version_gate.environment,
     )
     for inject_fault in (
         lambda: command.get_coordinator().kill(),
         lambda: command.get_coordinator().suspend(),
         lambda: command.get_fork_server().kill(),
     ):
-        command.wait_for_version(tmp_path, len(read_digests(tmp_path)) + 1)
+        version_gate.wait_for_version(command, tmp_path, len(read_digests(tmp_path)) + 1)
         fleet = [command.get_coordinator(), *command.get_coordinator().children()]
         inject_fault()
         wait_for_exit(fleet)
+    version_gate.allow_versions()
     assert "Verdict: no violation" in command.expect_exit(0).stdout
     assert command.stderr.count("restarting") == 3
     assert "runtime.hang_timeout_s = 2" in command.stderr

@@ -29,17 +29,18 @@ def find_dispatcher(directory):
 
 
 def test_killed_pool_processes_change_no_result(
-    start_command, tiny_scenario_path, read_digests, tmp_path
+    start_command, tiny_scenario_path, read_digests, version_gate, tmp_path
 ):
     expected, directory = tmp_path / "expected", tmp_path / "run"
     run_job(tiny_scenario_path, expected, overrides=[LIMIT], process_limit=1, report=False)
     command = start_command(
-        "run", tiny_scenario_path, "--output", directory, "--no-report", f"--set={LIMIT}"
+        *("run", tiny_scenario_path, "--output", directory, "--no-report", f"--set={LIMIT}"),
+        environment=version_gate.environment,
     )
     kill_counts = [0, 0, 0]  # of dispatchers, workers and their children
-    for version in range(1, VERSION_COUNT // 2):
-        command.wait_for_version(directory, version)
-        depth = version % len(kill_counts)
+    for index in range(1, VERSION_COUNT // 2):
+        version_gate.wait_for_version(command, directory, max(len(read_digests(directory)), 1))
+        depth = index % len(kill_counts)
         with contextlib.suppress(psutil.NoSuchProcess):  # It died with the previous victim.
             victims = list(filter(None, [find_dispatcher(directory)]))
             for _ in range(depth):
@@ -47,6 +48,7 @@ def test_killed_pool_processes_change_no_result(
             for victim in victims:
                 victim.kill()
                 kill_counts[depth] += 1
+    version_gate.allow_versions()
     command.expect_exit(0)
     assert all(kill_counts)
     assert load_run(directory).summary["unplanned_faults"] == []
@@ -55,20 +57,22 @@ def test_killed_pool_processes_change_no_result(
 
 
 def test_idle_worker_exits_with_its_child(
-    start_command, tiny_scenario_path, wait_for_exit, tmp_path
+    start_command, tiny_scenario_path, wait_for_exit, version_gate, tmp_path
 ):
     """Otherwise one round could go from worker to worker, and use up its attempts."""
     directory = tmp_path / "run"
     command = start_command(
-        "run", tiny_scenario_path, "--output", directory, "--no-report", f"--set={LIMIT}"
+        *("run", tiny_scenario_path, "--output", directory, "--no-report", f"--set={LIMIT}"),
+        environment=version_gate.environment,
     )
-    command.wait_for_version(directory, 1)
+    version_gate.wait_for_version(command, directory, 1)
     dispatcher = find_dispatcher(directory)
     coordinator, workers = dispatcher.parent(), dispatcher.children()
     coordinator.suspend()  # No further round begins.
     for child in [child for worker in workers for child in worker.children()]:
         child.kill()
     wait_for_exit(workers)
+    version_gate.allow_versions()
     coordinator.resume()
     command.expect_exit(0)
 
