@@ -1,0 +1,192 @@
+"""What a worker sends, as a result or as a checkpoint's copy, never costs the launcher a file."""
+
+import os
+import shutil
+
+import msgspec
+import pytest
+from tests.experiment.interruptions import (
+    SCENARIO_PATH,
+    assert_same_record,
+    read_versions,
+    run_until_killed,
+)
+from tests.experiment.test_deletion import (
+    USER_FILE_NAMES,
+    list_missing_files,
+    read_files,
+    write_files,
+)
+
+from orbitsplit import InputError, load_run, run_job
+from orbitsplit.backends.cluster.archive import pack_files
+from orbitsplit.errors import RestartError
+from orbitsplit.experiment.continuation.checkpoint_copy import (
+    CheckpointCopy,
+    pack_checkpoint,
+    restore_checkpoint_copy,
+)
+from orbitsplit.experiment.continuation.rewind import request_extension
+from orbitsplit.experiment.remote_result import unpack_result
+
+pytestmark = pytest.mark.xfail(strict=True, reason="a worker's files replace the launcher's")
+
+PAYLOADS = ["record.payloads=true"]
+SHORT_JOB = [*PAYLOADS, "stop.max_versions=2"]
+SETTINGS_NAMES = ("inputs.json", "scenario.toml", ".orbitsplit-lock")
+
+
+def resume_job(directory, overrides=PAYLOADS):
+    return run_job(
+        SCENARIO_PATH, directory, overrides=overrides, resume=True, process_limit=1, report=False
+    )
+
+
+@pytest.fixture(scope="module")
+def sources(tmp_path_factory):
+    """Return the parent of a `short` job, a `long` one, and one that was `killed`."""
+    parent = tmp_path_factory.mktemp("sources")
+    resume_job(parent / "short", SHORT_JOB)
+    resume_job(parent / "long")
+    time_s = load_run(parent / "long").read_commit_times_s()[4] + 1
+    run_until_killed(parent / "killed", time_s + 200, [time_s], overrides=PAYLOADS)
+    return parent
+
+
+@pytest.fixture
+def extended_directory(sources, tmp_path):
+    """Return the short job, as the launcher leaves it while a worker extends it."""
+    directory = shutil.copytree(sources / "short", tmp_path / "launcher")
+    (directory / "summary.json").unlink()
+    request_extension(directory)
+    for name in SETTINGS_NAMES:
+        shutil.copy(sources / "long" / name, directory)
+    return directory
+
+
+@pytest.fixture
+def new_directory(sources, tmp_path):
+    """Return the launcher's directory of a job that has begun on a worker."""
+    (directory := tmp_path / "launcher").mkdir()
+    for name in SETTINGS_NAMES:
+        shutil.copy(sources / "long" / name, directory)
+    return directory
+
+
+def send_result(source, directory):
+    archive = pack_files(source, set(os.listdir(source)) - set(SETTINGS_NAMES))
+    (archive_directory := directory.parent / "archive").mkdir()
+    (archive_directory / "part").write_bytes(msgspec.msgpack.encode(archive))
+    unpack_result(directory, archive_directory)
+
+
+def send_checkpoint(source, directory):
+    CheckpointCopy(directory).save_update("attempt", {}, pack_checkpoint(source, {}))
+
+
+def damage_files(directory, pattern, content):
+    paths = list(directory.glob(pattern))
+    assert paths
+    for path in paths:
+        path.unlink() if content is None else path.write_bytes(content)
+
+
+def test_result_keeps_the_users_files_and_the_committed_versions(sources, extended_directory):
+    write_files(extended_directory, USER_FILE_NAMES)
+    inode = (extended_directory / "versions/000002.safetensors").stat().st_ino
+    send_result(sources / "long", extended_directory)
+    assert list_missing_files(extended_directory, USER_FILE_NAMES) == []
+    assert (extended_directory / "versions/000002.safetensors").stat().st_ino == inode
+    assert not (extended_directory / "rewind.json").exists()
+    (extended_directory / "versions/000001.onnx").unlink()
+    assert_same_record(extended_directory, sources / "long")
+
+
+@pytest.mark.parametrize(
+    ("pattern", "content"),
+    [
+        ("*/000001.*", None),
+        ("versions/000001.safetensors", None),
+        ("versions/000001.safetensors", b"damaged"),
+        ("versions/000002.json", b"{}"),
+        ("versions/*", None),
+        ("audit/000001.safetensors", None),
+        ("*/000004.*", None),
+        ("versions/000004.safetensors", b"damaged"),
+        ("history/reader.log", None),
+        ("run.json", None),
+    ],
+)
+def test_result_that_lost_files_changes_nothing(
+    sources, extended_directory, tmp_path, pattern, content
+):
+    result = shutil.copytree(sources / "long", tmp_path / "worker")
+    damage_files(result, pattern, content)
+    files = read_files(extended_directory)
+    with pytest.raises(RestartError, match="the worker's result"):
+        send_result(result, extended_directory)
+    assert read_files(extended_directory) == files
+
+
+def test_failed_result_does_not_replace_a_copy_with_more_versions(sources, new_directory, tmp_path):
+    result = shutil.copytree(sources / "short", tmp_path / "worker")
+    (result / "summary.json").write_text('{"status": "failed"}')
+    send_checkpoint(sources / "killed", new_directory)
+    files = read_files(new_directory)
+    with pytest.raises(RestartError, match="the worker's result"):
+        send_result(result, new_directory)
+    assert read_files(new_directory) == files
+
+
+@pytest.mark.parametrize("rename_count", [0, 5, 40])
+def test_interrupted_installation_is_completed(
+    sources, extended_directory, monkeypatch, rename_count
+):
+    counts = iter(range(rename_count))
+
+    def interrupt_rename(source, target, rename=os.rename):
+        if next(counts, None) is None:
+            raise KeyboardInterrupt
+        rename(source, target)
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(os, "rename", interrupt_rename)
+        send_result(sources / "long", extended_directory)
+    assert resume_job(extended_directory).summary == load_run(sources / "long").summary
+    assert_same_record(extended_directory, sources / "long")
+
+
+def test_copy_keeps_the_users_files_and_the_cluster_id(sources, extended_directory):
+    names = [*USER_FILE_NAMES, "cluster-id"]
+    write_files(extended_directory, names)
+    send_checkpoint(sources / "killed", extended_directory)
+    restore_checkpoint_copy(extended_directory)
+    assert list_missing_files(extended_directory, names) == []
+    assert len(load_run(extended_directory).manifests) == 5
+    assert not (extended_directory / "checkpoints/copy").exists()
+
+
+def test_copy_that_lacks_a_version_leaves_the_runs_own(sources, extended_directory, tmp_path):
+    source = shutil.copytree(sources / "killed", tmp_path / "worker")
+    (source / "versions/000001.safetensors").unlink()
+    versions = read_versions(extended_directory)
+    send_checkpoint(source, extended_directory)
+    restore_checkpoint_copy(extended_directory)
+    assert read_versions(extended_directory) == versions
+
+
+@pytest.mark.parametrize("stale_content", [b"shorter", bytes(1 << 16)], ids=["shorter", "longer"])
+def test_copy_has_the_payload_that_was_merged(sources, new_directory, tmp_path, stale_content):
+    source = shutil.copytree(sources / "killed", tmp_path / "worker")
+    name = f"payloads/{load_run(source).manifests[2]['contributions'][0]['id']}.safetensors"
+    (source / name).write_bytes(stale_content)
+    send_checkpoint(source, new_directory)
+    restore_checkpoint_copy(new_directory)
+    assert (new_directory / name).read_bytes() == (sources / "long" / name).read_bytes()
+
+
+def test_limit_cannot_fall_below_the_versions_of_a_copy(sources, new_directory):
+    send_checkpoint(sources / "killed", new_directory)
+    with pytest.raises(InputError, match=r"stop\.max_versions was 6 and is now 4"):
+        resume_job(new_directory, [*PAYLOADS, "stop.max_versions=4"])
+    assert resume_job(new_directory, [*PAYLOADS, "stop.max_versions=5"]).verdict.passed
