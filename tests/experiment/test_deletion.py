@@ -10,8 +10,7 @@ from tests.experiment.test_scheduler import ScriptedExecutor
 from orbitsplit import InputError, run_job, run_sweep
 from orbitsplit.errors import JobError
 from orbitsplit.experiment import job_reuse, launcher
-
-pytestmark = pytest.mark.xfail(strict=True, reason="deletion is too broad")
+from orbitsplit.records.ownership import list_entries
 
 USER_FILE_NAMES = (
     ".git/HEAD",
@@ -145,3 +144,11 @@ def test_changed_job_moves_its_records_or_their_copy_to_superseded(tmp_path, has
     write_files(directory, ["notes.md"])
     assert resume_sweep(tmp_path / "sweep", {"training.learning_rate": 0.01}).verdict.passed
     assert list_missing_files(directory, ["notes.md", f"superseded/1/{name}"]) == []
+
+
+def test_every_file_of_a_job_is_known_as_its_own(tmp_path):
+    fault = {"at_s": 300, "targets": ["aggregator"], "disk": "old", "duration_s": 60}
+    overrides = {"record.payloads": True, "runtime.checkpoint_interval_s": 0.01, "faults": [fault]}
+    run = run_job(SCENARIO_PATH, tmp_path, overrides=overrides, process_limit=1)
+    expected_names = [".orbitsplit-lock", "inputs.json", "scenario.toml"]
+    assert sorted(list_entries(run.path).foreign) == expected_names

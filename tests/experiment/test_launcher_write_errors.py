@@ -12,8 +12,6 @@ from orbitsplit import load_run
 from orbitsplit.experiment import output_directory
 from orbitsplit.experiment.executor import Task
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the launcher mistakes its failed writes")
-
 
 def raise_no_space(*arguments):
     raise OSError(errno.ENOSPC, "No space left on device")

@@ -29,8 +29,6 @@ from orbitsplit.experiment.continuation.checkpoint_copy import (
 from orbitsplit.experiment.continuation.rewind import request_extension
 from orbitsplit.experiment.remote_result import unpack_result
 
-pytestmark = pytest.mark.xfail(strict=True, reason="a worker's files replace the launcher's")
-
 PAYLOADS = ["record.payloads=true"]
 SHORT_JOB = [*PAYLOADS, "stop.max_versions=2"]
 SETTINGS_NAMES = ("inputs.json", "scenario.toml", ".orbitsplit-lock")

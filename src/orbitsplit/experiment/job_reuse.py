@@ -4,7 +4,7 @@ import shutil
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from orbitsplit.errors import InputError
+from orbitsplit.errors import JobError
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.inputs import LIMIT_KEYS, describe_training
 from orbitsplit.experiment.scheduler import ScheduledJob
@@ -59,7 +59,7 @@ def copy_job(original: ScheduledJob, duplicate: ScheduledJob, staging_directory:
         sync_tree(staged)
         staged.rename(duplicate.directory)
     except OSError as error:
-        raise InputError(f"cannot copy job {original.name} to {duplicate.name}: {error}") from error
+        raise JobError(f"cannot copy job {original.name} to {duplicate.name}: {error}") from error
     sync_directory(duplicate.directory.parent)
 
 

@@ -18,6 +18,7 @@ from orbitsplit.experiment.continuation.fork import (
 from orbitsplit.experiment.executor import Executor, Task
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import (
+    is_run_directory,
     open_output_directory,
     read_json,
     write_scenario,
@@ -30,7 +31,6 @@ from orbitsplit.experiment.scheduler import (
     run_tasks,
 )
 from orbitsplit.records.layout import (
-    INPUTS_FILE,
     PLAN_FILE,
     RUN_FILE,
 )
@@ -92,12 +92,13 @@ def run_job(
         scenario = create_fork_scenario(scenario, *source)
     elif resume:
         scenario = inherit_forks(scenario, directory)
-    marker_name = INPUTS_FILE if resume else None
-    is_run = (directory / INPUTS_FILE).exists()
+    is_run = is_run_directory(directory)
     hint = "; use --resume to continue its run" if is_run else "; it is not a run directory"
     with (
         contextlib.closing(create_executor(cluster, verify)) as executor,
-        open_output_directory(directory, marker_name, hint) as cache_directory,
+        open_output_directory(
+            directory, lambda path: resume and is_run_directory(path), hint
+        ) as output,
     ):
         job = ScheduledJob(directory.name, scenario, directory)
         if source:
@@ -105,7 +106,7 @@ def run_job(
         scheduler = Scheduler(
             executor,
             [job],
-            cache_directory,
+            output.cache_directory,
             is_sweep=False,
             process_limit=process_limit,
             verify=verify,
@@ -114,7 +115,10 @@ def run_job(
             has_cluster=cluster is not None,
         )
         scheduler.inspect_jobs()
-        scheduler.run_jobs()
+        try:
+            scheduler.run_jobs()
+        finally:
+            output.is_disposable = job.is_refused
         has_report = report and (directory / RUN_FILE).exists()
         report_path = scheduler.write_report(directory) if has_report else None
     return RunResult(directory, job.verdict, report_path)

@@ -3,13 +3,13 @@
 import contextlib
 import errno
 import fcntl
-import fnmatch
 import itertools
 import json
 import os
 import shutil
 import struct
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
@@ -19,6 +19,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.layout import (
     CACHE_DIRECTORY,
+    CHECKPOINT_DIRECTORY,
     FIGURE_DIRECTORY,
     FIGURE_FORMATS,
     FIGURE_NAMES,
@@ -26,24 +27,41 @@ from orbitsplit.records.layout import (
     LOCK_FILE,
     MEASURES_FILE,
     REPORT_FILE,
+    RESULTS_FILE,
     RUN_FILE,
     SCENARIO_FILE,
+    STAGING_DIRECTORY,
     SUMMARY_FILE,
-    SUPERSEDED_DIRECTORY,
+    SWEEP_FILE,
+    VERSION_DIRECTORY,
+)
+from orbitsplit.records.ownership import (
+    get_temporary_target,
+    list_entries,
+    remove_empty_directories,
+    remove_entries,
+    remove_own_entries,
 )
 from orbitsplit.scenario import Scenario, format_scenario
 from orbitsplit.scenario.files import is_utf8_text
 
 Content = TypeVar("Content")
 
-# The entries of a run directory that the launcher writes, and not the job.
-LAUNCHER_NAMES = (LOCK_FILE, CACHE_DIRECTORY, INPUTS_FILE, SCENARIO_FILE, SUPERSEDED_DIRECTORY)
-_TEMPORARY_PATTERN = ".*.tmp"  # of `write_atomically`
+# The files of a run or a sweep that the launcher writes, and not a job.
+_LAUNCHER_NAMES = (INPUTS_FILE, SCENARIO_FILE, SWEEP_FILE, RESULTS_FILE)
+_EARLY_DIRECTORIES = (VERSION_DIRECTORY, CHECKPOINT_DIRECTORY)
 
 # `struct flock` for a write lock on the whole file. Open file description locks exclude other
 # threads too, end with their process, and can be queried without being acquired.
 _FLOCK = struct.Struct("hhqqi4x")
 _WRITE_LOCK = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+
+
+@dataclass
+class OutputDirectory:
+    cache_directory: Path  # It is deleted when the command ends.
+    # While this is set, an InputError removes a new directory. Clear it before a job starts.
+    is_disposable: bool = True
 
 
 @contextlib.contextmanager
@@ -75,16 +93,27 @@ def require_empty_directory(directory: Path, hint: str = "") -> None:
         raise InputError(f"output directory {directory} already exists and is not empty{hint}")
 
 
-@contextlib.contextmanager
-def open_output_directory(directory: Path, marker_name: str | None, hint: str) -> Iterator[Path]:
-    """Create and lock `directory`, and yield a cache directory that is deleted on exit.
+def is_run_directory(directory: Path) -> bool:
+    """Return whether a launcher began a run in `directory`. A file's name does not prove that."""
+    if not (directory / INPUTS_FILE).is_file():
+        return False
+    if _has_keys(directory / RUN_FILE, "format_version", "satellite_count"):
+        return True
+    # Before run.json, a run has the lock file and perhaps a fork's versions or a checkpoint's copy.
+    return _has_keys(directory / INPUTS_FILE, "stop.max_versions") and (
+        (directory / LOCK_FILE).exists()
+        or any(list_entries(directory, name).own for name in _EARLY_DIRECTORIES)
+    )
 
-    A directory with content is accepted only if it holds the file `marker_name`. If the body
-    raises InputError, everything that this call and the body created is removed.
-    """
+
+@contextlib.contextmanager
+def open_output_directory(
+    directory: Path, can_reopen: Callable[[Path], bool], hint: str
+) -> Iterator[OutputDirectory]:
+    """Create and lock `directory`. One with content is accepted only if `can_reopen` it."""
 
     def check_content() -> bool:
-        is_reopened = marker_name is not None and (directory / marker_name).is_file()
+        is_reopened = can_reopen(directory)
         if not is_reopened:
             require_empty_directory(directory, hint)
         return is_reopened
@@ -108,42 +137,31 @@ def open_output_directory(directory: Path, marker_name: str | None, hint: str) -
         cache_directory = directory / CACHE_DIRECTORY
         shutil.rmtree(cache_directory, ignore_errors=True)
         cache_directory.mkdir()
+        output = OutputDirectory(cache_directory)
         try:
-            yield cache_directory
+            yield output
         except InputError:
-            if not is_reopened:
-                clear_directory(directory, kept_names=())
-                with contextlib.suppress(OSError):  # Another run may share a new parent.
-                    for path in created_paths:
-                        path.rmdir()
+            if output.is_disposable and not is_reopened:
+                _clear_run_directory(directory)
+                remove_entries(directory, (*_LAUNCHER_NAMES, CACHE_DIRECTORY, LOCK_FILE))
+                remove_empty_directories(created_paths)
             raise
         finally:
             shutil.rmtree(cache_directory, ignore_errors=True)
 
 
-def clear_directory(directory: Path, kept_names: tuple[str, ...]) -> None:
-    """Delete the entries of `directory`, except `kept_names`."""
-    for path in list(directory.iterdir()):
-        if path.name in kept_names:
-            continue
-        if path.is_dir() and not path.is_symlink():
-            shutil.rmtree(path)
-        else:
-            path.unlink()
-
-
-def clear_run_directory(directory: Path, kept_names: tuple[str, ...] = ()) -> None:
-    """Delete what an attempt has written, except `kept_names`."""
-    (directory / SUMMARY_FILE).unlink(missing_ok=True)  # First, so that no remainder is valid.
-    (directory / RUN_FILE).unlink(missing_ok=True)
-    clear_directory(directory, (*LAUNCHER_NAMES, *kept_names))
+def _clear_run_directory(directory: Path) -> None:
+    """Delete what an attempt has written."""
+    # First, so that no remainder is valid.
+    remove_entries(directory, (SUMMARY_FILE, RUN_FILE, STAGING_DIRECTORY))
+    remove_own_entries(directory)
 
 
 def initialize_run_directory(
     directory: Path, scenario: Scenario, inputs: Mapping[str, str]
 ) -> None:
     """Discard any earlier attempt, and write the files that a job starts from."""
-    clear_run_directory(directory)
+    _clear_run_directory(directory)
     write_settings(directory, scenario, inputs)
 
 
@@ -152,12 +170,15 @@ def write_settings(directory: Path, scenario: Scenario, inputs: Mapping[str, str
     write_scenario(directory, scenario)
 
 
-def remove_temporary_files(directory: Path, *, is_recursive: bool = True) -> None:
-    """Delete the files that killed writers left. No writer is running."""
-    for parent, directory_names, file_names in os.walk(directory):
-        for name in fnmatch.filter(file_names, _TEMPORARY_PATTERN):
-            Path(parent, name).unlink()
-        directory_names[:] = set(directory_names) - set(LAUNCHER_NAMES) if is_recursive else []
+def remove_temporary_files(directory: Path) -> None:
+    """Delete the files that killed writers left in a run or a sweep. No writer is running."""
+    entries = list_entries(directory)
+    names = [name for name in entries.foreign if get_temporary_target(name) in _LAUNCHER_NAMES]
+    for name in entries.own:
+        if get_temporary_target(os.path.basename(name)):
+            names.append(name)
+        names += (str(path.relative_to(directory)) for path in (directory / name).rglob(".*.tmp"))
+    remove_entries(directory, names)
 
 
 def remove_report(directory: Path) -> None:
@@ -183,6 +204,12 @@ def write_json(path: Path, content: object) -> None:
     write_atomically(path, json.dumps(content, indent=2, default=str).encode() + b"\n", sync=True)
 
 
+def _has_keys(path: Path, *keys: str) -> bool:
+    with contextlib.suppress(InputError):
+        return read_json(path, dict[str, object]).keys() >= set(keys)
+    return False
+
+
 def _list_entries(directory: Path) -> list[Path]:
     """List `directory` without what a launcher that was killed before its first write leaves."""
     if not (directory / LOCK_FILE).exists():
@@ -190,5 +217,5 @@ def _list_entries(directory: Path) -> list[Path]:
     return [
         path
         for path in directory.iterdir()
-        if path.name not in (LOCK_FILE, CACHE_DIRECTORY) and not path.match(_TEMPORARY_PATTERN)
+        if path.name not in (LOCK_FILE, CACHE_DIRECTORY) and not get_temporary_target(path.name)
     ]

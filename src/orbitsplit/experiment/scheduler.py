@@ -20,8 +20,15 @@ from orbitsplit.experiment.continuation.decision import (
     decide_continuation,
     is_rerun_required,
 )
-from orbitsplit.experiment.continuation.rewind import Rewind, create_undo_rewind, write_rewind
+from orbitsplit.experiment.continuation.installation import finish_installation
+from orbitsplit.experiment.continuation.rewind import (
+    Rewind,
+    create_undo_rewind,
+    read_rewind,
+    write_rewind,
+)
 from orbitsplit.experiment.continuation.stored_job import (
+    COMPLETE_STATUSES,
     StoredJob,
     find_last_checkpoint,
     read_stored_job,
@@ -36,6 +43,7 @@ from orbitsplit.experiment.inputs import (
 )
 from orbitsplit.experiment.job_order import JobOrder
 from orbitsplit.experiment.output_directory import (
+    is_locked,
     lock_directory,
     read_json,
     write_json,
@@ -43,10 +51,12 @@ from orbitsplit.experiment.output_directory import (
 )
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records.layout import (
+    CHECKPOINT_COPY_DIRECTORY,
     RUN_FILE,
     SUMMARY_FILE,
     VERDICT_FILE,
 )
+from orbitsplit.records.ownership import remove_entries
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario, list_factories
 
@@ -80,6 +90,7 @@ class ScheduledJob:
     restart_reasons: list[str] = field(default_factory=list)
     attempt_count: int = 0  # Since the last attempt that made progress.
     was_preempted: bool = False  # It then runs after the other jobs.
+    is_refused: bool = False  # Its process found the input invalid before anything was trained.
     start_progress: tuple[int, str] = (0, "")
     inputs: dict[str, str] = field(init=False)  # The one version that every attempt must read.
     input_stamps: dict[str, FileStamp] = field(default_factory=dict)  # At the attempt's start.
@@ -151,8 +162,13 @@ class Scheduler:
     _has_current_figures: bool = False
 
     def __post_init__(self) -> None:
-        """Raise InputError if a job cannot continue from its directory. It writes nothing."""
+        """Raise InputError if a job cannot continue from its directory.
+
+        It writes nothing, except to complete the installation of a worker's result.
+        """
         for job in self.jobs:
+            if not (self.is_sweep and is_locked(job.directory)):
+                finish_installation(job.directory)
             job.stored = read_stored_job(job.directory)
             self._decide_continuation(job)
             if job.stored.summary and job.continuation.action in ("keep", "relabel"):
@@ -349,10 +365,16 @@ class Scheduler:
     def _end_attempt(self, job: ScheduledJob, result: TaskResult) -> None:
         run = Run(job.directory)
         job.was_preempted |= result.is_preempted
-        if result.outcome == "invalid_input" and not self.is_sweep and not run.status:
+        if result.outcome == "invalid_input" and not self.is_sweep and not _has_started(run):
+            job.is_refused = True
             raise InputError(result.reason)
+        if result.outcome == "lost":
+            finish_installation(job.directory)
         summary = run.summary
-        if summary is None:
+        # A task can fail after its summary has appeared, when it syncs the directory.
+        if summary is None or (
+            result.outcome == "failed" and summary.get("status") in COMPLETE_STATUSES
+        ):
             restart_reason = result.reason if result.outcome == "lost" else None
             summary = _create_failure_summary(result.reason)
         elif self.is_sweep and is_rerun_required(summary):
@@ -368,6 +390,7 @@ class Scheduler:
                 restart_reason = "an input file was rewritten while the job ran"
                 (job.directory / SUMMARY_FILE).unlink(missing_ok=True)
             if job.input_stamps != start_stamps or reason:  # It may have read the other input.
+                remove_entries(job.directory, [CHECKPOINT_COPY_DIRECTORY])
                 write_rewind(job.directory, job.undo_rewind)
                 has_progressed = False
         if restart_reason is not None:
@@ -415,6 +438,14 @@ class Scheduler:
         else:
             job.verdict = _create_error_verdict(job.directory, result.reason)
         job.state = "ended"
+
+
+def _has_started(run: Run) -> bool:
+    """Return whether the job has run, here or on a worker. A fork's copied versions do not count."""
+    if run.status or (run.path / CHECKPOINT_COPY_DIRECTORY).exists():
+        return True
+    rewind = read_rewind(run.path)
+    return bool(run.list_manifest_paths()) and not (rewind and rewind.fork_source)
 
 
 def _measure_progress(job: ScheduledJob) -> tuple[int, str]:

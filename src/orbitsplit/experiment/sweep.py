@@ -115,9 +115,10 @@ def run_sweep(
             check_format_version(directory / SWEEP_FILE, record.format_version)
         jobs = _load_jobs(sweep, overrides, directory, record.get_former_defaults())
         table = ResultTable(directory / RESULTS_FILE, jobs, progress_callback)
-        cache_directory = stack.enter_context(
-            open_output_directory(directory, SWEEP_FILE, "; it is not a sweep")
+        output = stack.enter_context(
+            open_output_directory(directory, _has_sweep_record, "; it is not a sweep")
         )
+        cache_directory = output.cache_directory
         locate_stored_jobs(jobs, directory)
         originals = find_duplicates(jobs)
         record.jobs = {job.name: JobRecord(job.settings, job.inputs) for job in jobs}
@@ -136,7 +137,8 @@ def run_sweep(
             _require_recorded_jobs(directory, jobs)
         _check_jobs(scheduler, [job for job in jobs if job.state == "pending"], cluster is None)
         scheduler.inspect_jobs()
-        remove_temporary_files(directory, is_recursive=False)
+        output.is_disposable = False
+        remove_temporary_files(directory)
         if any(job.continuation.action != "keep" for job in jobs):
             remove_report(directory)
         write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
@@ -164,6 +166,11 @@ def select_checked_jobs(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:
                 covered.add(value)
                 selected_jobs[job.name] = job
     return list(selected_jobs.values())
+
+
+def _has_sweep_record(directory: Path) -> bool:
+    path = directory / SWEEP_FILE
+    return path.is_file() and bool(read_json(path, SweepRecord).jobs)
 
 
 def _load_jobs(

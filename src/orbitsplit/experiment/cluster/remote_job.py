@@ -1,10 +1,10 @@
 """A job that runs whole on a worker, in one or more copies, of which the first to end counts."""
 
 import contextlib
-import os
 import shutil
 import threading
 import uuid
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -17,9 +17,9 @@ from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.calls import WorkerCalls
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.executor import TaskOutcome, TaskResult
-from orbitsplit.experiment.output_directory import LAUNCHER_NAMES
 from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY
+from orbitsplit.records.ownership import list_entries
 
 MAX_TRANSFER_COUNT = 8  # of one result's parts at once, which the worker compresses in parallel
 
@@ -114,9 +114,10 @@ class RemoteJob:
             if attempt.is_ended or self.result:
                 raise OSError("the attempt was cancelled")
             resume = self.task.resume or (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()
-            names = set(os.listdir(self._directory)) - set(LAUNCHER_NAMES)
-            visible_names = [name for name in names if resume and not name.startswith(".")]
-            archive = msgspec.msgpack.encode(pack_files(self._directory, visible_names))
+            with _report_storage_error("the job's records cannot be read"):
+                names = list_entries(self._directory).own if resume else []
+                visible_names = [name for name in names if not name.startswith(".")]
+                archive = msgspec.msgpack.encode(pack_files(self._directory, visible_names))
         # Like a sweep's job, it returns to a checkpoint after an unplanned fault.
         task = msgspec.structs.replace(self.task, resume=resume, is_in_sweep=True)
         request = msgspec.structs.replace(
@@ -154,8 +155,9 @@ class RemoteJob:
         with self._lock:
             if attempt.is_ended or self.result:
                 return False
-            for name in files.keys() & tasks.PROGRESS_FILE_NAMES:
-                write_volatile(self._directory / name, files[name])
+            with _report_storage_error("the job's progress cannot be stored"):
+                for name in files.keys() & tasks.PROGRESS_FILE_NAMES:
+                    write_volatile(self._directory / name, files[name])
         attempt.has_inputs = True
         with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):  # The next call repeats it.
             self._send_pool_list(attempt)
@@ -186,7 +188,7 @@ class RemoteJob:
             msgspec.msgpack.encode(byte_counts),
         )
         update = msgspec.msgpack.decode(encoded, type=CheckpointUpdate | None)
-        with self._lock:
+        with self._lock, _report_storage_error("the job's checkpoint cannot be stored"):
             if update and not (attempt.is_ended or self.result):
                 self._checkpoint.save_update(attempt_id, byte_counts, update)
 
@@ -205,8 +207,15 @@ class RemoteJob:
 
 
 def _write_part(directory: Path, content: memoryview) -> None:
-    try:
+    with _report_storage_error("the job's result cannot be stored"):
         directory.mkdir(exist_ok=True)
         (directory / uuid.uuid4().hex).write_bytes(content)
-    except OSError as error:  # It must not be mistaken for the loss of the worker.
-        raise JobError(f"the job's result cannot be stored: {error}") from error
+
+
+@contextlib.contextmanager
+def _report_storage_error(message: str) -> Iterator[None]:
+    """An OSError of the launcher's own files must not be mistaken for the loss of the worker."""
+    try:
+        yield
+    except OSError as error:
+        raise JobError(f"{message}: {error}") from error

@@ -18,6 +18,7 @@ from orbitsplit.records.layout import (
     TRASH_DIRECTORY,
     VERSION_DIRECTORY,
 )
+from orbitsplit.records.ownership import list_entries
 
 
 def create_backup(run_directory: Path) -> None:
@@ -37,6 +38,7 @@ def restore_backup(run_directory: Path) -> None:
         return
     for name in REPLAYED_ENTRIES:
         if (backup / name).is_dir():
+            _move_user_files(run_directory, backup, name)
             shutil.rmtree(run_directory / name, ignore_errors=True)
         if (backup / name).exists():
             (backup / name).replace(run_directory / name)
@@ -53,6 +55,9 @@ def commit_backup(run_directory: Path, discarded_names: list[str]) -> None:
     If there are any, the backup stays until `release_rewound_records` deletes it.
     """
     backup, rewound = run_directory / BACKUP_DIRECTORY, run_directory / REWOUND_DIRECTORY
+    for name in REPLAYED_ENTRIES:
+        if (backup / name).is_dir():
+            _move_user_files(backup, run_directory, name)
     if not discarded_names:
         _delete_directory(backup)
         return
@@ -78,6 +83,11 @@ def copy_log_prefixes(source: Path, target: Path, byte_counts: Mapping[str, int]
         (target / name).parent.mkdir(exist_ok=True)
         shutil.copyfile(source / name, target / name)
         os.truncate(target / name, byte_count)
+
+
+def _move_user_files(source: Path, target: Path, parent: str) -> None:
+    """Move the user's files out of the directory `parent` of `source`, which will be deleted."""
+    _move_files(source, target, map(Path, list_entries(source, parent).foreign))
 
 
 def _move_files(source: Path, target: Path, names: Iterable[Path]) -> None:

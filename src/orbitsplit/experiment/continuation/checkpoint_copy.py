@@ -16,13 +16,18 @@ import msgspec
 
 from orbitsplit.backends.cluster.archive import Archive, compress_content, unpack_files
 from orbitsplit.backends.host_files import LogFiles
-from orbitsplit.errors import JobError
+from orbitsplit.errors import InputError, JobError, RestartError
+from orbitsplit.experiment.continuation.installation import create_staging_directory
+from orbitsplit.experiment.continuation.received_records import accept_staged_records
 from orbitsplit.experiment.continuation.stored_job import find_last_checkpoint
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
-from orbitsplit.experiment.output_directory import clear_run_directory
 from orbitsplit.records import layout
-from orbitsplit.records.files import sync_directory, sync_tree, write_atomically
-from orbitsplit.simulation.state_files import read_checked
+from orbitsplit.records.files import sync_directory, write_atomically
+from orbitsplit.records.ownership import list_entries, remove_entries
+from orbitsplit.records.run import Run
+from orbitsplit.simulation.state_files import CHECKSUM_BYTE_COUNT, read_checked
+
+_DAMAGE_ERRORS = (msgspec.DecodeError, zlib.error, FileNotFoundError)
 
 
 class CheckpointUpdate(msgspec.Struct):
@@ -48,19 +53,20 @@ def pack_checkpoint(directory: Path, byte_counts: Mapping[str, int]) -> Checkpoi
         checkpoint: Checkpoint = read_checked(LogFiles(directory, 0), manifest, Checkpoint)
         if checkpoint.is_stopped or checkpoint.has_unplanned_faults:
             return None
-        sizes = checkpoint.log_byte_counts | {
-            str(path.relative_to(directory)): path.stat().st_size
-            for path in _list_immutable_files(directory, checkpoint.version_count)
+        increment = {
+            path: compress_content(_read_range(directory / path, byte_counts.get(path, 0), size))
+            for path, size in checkpoint.log_byte_counts.items()
+            if size != byte_counts.get(path)
         }
+        sizes = {**byte_counts, **checkpoint.log_byte_counts}
+        for path in _list_whole_files(directory, checkpoint.version_count):
+            if path not in sizes:
+                content = (directory / path).read_bytes()
+                increment[path], sizes[path] = compress_content(content), len(content)
         state = {
             path: compress_content((directory / path).read_bytes())
             for path in checkpoint.list_paths()
             if path not in sizes
-        }
-        increment = {
-            path: compress_content(_read_range(directory / path, byte_counts.get(path, 0), size))
-            for path, size in sizes.items()
-            if size != byte_counts.get(path)
         }
     except (JobError, OSError):
         return None
@@ -101,48 +107,71 @@ class CheckpointCopy:
                 (self._directory / name).unlink()
 
 
+def count_copied_versions(run_directory: Path) -> int:
+    """Return the number of versions in the checkpoint's copy, or 0 if it is absent or damaged."""
+    if path := _find_state_path(run_directory):
+        name = f"{layout.CHECKPOINT_DIRECTORY}/{path.stem}/{layout.CHECKPOINT_MANIFEST_FILE}"
+        with contextlib.suppress(*_DAMAGE_ERRORS, KeyError):
+            saved = msgspec.msgpack.decode(path.read_bytes(), type=_SavedState)
+            files = msgspec.msgpack.decode(saved.state, type=dict[str, memoryview])
+            manifest = zlib.decompress(files[name])[CHECKSUM_BYTE_COUNT:]
+            return msgspec.msgpack.decode(manifest, type=Checkpoint).version_count
+    return 0
+
+
 def restore_checkpoint_copy(run_directory: Path) -> None:
     """Replace the run's records by those of its checkpoint's copy, if it has one.
 
-    A copy that is damaged or of another build is deleted, and the run's own records stay.
+    A copy that is damaged, incomplete or of another build is deleted, and the run's own records stay.
     """
-    source = run_directory / layout.CHECKPOINT_COPY_DIRECTORY
-    if not (state_paths := list(source.glob(f"*{layout.CHECKPOINT_COPY_SUFFIX}"))):
+    if (state_path := _find_state_path(run_directory)) is None:
         return
-    trial = CheckpointStore(source / "trial")
-    with contextlib.suppress(msgspec.DecodeError, zlib.error, FileNotFoundError):
-        shutil.rmtree(source / "trial", ignore_errors=True)
-        _unpack_copy(max(state_paths), source / "trial")
-        trial.load_checkpoints()
-    if trial.checkpoints:
-        clear_run_directory(run_directory, (layout.CHECKPOINT_DIRECTORY,))
-        for path in set(source.parent.iterdir()) - {source}:
-            shutil.rmtree(path)
-        _unpack_copy(max(state_paths), run_directory)
-        sync_tree(run_directory, [layout.CHECKPOINT_COPY_DIRECTORY])
-    for path in state_paths:  # First, so that a kill leaves no part of a copy that seems whole.
-        path.unlink()
-    shutil.rmtree(source)
+    staging = create_staging_directory(run_directory)
+    store = CheckpointStore(staging)
+    with contextlib.suppress(*_DAMAGE_ERRORS, InputError):
+        _unpack_copy(state_path, staging)
+        _restore_merged_payloads(staging)
+        store.load_checkpoints()
+    if store.checkpoints:
+        with contextlib.suppress(RestartError):
+            accept_staged_records(run_directory)
+    remove_entries(run_directory, [layout.STAGING_DIRECTORY, layout.CHECKPOINT_COPY_DIRECTORY])
+
+
+def _find_state_path(run_directory: Path) -> Path | None:
+    pattern = f"{layout.CHECKPOINT_COPY_DIRECTORY}/*{layout.CHECKPOINT_COPY_SUFFIX}"
+    return max(run_directory.glob(pattern), default=None)
 
 
 def _unpack_copy(state_path: Path, directory: Path) -> None:
     saved = msgspec.msgpack.decode(state_path.read_bytes(), type=_SavedState)
-    directory.mkdir(exist_ok=True)
     for name in saved.increment_names:
         _append_files(directory, state_path.with_name(name).read_bytes())
     _append_files(directory, saved.state)
 
 
-def _list_immutable_files(directory: Path, version_count: int) -> list[Path]:
+def _restore_merged_payloads(directory: Path) -> None:
+    """A commit can replace the file of a contribution's id after it was copied."""
+    for manifest in Run(directory).manifests:
+        for entry in manifest["contributions"]:
+            name = f"{layout.PAYLOAD_DIGEST_DIRECTORY}/{entry['payload_digest']}.safetensors"
+            if (directory / name).exists():
+                id_path = directory / layout.PAYLOAD_DIRECTORY / f"{entry['id']}.safetensors"
+                shutil.copyfile(directory / name, id_path)
+
+
+def _list_whole_files(directory: Path, version_count: int) -> list[str]:
+    """Return the files that are written at once. Each is copied the first time that it is seen."""
+
+    def list_files(parent: str) -> list[Path]:
+        paths = map(Path, list_entries(directory, parent).own)
+        return [path for path in paths if not path.name.startswith(".")]
+
+    version_paths = [*list_files(layout.VERSION_DIRECTORY), *list_files(layout.AUDIT_DIRECTORY)]
     return [
-        directory / layout.RUN_FILE,
-        *(path for path in directory.glob(f"{layout.PAYLOAD_DIRECTORY}/**/[!.]*.safetensors")),
-        *(
-            path
-            for name in (layout.VERSION_DIRECTORY, layout.AUDIT_DIRECTORY)
-            for path in directory.glob(f"{name}/[0-9]*")
-            if int(path.stem) < version_count
-        ),
+        layout.RUN_FILE,
+        *map(str, list_files(layout.PAYLOAD_DIRECTORY)),
+        *(str(path) for path in version_paths if int(path.stem) < version_count),
     ]
 
 

@@ -4,13 +4,12 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any, Literal
 
-from orbitsplit.experiment.continuation.stored_job import StoredJob
+from orbitsplit.experiment.continuation.stored_job import StoredJob, is_label_key
 from orbitsplit.experiment.executor import Inspection
 from orbitsplit.experiment.inputs import (
     LIMIT_KEYS,
     TARGET_KEYS,
     format_conflicts,
-    is_report_key,
     list_raised_limits,
 )
 
@@ -85,9 +84,7 @@ def decide_continuation(
         has_same_labels = all(
             stored.inputs.get(key) == request.inputs.get(key)
             for key in {*LIMIT_KEYS, *request.inputs}
-            if key in LIMIT_KEYS
-            or is_report_key(key, request.inputs)
-            or f"sha256({key})" in request.inputs
+            if is_label_key(key, request.inputs)
         )
         is_current = has_same_labels and not stored.has_stale_scenario
         return Continuation("keep" if is_current else "relabel")

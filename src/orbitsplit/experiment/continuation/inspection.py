@@ -5,6 +5,7 @@ from pathlib import Path
 
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.errors import JobError
+from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.executor import Inspection
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
@@ -22,7 +23,8 @@ def inspect_job(world: World, run_directory: Path) -> Inspection:
         model_difference=find_model_difference(world, run_directory),
         has_saved_state=world.scenario.training.scheme == "central"  # its versions are its state
         or _has_record(run_directory)
-        or _has_checkpoint(run_directory),
+        or _has_checkpoint(run_directory)
+        or count_copied_versions(run_directory) > 0,
     )
 
 

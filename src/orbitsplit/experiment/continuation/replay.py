@@ -20,7 +20,11 @@ from orbitsplit.experiment.continuation.backup import (
     create_backup,
     restore_backup,
 )
-from orbitsplit.experiment.continuation.rewind import Rewind, read_rewind
+from orbitsplit.experiment.continuation.rewind import (
+    Rewind,
+    read_kept_commit_times_us,
+    read_rewind,
+)
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.experiment.job.durability import mark_logs_synced
 from orbitsplit.experiment.job.summary import is_unplanned_fault
@@ -30,7 +34,7 @@ from orbitsplit.records.files import format_version_stem, sync_directory, write_
 from orbitsplit.records.log import encode_frame, read_rows
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.run import Run
-from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.units import NEVER_US
 
 Outcome = events.ContributionAcknowledged | events.ContributionRefused
 
@@ -55,9 +59,7 @@ class Replay:
         self._start_us = start_us
         self._rewind = rewind
         run, end_us = Run(run_directory), rewind.time_us if rewind else NEVER_US
-        times_us = [to_microseconds(time_s) for time_s in run.read_commit_times_s().values()]
-        times_us = [time_us for time_us in times_us if time_us < end_us]
-        times_us = times_us[: rewind.version_count if rewind else None]
+        times_us = read_kept_commit_times_us(run, rewind).values()
         self.version_count = len(times_us)
         outcomes = _select_outcomes(run.read_relay_history()) if compares_outcomes else []
         self._outcomes = [row for row in outcomes if start_us < row.time_us < end_us]
@@ -121,16 +123,13 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
     restore_backup(run_directory)
     store.load_checkpoints()
     store.retain_checkpoints(store.checkpoints)
-    rewind = read_rewind(run_directory)
     reserved_us = _read_reserved_us(run_directory)
     mark_logs_synced(run_directory, reserved_us)
     if divergence:
-        if rewind:
+        if read_rewind(run_directory):
             _cancel_stop(run_directory, store)
         return StartPoint(cold_start_us=reserved_us, divergence=divergence)
-    fault_us = _find_unplanned_fault_us(run_directory) if is_in_sweep else None
-    if fault_us is not None and (rewind is None or fault_us < rewind.time_us):
-        rewind = Rewind(fault_us)
+    rewind, fault_us = find_replay_rewind(run_directory, is_in_sweep)
     candidates = [
         entry
         for entry in store.checkpoints
@@ -147,6 +146,15 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
         backup = run_directory / layout.BACKUP_DIRECTORY
         copy_log_prefixes(backup, run_directory, checkpoint.log_byte_counts)
     return StartPoint(checkpoint, replay)
+
+
+def find_replay_rewind(run_directory: Path, is_in_sweep: bool) -> tuple[Rewind | None, int | None]:
+    """Return what a replay discards, and the time of the unplanned fault that it undoes."""
+    rewind = read_rewind(run_directory)
+    fault_us = _find_unplanned_fault_us(run_directory) if is_in_sweep else None
+    if fault_us is not None and (rewind is None or fault_us < rewind.time_us):
+        rewind = Rewind(fault_us)
+    return rewind, fault_us
 
 
 def has_resumed_cold(rows: Iterable[Row]) -> bool:

@@ -40,11 +40,17 @@ def request_extension(run_directory: Path) -> None:
         write_rewind(run_directory, Rewind(stop.time_us))
 
 
+def read_kept_commit_times_us(run: Run, rewind: Rewind | None) -> dict[int, int]:
+    """Return, by number, the commit time of each stored version that `rewind` does not discard."""
+    items = [
+        (number, to_microseconds(time_s)) for number, time_s in run.read_commit_times_s().items()
+    ]
+    if rewind:
+        items = [item for item in items if item[1] < rewind.time_us][: rewind.version_count]
+    return dict(items)
+
+
 def create_undo_rewind(run_directory: Path) -> Rewind:
     """Return the rewind that discards every version that the job's next attempt will add."""
-    pending = read_rewind(run_directory)
-    times_us = list(map(to_microseconds, Run(run_directory).read_commit_times_s().values()))
-    if pending:
-        times_us = [time_us for time_us in times_us if time_us < pending.time_us]
-        times_us = times_us[: pending.version_count]
+    times_us = read_kept_commit_times_us(Run(run_directory), read_rewind(run_directory)).values()
     return Rewind(max(times_us, default=-1) + 1, len(times_us))

@@ -9,7 +9,8 @@ from typing import Any
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.continuation.defaults import read_recorded_inputs
 from orbitsplit.experiment.continuation.rewind import Rewind, find_stop, read_rewind
-from orbitsplit.experiment.inputs import LIMIT_KEYS, flatten_table
+from orbitsplit.experiment.inputs import LIMIT_KEYS, flatten_table, is_report_key
+from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.records import layout
 from orbitsplit.records.run import Run, check_format_version
 
@@ -23,7 +24,9 @@ class StoredJob:
 
     inputs: Mapping[str, str] | None = None
     inputs_error: str = ""  # why inputs.json is unreadable
-    has_stale_scenario: bool = False  # scenario.toml has other limits than inputs.json
+    has_stale_scenario: bool = (
+        False  # scenario.toml has other limits, paths or [energy] than inputs.json
+    )
     has_begun: bool = False  # it has records from which a replay can start
     version_count: int = 0  # with version 0 and the drain
     summary: dict[str, Any] | None = None  # only that of a complete job
@@ -50,9 +53,9 @@ def read_stored_job(directory: Path) -> StoredJob:
     return StoredJob(
         inputs=inputs,
         inputs_error=inputs_error,
-        has_stale_scenario=_has_stale_scenario(run, inputs or {}),
+        has_stale_scenario=_has_stale_scenario(run),
         has_begun=any((directory / name).exists() for name in _START_NAMES),
-        version_count=len(run.list_manifest_paths()),
+        version_count=_count_versions(run),
         summary=summary,
         stop_reason=stop_reason,
         rewind=read_rewind(directory),
@@ -78,11 +81,30 @@ def find_last_checkpoint(directory: Path) -> str:
     return max(names, default="")
 
 
-def _has_stale_scenario(run: Run, inputs: Mapping[str, str]) -> bool:
+def is_label_key(key: str, inputs: Mapping[str, str]) -> bool:
+    """Return whether a complete job can take a new value of `key` without being run."""
+    return key in LIMIT_KEYS or is_report_key(key, inputs) or f"sha256({key})" in inputs
+
+
+def _count_versions(run: Run) -> int:
+    """Count those in the copy of a worker's checkpoint too, since the job continues from that."""
+    version_count = len(run.list_manifest_paths())
+    if not (run.path / layout.CHECKPOINT_COPY_DIRECTORY).exists():
+        return version_count
+    from orbitsplit.experiment.continuation.checkpoint_copy import (
+        count_copied_versions,  # It imports NumPy.
+    )
+
+    return max(version_count, count_copied_versions(run.path))
+
+
+def _has_stale_scenario(run: Run) -> bool:
     """A kill can separate the writes of the two files."""
     with contextlib.suppress(InputError):
-        settings = flatten_table(run.settings)
-        return any(key in LIMIT_KEYS and value != inputs.get(key) for key, value in settings)
+        inputs = read_json(run.path / layout.INPUTS_FILE, dict[str, str])
+        settings = dict(flatten_table(run.settings))
+        keys = [key for key in {*inputs, *settings} if is_label_key(key, inputs)]
+        return any(settings.get(key) != inputs.get(key) for key in keys)
     return False
 
 

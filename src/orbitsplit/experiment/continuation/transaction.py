@@ -9,7 +9,6 @@ from orbitsplit.experiment.continuation.decision import Continuation
 from orbitsplit.experiment.continuation.rewind import request_extension
 from orbitsplit.experiment.continuation.stored_job import read_format_version
 from orbitsplit.experiment.output_directory import (
-    LAUNCHER_NAMES,
     initialize_run_directory,
     remove_report,
     remove_temporary_files,
@@ -17,7 +16,8 @@ from orbitsplit.experiment.output_directory import (
     write_settings,
 )
 from orbitsplit.records import layout
-from orbitsplit.records.files import FORMAT_VERSION, sync_directory
+from orbitsplit.records.files import FORMAT_VERSION, format_version_stem, sync_directory
+from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
 
@@ -60,8 +60,15 @@ def _raise_format_version(directory: Path) -> None:
 
 def _supersede_records(directory: Path) -> None:
     """Move an earlier attempt to `superseded/N`, if it has a trained version or may hold one."""
-    has_trained_version = len(Run(directory).list_manifest_paths()) > 1
-    if not (has_trained_version or (directory / layout.STAGING_DIRECTORY).exists()):
+    entries = list_entries(directory)
+    names = {name.partition("/")[0] for name in entries.own}
+    names |= {layout.STAGING_DIRECTORY}.intersection(entries.foreign)
+    has_trained_version = any(
+        name.startswith((f"{layout.VERSION_DIRECTORY}/", layout.CHECKPOINT_COPY_DIRECTORY))
+        and Path(name).stem != format_version_stem(0)
+        for name in entries.own
+    )
+    if not (has_trained_version or layout.STAGING_DIRECTORY in names):
         return
     parent = directory / layout.SUPERSEDED_DIRECTORY
     target = next(
@@ -73,8 +80,8 @@ def _supersede_records(directory: Path) -> None:
             shutil.copyfile(directory / name, target / name)
     # Without the first two, no remainder is valid. The rewind must outlast the records it rejects.
     ranks = {layout.SUMMARY_FILE: -2, layout.RUN_FILE: -1, layout.REWIND_FILE: 1}
-    for path in sorted(directory.iterdir(), key=lambda path: ranks.get(path.name, 0)):
-        if path.name not in LAUNCHER_NAMES:
-            path.rename(target / path.name)
+    for name in sorted(names, key=lambda name: ranks.get(name, 0)):
+        (directory / name).rename(target / name)
+    (target / layout.LOCK_FILE).touch()  # It is a run directory, even without run.json.
     for path in (target, parent, directory):
         sync_directory(path)

@@ -21,6 +21,7 @@ from orbitsplit.records.layout import (
     CHECKPOINT_DIRECTORY,
     CHECKPOINT_MANIFEST_FILE,
 )
+from orbitsplit.records.ownership import remove_own_entries
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.state_files import (
     format_blob_name,
@@ -109,16 +110,11 @@ class CheckpointStore:
     def retain_checkpoints(self, retained: Collection[Checkpoint]) -> None:
         """Delete every other checkpoint, complete or not, and the blobs that only those use."""
         self.checkpoints = [entry for entry in self.checkpoints if entry in retained]
-        if not self.checkpoints:
-            shutil.rmtree(self._directory / CHECKPOINT_DIRECTORY, ignore_errors=True)
-            return
-        kept_names = {CHECKPOINT_BLOB_DIRECTORY}
+        kept_names = {CHECKPOINT_BLOB_DIRECTORY} if self.checkpoints else set()
         for checkpoint in self.checkpoints:
             kept_names.add(format_checkpoint_name(checkpoint.time_us))
             kept_names.update(map(format_blob_name, checkpoint.blob_digests))
-        for name in self._list_entries(CHECKPOINT_DIRECTORY):
-            if name not in kept_names:
-                shutil.rmtree(self._directory / name, ignore_errors=True)
+        remove_own_entries(self._directory, CHECKPOINT_DIRECTORY, kept_names)
         for name in self._list_entries(CHECKPOINT_BLOB_DIRECTORY):
             if name not in kept_names:
                 (self._directory / name).unlink()
