@@ -100,7 +100,7 @@ def test_resume_completes_an_interrupted_change_of_limits(directory):
 def test_fork_whose_copy_was_interrupted_is_still_compared_with_its_source(directory, tmp_path):
     fork = tmp_path / "fork"
     fork.mkdir()
-    for name in ("inputs.json", "scenario.toml"):
+    for name in (".orbitsplit-lock", "inputs.json", "scenario.toml"):
         shutil.copy(directory / name, fork)
     path = directory / "versions/000001.json"
     path.write_text(path.read_text() + " ")  # No replay reproduces this manifest.
