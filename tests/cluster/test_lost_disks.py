@@ -78,7 +78,6 @@ def read_archive(directory):
         return sorted(parse_version_keys(disk.keys)), read_record(disk.read)
 
 
-@pytest.mark.xfail(strict=True, reason="a resume keeps only one disk of each satellite")
 @pytest.mark.parametrize("order", [1, -1])
 def test_resume_keeps_the_archived_versions_of_every_disk(tmp_path, scenario_path, order):
     record = create_first_write(build_world(orbitsplit.load_scenario(scenario_path))).record
@@ -94,7 +93,6 @@ def test_resume_keeps_the_archived_versions_of_every_disk(tmp_path, scenario_pat
     assert list(versions) == [create_version(number) for number in range(3)]
 
 
-@pytest.mark.xfail(strict=True, reason="a resume keeps only one disk of each satellite")
 def test_resume_adds_a_fenced_disks_versions_to_the_backup_of_a_replay(tmp_path):
     disks = create_disks(tmp_path, [("fenced", encode_archive([create_version(0)]))])
     (directory := tmp_path / BACKUP_DIRECTORY / "nodes/satellite-0").mkdir(parents=True)
@@ -103,7 +101,6 @@ def test_resume_adds_a_fenced_disks_versions_to_the_backup_of_a_replay(tmp_path)
     assert read_archive(tmp_path / BACKUP_DIRECTORY) == ([0, 1], None)
 
 
-@pytest.mark.xfail(strict=True, reason="only satellites' disks are synced")
 def test_collected_relay_disk_is_synced(tmp_path, monkeypatch):
     disks, synced_inodes = create_disks(tmp_path, [("current", b"data")], "relay-0"), set()
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.add(os.fstat(descriptor)[1]))

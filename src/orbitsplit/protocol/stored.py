@@ -11,6 +11,8 @@ from orbitsplit.protocol.consensus.record import (
     compute_digest,
     decode_record,
     decode_version_info,
+    encode,
+    prefix_digest,
     strip_digest,
 )
 
@@ -41,6 +43,16 @@ def format_version_key(number: int) -> str:
 def parse_version_keys(keys: Iterable[str]) -> list[int]:
     """Return the numbers of those `keys` that name an archived version."""
     return [int(match[1]) for match in map(_VERSION_KEY.fullmatch, keys) if match]
+
+
+def encode_archived_version(version: StoredVersion) -> dict[str, bytes]:
+    """Return the keys and values with which a disk archives `version`."""
+    info = version.info
+    return {
+        format_blob_key(info.digest): version.file,
+        format_blob_key(info.manifest_digest): version.manifest,
+        format_version_key(info.number): prefix_digest(encode(info)),
+    }
 
 
 def read_blob(read: Reader, digest: bytes) -> bytes | None:

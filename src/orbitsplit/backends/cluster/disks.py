@@ -6,7 +6,6 @@ agent leaves that list before its nodes restart elsewhere, which fences its disk
 
 import json
 import os
-import shutil
 import tempfile
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -15,15 +14,30 @@ from orbitsplit.backends.cluster import frames
 from orbitsplit.backends.cluster.agent_pool import AgentPool
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
 from orbitsplit.backends.node_disk import erase_disk
+from orbitsplit.backends.recovery import format_manifest
 from orbitsplit.protocol.consensus.record import NO_POSITION, Position
-from orbitsplit.protocol.stored import read_record
-from orbitsplit.records.disk_reader import open_disk
-from orbitsplit.records.files import sync_directory, write_atomically
-from orbitsplit.records.layout import CLUSTER_AGENTS_FILE, NODE_DIRECTORY
+from orbitsplit.protocol.stored import (
+    StoredVersion,
+    encode_archived_version,
+    list_archived_infos,
+    read_archived_info,
+    read_record,
+    read_version,
+)
+from orbitsplit.records.disk_format import encode_disk
+from orbitsplit.records.disk_reader import DISK_FILE, open_disk
+from orbitsplit.records.files import format_version_stem, sync_directory, write_atomically
+from orbitsplit.records.layout import (
+    CLUSTER_AGENTS_FILE,
+    NODE_DIRECTORY,
+    VERSION_DIRECTORY,
+    find_record_root,
+)
 
 
 class ClusterDisks:
     def __init__(self, run_directory: Path, agents: AgentPool) -> None:
+        self._run_directory = run_directory
         self._nodes_directory = run_directory / NODE_DIRECTORY
         self._agents_path = run_directory / CLUSTER_AGENTS_FILE
         self._agents = agents
@@ -33,7 +47,8 @@ class ClusterDisks:
         """Copy the disks that an earlier attempt left on the machines into the run directory.
 
         A relay gets its current disk or none, because its history has closed what a fenced one
-        holds. A satellite may boot from any old disk, and that may be a record's last copy.
+        holds. A satellite may boot from any old disk, so it gets the highest record and the
+        archived versions of all its disks.
         """
         current_ids = []
         if self._agents_path.exists():
@@ -41,20 +56,13 @@ class ClusterDisks:
             self._erase_disks(self._nodes_directory.glob("relay-*"))
         replies = self._agents.call_all(frames.ReadDisks(True), list[tuple[str, Archive]])
         for agent_id, archive in (entry for entries in replies.values() for entry in entries):
-            with tempfile.TemporaryDirectory(dir=self._nodes_directory.parent) as staging:
+            with tempfile.TemporaryDirectory(dir=self._run_directory) as staging:
                 unpack_files(Path(staging), archive, sync=True)
                 for source in list(Path(staging).iterdir()):
-                    target, is_current = (
-                        self._nodes_directory / source.name,
-                        agent_id in current_ids,
-                    )
-                    if (
-                        (*_rank_disk(source), is_current) > (*_rank_disk(target), False)
-                        if source.name.startswith("satellite-")
-                        else is_current
-                    ):
-                        shutil.rmtree(target, ignore_errors=True)
-                        source.rename(target)
+                    if source.name.startswith("satellite-"):
+                        self._merge_satellite_disk(source, agent_id in current_ids)
+                    elif agent_id in current_ids:
+                        _move_files(source, self._nodes_directory / source.name)
         sync_directory(self._nodes_directory)  # the machines delete their copies next
         self._agents_path.unlink(missing_ok=True)
 
@@ -85,13 +93,7 @@ class ClusterDisks:
             if machine in replies
         )
         for _, archive in (entry for entries in replies.values() for entry in entries):
-            for is_satellite in (False, True):  # only satellites hold what cannot be recomputed
-                part = {
-                    name: content
-                    for name, content in archive.items()
-                    if name.startswith("satellite-") == is_satellite
-                }
-                unpack_files(self._nodes_directory, part, sync=is_satellite)
+            unpack_files(self._nodes_directory, archive, sync=True)
         sync_directory(self._nodes_directory)
         return sorted(replies) == self._recorded_machines
 
@@ -101,9 +103,55 @@ class ClusterDisks:
             self._agents_path.unlink()
             self._agents.call_all(frames.RemoveFiles(), None)
 
+    def _merge_satellite_disk(self, source: Path, is_current: bool) -> None:
+        target = self._nodes_directory / source.name
+        record_root = find_record_root(self._run_directory, NODE_DIRECTORY)
+        if record_root != self._run_directory:  # An interrupted replay's disks are discarded next.
+            self._copy_archive(source, record_root / NODE_DIRECTORY / source.name)
+        if (*_rank_disk(source), is_current) > (*_rank_disk(target), False):
+            self._copy_archive(target, source)
+            _move_files(source, target)
+        else:
+            self._copy_archive(source, target)
+
+    def _copy_archive(self, source: Path, target: Path) -> None:
+        """Add the archived versions that the disk in `target` lacks, if they are the job's.
+
+        A fenced disk can hold versions that an extension has since discarded with the drain.
+        """
+        with open_disk(source) as source_disk, open_disk(target) as target_disk:
+            added: dict[str, bytes] = {}
+            for info in list_archived_infos(source_disk.read, source_disk.keys):
+                if read_version(
+                    target_disk.read, read_archived_info(target_disk.read, info.number)
+                ):
+                    continue
+                version = read_version(source_disk.read, info)
+                if version and self._is_saved_version(version):
+                    added |= encode_archived_version(version)
+            if not added:
+                return
+            content = encode_disk(target_disk.read_all() | added)
+        target.mkdir(exist_ok=True)
+        write_atomically(target / DISK_FILE, content, sync=True)
+        sync_directory(target.parent)
+
+    def _is_saved_version(self, version: StoredVersion) -> bool:
+        stem = format_version_stem(version.info.number)
+        path = self._run_directory / VERSION_DIRECTORY / f"{stem}.json"
+        return path.exists() and path.read_bytes() == format_manifest(version)
+
     def _erase_disks(self, directories: Iterable[Path]) -> None:
         for directory in filter(os.listdir, list(directories)):
             erase_disk(directory)
+
+
+def _move_files(source: Path, target: Path) -> None:
+    """Replace each file atomically, so that an interruption leaves `target` a whole disk."""
+    target.mkdir(exist_ok=True)
+    for path in list(source.iterdir()):
+        path.replace(target / path.name)
+    sync_directory(target)
 
 
 def _rank_disk(directory: Path) -> tuple[Position, bool]:

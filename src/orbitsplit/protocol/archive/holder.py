@@ -8,17 +8,15 @@ from orbitsplit.protocol.archive.layout import get_shard_index, iterate_shard_ve
 from orbitsplit.protocol.archive.repair import Repair
 from orbitsplit.protocol.consensus.record import (
     compute_digest,
-    encode,
     find_merged_outcome,
-    prefix_digest,
 )
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.stored import (
     StoredVersion,
+    encode_archived_version,
     format_blob_key,
-    format_version_key,
     list_archived_infos,
     read_archived_info,
     read_blob,
@@ -152,9 +150,8 @@ class ArchiveHolder:
                 == (info.digest, info.manifest_digest),
                 "a copy of a version differs from its digests",
             )
-            context.store_value(format_blob_key(info.digest), version.file)
-            context.store_value(format_blob_key(info.manifest_digest), version.manifest)
-            context.store_value(format_version_key(info.number), prefix_digest(encode(info)))
+            for key, value in encode_archived_version(version).items():
+                context.store_value(key, value)
             self.archived_digests.update((info.digest, info.manifest_digest))
             self._record_check(info.number, is_intact=True)
 
