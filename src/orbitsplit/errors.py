@@ -61,5 +61,13 @@ class ReplayDivergedError(RestartError):
     """A replay differs from the stored job, so the next attempt makes a cold start."""
 
 
+class MachinesLostError(RestartError):
+    """Machines were lost with their disks after the drain, when no node could rebuild the copies."""
+
+    def __init__(self, machine_count: int) -> None:
+        super().__init__("a machine was lost before its nodes' disks were collected")
+        self.machine_count = machine_count
+
+
 class HostsLostError(RestartError):
     """A process that a job shares with others has died, so the job must start again."""

@@ -108,7 +108,6 @@ def test_collected_relay_disk_is_synced(tmp_path, monkeypatch):
     assert (tmp_path / "nodes/relay-0/node.store").stat().st_ino in synced_inodes
 
 
-@pytest.mark.xfail(strict=True, reason="a job completes without a lost machine's disks")
 def test_job_restarts_if_a_machine_is_lost_while_its_files_close():
     simulation = start_trial(2)._simulation
     backend, dead_hosts = simulation.backend, []
@@ -127,7 +126,6 @@ def test_job_restarts_if_a_machine_is_lost_while_its_files_close():
         simulation.run()
 
 
-@pytest.mark.xfail(strict=True, reason="a job completes without a lost machine's disks")
 def test_job_has_all_copies_if_an_agent_dies_before_its_disks_are_collected(
     start_cluster, scenario_path, tmp_path
 ):
@@ -156,7 +154,6 @@ if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
     assert (summary["unplanned_faults"], summary["lost_machine_count"]) == ([], 1)
 
 
-@pytest.mark.xfail(strict=True, reason="a job continues without the versions of lost machines")
 def test_job_that_loses_all_holders_fails_and_resumes_with_their_machines(
     cluster, scenario_path, tmp_path
 ):

@@ -15,7 +15,13 @@ from orbitsplit.backends.standing_hosts import run_standing_hosts
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.data.datasets import load_dataset
-from orbitsplit.errors import InputError, JobError, ReplayDivergedError, RestartError
+from orbitsplit.errors import (
+    InputError,
+    JobError,
+    MachinesLostError,
+    ReplayDivergedError,
+    RestartError,
+)
 from orbitsplit.experiment.capacity import Resources, fit_process_count
 from orbitsplit.experiment.continuation.checkpoint_copy import restore_checkpoint_copy
 from orbitsplit.experiment.continuation.inspection import inspect_job
@@ -82,6 +88,9 @@ def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -
         return create_failure(task, str(error), "invalid_input")
     except ReplayDivergedError as error:
         return TaskResult(task=task, outcome="lost", reason=str(error), has_released_hosts=True)
+    except MachinesLostError as error:
+        failure = create_failure(task, str(error), "lost")
+        return msgspec.structs.replace(failure, lost_machine_count=error.machine_count)
     except RestartError as error:
         return create_failure(task, str(error), "lost")
     except (JobError, OSError) as error:

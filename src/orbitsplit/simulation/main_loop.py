@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from operator import itemgetter
 from typing import Protocol
 
-from orbitsplit.errors import JobError
+from orbitsplit.errors import JobError, MachinesLostError
 from orbitsplit.protocol import observations as o
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE
 from orbitsplit.protocol.stored import Reader, StoredVersion
@@ -118,7 +118,10 @@ class Simulation:
             finish_slot()
         end_us = self.now_us + self._timing.slot_us
         self.backend.apply_commands(end_us, [control.EndJob()])
-        while self.replace_dead_hosts():  # a replacement closes what its predecessor left open
+        while disks := self.replace_dead_hosts():
+            if "empty" in disks:
+                raise MachinesLostError(1)
+            # A replacement closes what its predecessor left open.
             self.backend.apply_commands(end_us, [control.EndJob()])
 
     def run_slot(self) -> None:
@@ -269,13 +272,13 @@ class Simulation:
             if len(self._depleted_sensors) == (self.world.partition.clip_counts > 0).sum():
                 self.request_stop(events.BATTERIES_DEPLETED)
 
-    def replace_dead_hosts(self) -> bool:
-        """Treat the nodes of each host that died as crashed. Return whether there was one."""
+    def replace_dead_hosts(self) -> list[str]:
+        """Treat the nodes of each host that died as crashed. Return the state of each one's disks."""
         time_us = self.now_us + self._timing.slot_us
         dead_hosts = self.backend.replace_dead_hosts(time_us)
         for ranges, disk in dead_hosts:
             self.crash_unplanned(list(control.unpack_nodes(ranges)), disk)
-        return bool(dead_hosts)
+        return [disk for _, disk in dead_hosts]
 
     def crash_unplanned(self, nodes: list[int], disk: str = "intact") -> None:
         """Restart `nodes`, which failed outside the scenario's schedule."""

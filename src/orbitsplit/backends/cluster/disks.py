@@ -97,11 +97,13 @@ class ClusterDisks:
         sync_directory(self._nodes_directory)
         return sorted(replies) == self._recorded_machines
 
-    def release_machines(self, machines_by_node: Mapping[str, int]) -> None:
-        """Collect the disks. Unless a machine failed meanwhile, delete them on the machines."""
-        if self._recorded_machines and self.collect_current(machines_by_node):
-            self._agents_path.unlink()
-            self._agents.call_all(frames.RemoveFiles(), None)
+    def release_machines(self, machines_by_node: Mapping[str, int]) -> bool:
+        """Collect the disks. If every machine answers, delete them there and return True."""
+        if not (self._recorded_machines and self.collect_current(machines_by_node)):
+            return False
+        self._agents_path.unlink()
+        self._agents.call_all(frames.RemoveFiles(), None)
+        return True
 
     def _merge_satellite_disk(self, source: Path, is_current: bool) -> None:
         target = self._nodes_directory / source.name

@@ -43,6 +43,7 @@ class ClusterSpawner:
         self._connections: dict[int, tuple[socket.socket, Connection]] = {}  # control and logs
         self._descriptions: dict[int, dict[str, Any]] = {}
         self._moved_hosts: set[int] = set()
+        self.has_collected_disks = False  # from every machine, by `close`
         self._agents = agents = AgentPool(group, self._timeout_s, self._fence_machine)
         self._disks = ClusterDisks(run_directory, agents)
         self._disks.collect_inherited()
@@ -100,6 +101,9 @@ class ClusterSpawner:
             "digests_may_differ": len(cpu_names) > 1 or has_other_build,
         }
 
+    def get_lost_machine_count(self) -> int:
+        return self._agents.lost_count
+
     def probe_machines(self) -> None:
         self._agents.probe_machines()
 
@@ -112,7 +116,7 @@ class ClusterSpawner:
 
     def close(self) -> None:
         self.kill_hosts(list(self._connections))
-        self._disks.release_machines(self._map_nodes())
+        self.has_collected_disks = self._disks.release_machines(self._map_nodes())
         self._agents.close()
         self._logs.close()
 

@@ -188,6 +188,9 @@ class ClusterExecutor:
                 source, task=remote.task, has_current_verdict=result.has_current_verdict
             )
         if self._spanning and result.task.encoded_agents:
+            self._lost_machine_count += result.lost_machine_count
+            if result.outcome == "completed" and self._lost_machine_count:
+                self._spanning.add_lost_machines(self._lost_machine_count)
             self._spanning.release_files()
         return msgspec.structs.replace(result, task=self._local_tasks.pop(result.task))
 

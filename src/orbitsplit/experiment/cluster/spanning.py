@@ -26,6 +26,7 @@ from orbitsplit.experiment.cluster.workers import STRAGGLER_TIMEOUT_S, WorkerTab
 from orbitsplit.experiment.continuation.rewind import read_rewind
 from orbitsplit.experiment.continuation.stored_job import COMPLETE_STATUSES
 from orbitsplit.experiment.executor import Executor, Task
+from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.scheduler import run_tasks
 from orbitsplit.records import layout
 from orbitsplit.records.files import write_atomically
@@ -125,6 +126,15 @@ class SpanningJob:
         ):
             self._is_spread = True
         return self._is_spread
+
+    def add_lost_machines(self, machine_count: int) -> None:
+        """Add the machines that a spread job's earlier attempts lost to its summary."""
+        summary = Run(self._directory).summary or {}
+        counts = {
+            key: summary.get(key, 0) + machine_count
+            for key in ("machine_count", "lost_machine_count")
+        }
+        write_json(self._directory / layout.SUMMARY_FILE, summary | counts)
 
     def release_files(self) -> None:
         """A failed job may still need the disks of a fenced machine, so only a complete one does."""

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
@@ -22,11 +23,11 @@ from orbitsplit.backends.in_process import InProcessBackend
 from orbitsplit.backends.isolation import build_isolated_world
 from orbitsplit.backends.node_disk import compact_disks
 from orbitsplit.backends.process_backend import ProcessBackend
-from orbitsplit.backends.recovery import list_satellite_disks
+from orbitsplit.backends.recovery import list_satellite_disks, read_versions
 from orbitsplit.backends.spawner import ForkSpawner
 from orbitsplit.backends.speculation.speculator import Speculator
 from orbitsplit.backends.standing_hosts import StandingSpawner
-from orbitsplit.errors import InputError, JobError, RestartError
+from orbitsplit.errors import InputError, JobError, MachinesLostError, RestartError
 from orbitsplit.experiment.continuation.backup import release_rewound_records
 from orbitsplit.experiment.continuation.inspection import find_model_difference
 from orbitsplit.experiment.continuation.replay import (
@@ -203,6 +204,10 @@ class JobCoordinator:
             self._stop_speculator()
             if self._backend:
                 self._backend.close()
+        if cluster and not failure:
+            if not cluster.has_collected_disks:
+                raise MachinesLostError(cluster.get_lost_machine_count())
+            failure = self._describe_lost_versions()
         self._state, self._backend = "finishing", None
         self._write_status()
         if hosts_directory:
@@ -295,11 +300,28 @@ class JobCoordinator:
     def list_disks(self) -> list[Reader]:
         if self._cluster:
             self._cluster.collect_disks()
+            if failure := self._describe_lost_versions():
+                raise JobError(failure)
         return list_satellite_disks(self._directory)
 
     def read_history(self) -> Iterator[Row]:
         for path in sorted(self._directory.glob(f"{HISTORY_DIRECTORY}/re*.log")):
             yield from read_rows(path)
+
+    def _describe_lost_versions(self) -> str | None:
+        """Return why a spread job fails, if its collected disks lack a version that a client saw.
+
+        A fenced machine may still have that version, but a complete job deletes its disks.
+        """
+        if self._has_unplanned_faults and (version_count := len(self._results.versions)):
+            try:
+                deque(read_versions(list_satellite_disks(self._directory), version_count), maxlen=0)
+            except JobError as error:
+                return (
+                    f"{error}; resume the job when a lost machine is back, or without --cluster to "
+                    f"continue with those versions only in {VERSION_DIRECTORY}/"
+                )
+        return None
 
     def _create_backend(self, process_limit: int, hosts_directory: Path | None) -> Backend:
         world = self._world
