@@ -15,6 +15,7 @@ from orbitsplit.units import NEVER_US
 from orbitsplit.verify.budgets import check_budgets
 from orbitsplit.verify.copies import check_copies
 from orbitsplit.verify.handoffs import check_handoffs
+from orbitsplit.verify.inclusion_waits import check_inclusion_waits
 from orbitsplit.verify.intervals import merge_intervals
 from orbitsplit.verify.merges import check_merges
 from orbitsplit.verify.outcomes import check_outcomes
@@ -32,7 +33,7 @@ TITLES = {
     "P4": "A commit within three pass windows",
     "P5": "One true outcome for all work",
     "F1": "Rounds are handed off in time",
-    "F2": "Link budgets hold",
+    "F2": "Link budgets hold, and no relay starves",
     "F3": "No stale or misrouted gradient is applied",
 }
 # A worker's peak memory is about this many times the size of its job's logs, plus the base.
@@ -72,6 +73,7 @@ def verify_run(path: str | os.PathLike[str], exact: bool = False) -> Verdict:
         steps.check_outcomes(checks["P5"])
         check_handoffs(records, checks["F1"])
         check_budgets(records, checks["F2"])
+        check_inclusion_waits(records, checks["F2"])
         steps.check_gradients(checks["F3"])
         quantities = compute_quantities(records, steps.tables.sent)
     _report_log_gaps(records, list(checks.values()))

@@ -49,6 +49,22 @@ class Cycle(NamedTuple):
     committed_us: int
 
 
+def measure_cycle_costs(
+    records: RunRecords, contacts: Contacts, update_byte_count: int
+) -> CycleCosts:
+    satellite_count = records.names.satellite_count
+    crosslinks = contacts.select_crosslinks(satellite_count)
+    neighbors = crosslinks.list_neighbors(0, range(satellite_count))
+    origin = max(neighbors, key=lambda satellite: len(neighbors[satellite]))
+    return compute_cycle_costs(
+        records.scenario,
+        max(1, *count_hops(neighbors, origin).values()),
+        records.crosslink_kbit_s,
+        records.facts.version_byte_count,
+        update_byte_count,
+    )
+
+
 class Deadlines:
     """The deadlines under the exemptions of `exempt_range`, if any, and `log_gaps`."""
 
@@ -224,17 +240,7 @@ class Deadlines:
     @cached_property
     def _costs(self) -> CycleCosts:
         records = self._records
-        satellite_count = records.names.satellite_count
-        crosslinks = self._contacts.select_crosslinks(satellite_count)
-        neighbors = crosslinks.list_neighbors(0, range(satellite_count))
-        origin = max(neighbors, key=lambda satellite: len(neighbors[satellite]))
-        return compute_cycle_costs(
-            records.scenario,
-            max(1, *count_hops(neighbors, origin).values()),
-            records.crosslink_kbit_s,
-            records.facts.version_byte_count,
-            records.max_payload_byte_count,
-        )
+        return measure_cycle_costs(records, self._contacts, records.max_payload_byte_count)
 
     @cached_property
     def _links(self) -> GroundLinks:

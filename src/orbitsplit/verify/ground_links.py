@@ -144,6 +144,9 @@ class GroundLinks:
         ]
         return _sort_by_relay(_apply_limits(self._opened, limits), self._first_relay)
 
+    def get_usable_contacts(self) -> Contacts:
+        return self._usable.contacts
+
     def list_contact_starts(self, relay: int) -> list[Interval]:
         """Return the starts of the intervals in whose first W `relay` gets contact."""
         if relay not in self._contact_starts:

@@ -1,0 +1,121 @@
+"""F2's bound on a relay's wait for inclusion, shared by the checker and the forecast of `plan`.
+
+The bound is `TURN_COUNT` turns and then `ATTEMPT_COUNT` attempts. A turn is the time for one
+transfer at an equal share of the satellites' budgets. An attempt is a fetch, a training and an
+upload and a commit, and lasts at least `count_attempt_versions` commits. docs/guarantees.md gives the reasons.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from orbitsplit.contacts.capacity import GroundLinks
+from orbitsplit.contacts.rows import Rows, select_rows
+from orbitsplit.scenario import Scenario
+from orbitsplit.units import SECOND_US, to_seconds
+from orbitsplit.verify.cycle import CycleCosts
+from orbitsplit.verify.intervals import Interval
+from orbitsplit.verify.links import FloatArray
+
+TURN_COUNT = 2
+ATTEMPT_COUNT = 4  # the one in progress, two that go stale, and one with a reservation
+# An attempt has time for each transfer this many times, because a new version can restart it.
+TRANSFER_COUNT = 2
+# W over this is the longest tick. Each contact and each reply is charged one.
+TICKS_PER_PASS_WINDOW = 12
+REPLY_COUNT = 2  # of the aggregator in an attempt: to the reservation, and to the upload
+MAX_ATTEMPT_WINDOW_COUNT = 12
+SAMPLES_PER_PASS_WINDOW = 16
+
+
+def has_inclusion_bound(scenario: Scenario) -> bool:
+    """Return whether the admission policy is the default one. Any other may starve a relay."""
+    return scenario.admission.policy == "longest_unserved" and not scenario.admission.factory
+
+
+def count_attempt_versions(scenario: Scenario, relay_count: int) -> int:
+    """Return the fewest commits of an attempt.
+
+    Under `buffer`, a reservation can take `max_staleness_versions` + 2 versions, and only
+    `buffer_size` relays' reservations are met in one of them.
+    """
+    settings = scenario.round
+    if settings.commit_rule != "buffer":
+        return 1
+    group_count = math.ceil(relay_count / (settings.buffer_size * ATTEMPT_COUNT))
+    return group_count * (settings.max_staleness_versions + 2)
+
+
+class InclusionBound:
+    """The deadlines on `contacts`, which must be the usable ones until `horizon_us`."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        contacts: Rows,
+        relay_nodes: range,
+        costs: CycleCosts,
+        pass_window_us: int,
+        horizon_us: int,
+    ) -> None:
+        tick_us, links = pass_window_us // TICKS_PER_PASS_WINDOW, scenario.links
+        contacts = contacts.copy()
+        contacts["start_us"] += tick_us // 2
+        contacts["end_us"] -= tick_us // 2
+        contacts = select_rows(contacts, contacts["start_us"] < contacts["end_us"])
+        self._uplinks = GroundLinks(
+            contacts, "source", relay_nodes, links.satellite_uplink_kbit_s, horizon_us
+        )
+        self._downlinks = GroundLinks(
+            contacts, "destination", relay_nodes, links.satellite_downlink_kbit_s, horizon_us
+        )
+        self._costs = costs
+        self._version_count = count_attempt_versions(scenario, len(relay_nodes))
+        self._reply_s = to_seconds(
+            REPLY_COUNT * (tick_us + costs.round_trip_us + costs.quorum_write_us)
+        )
+        # P4 lets every round last W. It may force the commits that make a longer attempt stale.
+        round_count = min(scenario.round.max_staleness_versions + 1, MAX_ATTEMPT_WINDOW_COUNT)
+        self._max_attempt_s = to_seconds(round_count * pass_window_us)
+        step_us = pass_window_us // SAMPLES_PER_PASS_WINDOW + 1
+        self._samples_s = np.arange(0, horizon_us, step_us) / SECOND_US
+
+    def compute_deadlines_s(
+        self,
+        relay: int,
+        starts_s: FloatArray,
+        training_s: float,
+        loss_factor: float,
+        add_commits: Callable[[FloatArray, int], FloatArray],
+        excluded: Sequence[Interval] = (),
+    ) -> FloatArray:
+        """Return the deadline of a wait from each of `starts_s`, or infinity after the horizon.
+
+        `add_commits` maps times to those of the given number of commits later. An attempt does not
+        count if it overlaps one of the merged periods in `excluded`.
+        """
+        fetch_count = loss_factor * self._costs.fetch_byte_count
+        upload_count = loss_factor * self._costs.upload_byte_count
+        shared_downlink = self._downlinks.build_capacity(relay, is_shared=True)
+        shared_uplink = self._uplinks.build_capacity(relay, is_shared=True)
+        # The two directions queue concurrently, so the slower one determines a turn.
+        times_s = np.maximum(
+            shared_downlink.compute_end_s(starts_s, TURN_COUNT * fetch_count),
+            shared_uplink.compute_end_s(starts_s, TURN_COUNT * upload_count),
+        )
+        samples_s = self._samples_s
+        downlink = self._downlinks.build_capacity(relay)
+        trained_s = downlink.compute_end_s(samples_s, TRANSFER_COUNT * fetch_count) + training_s
+        uplink = self._uplinks.build_capacity(relay)
+        ends_s = uplink.compute_end_s(trained_s + self._reply_s, TRANSFER_COUNT * upload_count)
+        ends_s[ends_s - samples_s > self._max_attempt_s] = np.inf
+        for first_us, last_us in excluded:
+            ends_s[(samples_s < to_seconds(last_us)) & (to_seconds(first_us) < ends_s)] = np.inf
+        next_ends_s = np.append(np.minimum.accumulate(ends_s[::-1])[::-1], np.inf)
+        for _ in range(ATTEMPT_COUNT):
+            uploaded_s = next_ends_s[np.searchsorted(samples_s, times_s)]
+            times_s = np.maximum(
+                add_commits(uploaded_s, 1), add_commits(times_s, self._version_count)
+            )
+        return times_s
