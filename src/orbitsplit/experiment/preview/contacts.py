@@ -16,7 +16,8 @@ from orbitsplit.contacts.rows import Rows, concatenate_contacts, select_rows
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US, to_seconds
-from orbitsplit.verify.cycle import compute_cycle_costs, compute_loss_factor
+from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs, compute_loss_factor
+from orbitsplit.verify.inclusion_bound import InclusionBound
 
 MAX_HORIZON_US = 24 * BLOCK_US
 MAX_CONTACT_COUNT = 1_500_000  # shortens the horizon of a large fleet
@@ -92,6 +93,52 @@ def summarize_crosslinks(contacts: Rows, plan: ContactPlan, horizon_us: int) -> 
     }
 
 
+def _compute_costs(world: World) -> CycleCosts:
+    return compute_cycle_costs(
+        world.scenario,
+        max(world.plan.hop_diameter, 1),
+        world.timing.crosslink_kbit_s,
+        world.learner.version_byte_count,
+        world.learner.update_byte_count,
+    )
+
+
+def _compute_relay_loss_factor(world: World, relay: int) -> float:
+    region_name = world.relays.region_names[world.relays.region_index[relay]]
+    return compute_loss_factor(world.scenario, region_name)
+
+
+def forecast_wait_bounds_s(
+    contacts: Rows, world: World, horizon_us: int, round_us: int
+) -> FloatArray:
+    """Return by relay the longest wait that `verify` allows, if every round takes `round_us`.
+
+    It is infinite if no wait's bound ends within the horizon.
+    """
+    relay_count, first_relay = world.relays.count, world.plan.satellite_count
+    bound = InclusionBound(
+        world.scenario,
+        contacts,
+        range(first_relay, first_relay + relay_count),
+        _compute_costs(world),
+        world.timing.pass_window_us,
+        horizon_us,
+    )
+    starts_s = np.linspace(0, to_seconds(horizon_us), START_SAMPLE_COUNT)
+    bounds_s = np.full(relay_count, np.inf)
+    for relay in range(relay_count):
+        deadlines_s = bound.compute_deadlines_s(
+            relay,
+            starts_s,
+            to_seconds(world.timing.training_us),
+            _compute_relay_loss_factor(world, relay),
+            lambda times_s, count: times_s + count * to_seconds(round_us),
+        )
+        if (is_finite := np.isfinite(deadlines_s)).any():
+            bounds_s[relay] = (deadlines_s - starts_s)[is_finite].max()
+    return bounds_s
+
+
 def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycles:
     links, learner, relay_count = world.scenario.links, world.learner, world.relays.count
     nodes = range(world.plan.satellite_count, world.plan.satellite_count + relay_count)
@@ -102,13 +149,7 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
     version_bytes, update_bytes = learner.version_byte_count, learner.update_byte_count
     horizon_s, window_s = to_seconds(horizon_us), to_seconds(world.timing.pass_window_us)
     training_s = to_seconds(world.timing.training_us)
-    costs = compute_cycle_costs(
-        world.scenario,
-        max(world.plan.hop_diameter, 1),
-        world.timing.crosslink_kbit_s,
-        version_bytes,
-        update_bytes,
-    )
+    costs = _compute_costs(world)
     round_trip_s = to_seconds(costs.round_trip_us)
     start_s = np.linspace(0, max(horizon_s - 3 * window_s, 0), START_SAMPLE_COUNT)
     covered_counts, has_cycle = np.zeros(len(start_s)), np.zeros(len(start_s), dtype=bool)
@@ -117,8 +158,7 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
         uplink, downlink = uplinks.build_capacity(relay), downlinks.build_capacity(relay)
         shared_uplink = uplinks.build_capacity(relay, is_shared=True)
         shared_downlink = downlinks.build_capacity(relay, is_shared=True)
-        region_name = world.relays.region_names[world.relays.region_index[relay]]
-        loss_factor = compute_loss_factor(world.scenario, region_name)
+        loss_factor = _compute_relay_loss_factor(world, relay)
         fetched_s = downlink.compute_end_s(
             start_s + round_trip_s, loss_factor * costs.fetch_byte_count
         )

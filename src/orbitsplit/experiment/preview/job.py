@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 
+from orbitsplit.contacts.rows import Rows
 from orbitsplit.data.skew import summarize_skew
 from orbitsplit.experiment.capacity import Resources, measure_machine
 from orbitsplit.experiment.job_limits import check_training_duration
@@ -12,6 +13,7 @@ from orbitsplit.experiment.preview.contacts import (
     RelayCycles,
     choose_horizon_us,
     estimate_cycles,
+    forecast_wait_bounds_s,
     load_contacts,
     summarize_crosslinks,
     summarize_passes,
@@ -28,6 +30,12 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.link_budget import explain_insufficient_rate
 from orbitsplit.simulation.world import World, build_world
 from orbitsplit.units import to_seconds
+from orbitsplit.verify.inclusion_bound import (
+    ATTEMPT_COUNT,
+    TURN_COUNT,
+    count_attempt_versions,
+    has_inclusion_bound,
+)
 
 
 def preview_scenario(
@@ -58,6 +66,7 @@ def preview_scenario(
         "model": world.learner.describe_model(),
         "bytes": estimate_traffic(world),
         "waits": _summarize_waits(world, cycles),
+        "wait_bound": _summarize_wait_bound(world, contacts, horizon_us),
         "costs": estimate_costs(world, process_limit, machine),
         "three_window_promise": _assess_promise(world, cycles, crosslinks),
     }
@@ -93,6 +102,22 @@ def _summarize_waits(world: World, cycles: RelayCycles) -> dict[str, Any]:
             f"relay-{relay}" for relay in np.flatnonzero(waits_s > max_staleness * round_s)
         ],
         "unserved_relays": [f"relay-{relay}" for relay in np.flatnonzero(np.isinf(waits_s))],
+    }
+
+
+def _summarize_wait_bound(world: World, contacts: Rows, horizon_us: int) -> dict[str, Any] | None:
+    """Return F2's bound, which `verify` checks, or None if the admission policy has none."""
+    if not has_inclusion_bound(world.scenario):
+        return None
+    round_us = estimate_shortest_round_us(world)
+    bounds_s = forecast_wait_bounds_s(contacts, world, horizon_us, round_us)
+    finite_s = bounds_s[np.isfinite(bounds_s)]
+    return {
+        "turn_count": TURN_COUNT,
+        "attempt_count": ATTEMPT_COUNT,
+        "versions_per_attempt": count_attempt_versions(world.scenario, world.relays.count),
+        "longest_s": _round_duration(finite_s.max()) if len(finite_s) else None,
+        "relays_beyond_horizon": [f"relay-{relay}" for relay in np.flatnonzero(np.isinf(bounds_s))],
     }
 
 

@@ -162,12 +162,27 @@ def _list_rounds(preview: dict[str, Any]) -> _Lines:
             f"{round_text}; a relay trains for {format_duration(preview['training_s'])}",
         ),
         ("Longest wait", wait_text),
+        ("Wait bound (F2)", _format_wait_bound(preview["wait_bound"])),
         (
             "Staleness limit",
             f"{_format_count(waits['max_staleness_versions'], 'version')}; "
             + (late_text if late_relays else "no relay waits longer"),
         ),
     ]
+
+
+def _format_wait_bound(bound: dict[str, Any] | None) -> str:
+    if bound is None:
+        return "none under this admission policy"
+    text = (
+        f"{bound['turn_count']} turns, then {bound['attempt_count']} attempts of a cycle and at least "
+        f"{_format_count(bound['versions_per_attempt'], 'version')}"
+    )
+    if bound["longest_s"] is not None:
+        text += f": {format_duration(bound['longest_s'])}"
+    if relays := bound["relays_beyond_horizon"]:
+        text += f"; beyond the horizon for {_format_relays(relays)}"
+    return text
 
 
 def _list_costs(costs: dict[str, Any]) -> _Lines:
