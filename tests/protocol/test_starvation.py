@@ -35,22 +35,24 @@ def create_idle_scenario(directory):
     """A downlink carries about five versions in a round, and seven relays have no live sensor."""
     settings = {
         "fleet.regions": create_regions(idle=7, live=8),
-        "links.satellite_downlink_kbit_s": 0.8,
+        "model.conv_channels": [16, 64],
+        "links.satellite_downlink_kbit_s": 16,
         "faults": [{"targets": ["sensors:idle"], "at_s": 0}],
     }
     return create_ring_scenario(directory, relay_count=15, overrides=settings)
 
 
 def create_restart_scenario(directory, disk):
-    """An uplink carries about five payloads in a round, and eight relays restart in each."""
+    """An uplink carries about four payloads in a round, and eight relays restart in each."""
     fault = {"targets": ["region:restarting"], "at_s": 100, "every_s": WINDOW_S, "duration_s": 2}
     settings = {
         "fleet.regions": create_regions(restarting=8, stable=4),
-        "links.satellite_uplink_kbit_s": 0.5,
+        "model.conv_channels": [16, 64],
+        "links.satellite_uplink_kbit_s": 12,
         "round.max_staleness_versions": 8,
         "faults": [fault | {"disk": disk}],
     }
-    return create_ring_scenario(directory, relay_count=12, overrides=settings)
+    return create_ring_scenario(directory, relay_count=12, overrides=settings, ground_kbit_s=1000)
 
 
 def create_weak_scenario(directory, settings, uplink_kbit_s, downlink_kbit_s, relay_count=4):
@@ -81,13 +83,11 @@ WEAK_CASES = {
 }
 
 
-@pytest.mark.xfail(strict=True, reason="a turn without an acknowledgement is not used")
 def test_relays_without_a_live_sensor_use_their_turns(tmp_path):
     trial = run_job(create_idle_scenario(tmp_path), 20 * WINDOW_S)
     assert measure_longest_wait(trial, range(7, 15)) <= 5
 
 
-@pytest.mark.xfail(strict=True, reason="a restart resets the admission priority")
 @pytest.mark.parametrize("disk", ["intact", "old", "empty"])
 def test_a_restart_gains_a_relay_no_turn(tmp_path, disk):
     trial = run_job(create_restart_scenario(tmp_path, disk), 20 * WINDOW_S)
@@ -96,7 +96,6 @@ def test_a_restart_gains_a_relay_no_turn(tmp_path, disk):
         assert measure_longest_wait(trial, range(8)) <= 8
 
 
-@pytest.mark.xfail(strict=True, reason="no round waits for a relay whose work always goes stale")
 @pytest.mark.parametrize("case", WEAK_CASES)
 def test_a_relay_whose_cycle_outlasts_the_staleness_limit_is_included(tmp_path, case):
     settings = WEAK_CASES[case][0]
@@ -107,7 +106,6 @@ def test_a_relay_whose_cycle_outlasts_the_staleness_limit_is_included(tmp_path, 
         assert {len(manifest) for manifest in manifests} == {size}
 
 
-@pytest.mark.xfail(strict=True, reason="the last relays of a burst are always refused as stale")
 def test_a_burst_beyond_the_staleness_limit_excludes_no_relay(tmp_path):
     settings = BUFFER | {"round.buffer_size": 2}
     trial = run_job(create_ring_scenario(tmp_path, relay_count=16, overrides=settings), 400)

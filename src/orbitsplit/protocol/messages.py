@@ -99,9 +99,17 @@ class Submission(Message, frozen=True):
     payload: bytes | None = None
 
 
-class BootQuery(Message, frozen=True):
+class ReservationRequest(Value, frozen=True):
+    waiting_since_us: int  # for a result that is not stale
+    finish_us: int  # of the next upload, on idle links
+
+
+class BootQuery(Message, frozen=True, omit_defaults=True):
+    """Asks for the latest version's number. It replaces or cancels the relay's reservation."""
+
     relay: int
     nonce: int
+    reservation: ReservationRequest | None = None
 
 
 # Gateway or aggregator to relay.

@@ -25,7 +25,7 @@ class AdmissionRequest(NamedTuple):
     region: int
     direction: str  # download or upload
     arrived_s: float  # at this gateway
-    last_served_s: float  # its last acknowledgement; -1 before the first
+    last_served_s: float  # when its last turn ended; -1 before the first
     kbit_s: float
     byte_count: int
 

@@ -6,6 +6,7 @@ sends a nonce and learns the latest version from a write that began afterwards.
 
 After a round without a completed step, it trains again on the version that it holds, unless it
 learns of a later one first. A relay that is busy when a later version is due asks to prefetch it.
+A nonce also carries its request for a reservation (`access/turns.py`).
 """
 
 from orbitsplit.contacts.plan import Contact
@@ -20,15 +21,16 @@ from orbitsplit.protocol.access.contribution import (
 )
 from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.access.gateway_selection import GatewaySelector
+from orbitsplit.protocol.access.turns import Turns
 from orbitsplit.protocol.access.upload import Upload
-from orbitsplit.protocol.aggregation.ledger import SUPERSEDED
+from orbitsplit.protocol.aggregation.ledger import STALE, SUPERSEDED
 from orbitsplit.protocol.aggregation.long_rounds import PENDING
 from orbitsplit.protocol.context import AdoptedVersion, NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records import events
-from orbitsplit.units import NEVER_US, SECOND_US, compute_transmission_us
+from orbitsplit.units import NEVER_US, compute_transmission_us
 
 # This many relays, spread over the fleet, prefetch as soon as a version is due. The others wait
 # for half a pass window, by when most have finished their work.
@@ -50,7 +52,7 @@ class Relay:
         # Under the commit rule `all`, the version that holds its last contribution. It fetches an
         # earlier one, as P4's rule 4 requires, but has nothing to add to that one's round.
         self._first_trainable_version = 0
-        self._last_served_us = -SECOND_US
+        self._reservation: m.ReservationRequest | None = None  # for the attempt in progress
         self._gateways: list[int] = []  # they hold this relay's request
         self._selector = GatewaySelector(context, self._relay)
         self._download = Download()
@@ -58,10 +60,13 @@ class Relay:
         self._next_version_us = 0  # no version after the adopted one is scheduled before it
         self._training_base: AdoptedVersion | None = None
         self._training_started_us = 0
+        self._training_us = 0  # the duration of its last completed one
+        self._is_training_abandoned = False
         self.abandon_us = NEVER_US  # from then on, it ends a training that has gone stale
         self._held: AdoptedVersion | None = None  # it has no contribution yet
         contribution, payload = load_contribution(context)
         self.upload = Upload(context, contribution, payload) if contribution else None
+        self._turns = Turns(context, is_provisioned, has_contribution=self.upload is not None)
         self._report_payload()  # the observer may have died before it saved the first report
         self._report_activity()
         context.set_timer(self._send_request, context.now_us)
@@ -73,6 +78,7 @@ class Relay:
         upload = upload if upload and upload.is_announced else None
         match message:
             case m.VersionPart() if message.version >= self._adoptable_version:
+                self._record_download(message.version)
                 self._download.add_part(message)
                 self._adopt_version()
             case m.UploadGrant() if upload and upload.header.has_prefix(message.digest_prefix):
@@ -91,6 +97,7 @@ class Relay:
                 context.count_branch("late_acknowledgement_after_restart")
             case m.BootReply() if message.nonce == self._nonce_us:
                 self._nonce_us, self._confirmed_us = None, message.nonce
+                self._turns.confirm_disk(message.recorded_base_version)
                 self._minimum_version = max(
                     message.latest_version, message.recorded_base_version + 1
                 )
@@ -135,7 +142,10 @@ class Relay:
         if base is None:
             return
         self._training_base, self.abandon_us = None, NEVER_US
+        is_abandoned, self._is_training_abandoned = self._is_training_abandoned, False
         if result is None:
+            self._turns.finish_attempt(is_stale=is_abandoned)
+            self._request_reservation()
             # Sensors that moved and restarted accept only a version that was confirmed since.
             self._nonce_us = context.now_us
             self._held = self._held or base
@@ -144,6 +154,8 @@ class Relay:
             self._schedule_request(self._training_started_us + is_empty * context.timing.poll_us)
         else:
             check_invariant(self.upload is None, "a relay has two outstanding contributions")
+            if not is_abandoned:
+                self._training_us = context.now_us - self._training_started_us
             contribution = create_contribution(self._relay, base, result)
             if not result.is_stored:
                 store_contribution(context, contribution, result.update.payload)
@@ -153,6 +165,25 @@ class Relay:
             self._detect_staleness()
             self._schedule_request(0)
         self._report_activity()
+
+    def _record_download(self, version: int) -> None:
+        """A download that later versions keep replacing is an attempt that has gone stale."""
+        is_stale = not self._is_busy() and self._turns.record_download(version)
+        if is_stale and self._nonce_us is None:
+            self._turns.finish_attempt(is_stale=True)
+            self._request_reservation()
+            if self._reservation:
+                self._schedule_request(0)
+
+    def _request_reservation(self) -> None:
+        """Put a request into the next nonce, if the next attempt needs a reservation."""
+        context = self._context
+        timing = context.environment.get_phase(self._adoptable_version).timing
+        training_us = self._training_us or timing.training_us
+        self._reservation = self._turns.create_reservation_request(training_us)
+        if self._reservation:
+            context.count_branch("reservation_requested")
+            self._nonce_us = context.now_us
 
     def _report_payload(self) -> None:
         context, upload = self._context, self.upload
@@ -213,9 +244,11 @@ class Relay:
     def _create_request(self) -> m.RelayMessage | None:
         if self._training_base:
             return None
-        if self._nonce_us is not None:
-            return m.BootQuery(self._relay, self._nonce_us)
         upload = self.upload
+        if self.is_stopped and self._reservation and upload is None:  # No round should wait.
+            self._reservation, self._nonce_us = None, self._context.now_us
+        if self._nonce_us is not None:
+            return m.BootQuery(self._relay, self._nonce_us, self._reservation)
         if upload is None:
             return None if self.is_stopped else self._create_download_request()
         if not upload.has_unsent_bytes():
@@ -223,7 +256,9 @@ class Relay:
         fresh_until_us = upload.contribution.base_closed_us
         if self._context.environment.is_close_scheduled(upload.header.base_version):
             fresh_until_us = self._estimate_stale_us(upload)
-        return m.UploadRequest(self._last_served_us, upload.header, upload.start, fresh_until_us)
+        return m.UploadRequest(
+            self._turns.last_served_us, upload.header, upload.start, fresh_until_us
+        )
 
     def _detect_staleness(self) -> None:
         """End the training or the upload if a version that the relay has seen makes it stale."""
@@ -232,7 +267,7 @@ class Relay:
         oldest_base = known_version - context.environment.scenario.round.max_staleness_versions
         if base and base.info.number < oldest_base and context.now_us >= self.abandon_us:
             context.count_branch("stale_training_abandoned")
-            context.effects.ends_training = True
+            context.effects.ends_training = self._is_training_abandoned = True
         if upload and upload.header.base_version < oldest_base and not upload.is_stale:
             upload.is_stale = True
             self._schedule_request(0)
@@ -249,7 +284,7 @@ class Relay:
     def _create_download_request(self) -> m.DownloadRequest:
         download = self._download
         return m.DownloadRequest(
-            self._last_served_us,
+            self._turns.last_served_us,
             max(self._minimum_version, self._adoptable_version, download.version),
             download.version,
             download.get_offset(),
@@ -320,7 +355,9 @@ class Relay:
         held = self._held
         if held and held.info.number < max(self._minimum_version, self._first_trainable_version):
             held = self._held = None
-        if held and not self._is_busy():
+        # A reservation holds only for the version in its reply, and for later ones.
+        is_awaiting_reply = self._reservation and self._nonce_us is not None
+        if held and not self._is_busy() and not is_awaiting_reply:
             confirmed_us = max(held.confirmed_us, self._confirmed_us or 0)
             self._start_training(held._replace(confirmed_us=confirmed_us))
             return
@@ -376,7 +413,6 @@ class Relay:
         if outcome.version is not None:
             context.append_history(events.ContributionAcknowledged(*key, outcome.version))
             promote_relay_state(context, upload.contribution)
-            self._last_served_us = context.now_us
             if context.environment.scenario.round.commit_rule == "all":
                 self._first_trainable_version = outcome.version
             if context.environment.is_close_scheduled(header.base_version):
@@ -389,6 +425,8 @@ class Relay:
             context.append_history(events.ContributionRefused(*key, str(outcome.reason)))
         self.upload = None
         delete_contribution(context)
+        self._turns.record_outcome(header.base_version, is_stale=outcome.reason == STALE)
+        self._request_reservation()
         self._minimum_version = max(
             self._minimum_version, header.base_version + 1, reply.minimum_version
         )

@@ -68,7 +68,6 @@ class Aggregator:
             environment.scenario.round.max_staleness_versions,
             environment.relays,
         )
-        self._commit_rule = CommitRule(environment, self._ledger)
         self._replicator = Replicator(context, network, self._monitor, adopted)
         if resignation:
             self._monitor.suspect_slow(resignation.term.satellite)
@@ -87,6 +86,7 @@ class Aggregator:
         self._archive = ArchiveIndex(context, network, self._monitor, adopted)
         self._succession = Succession(context, self._monitor, campaign.handoff)
         self._schedule = CloseSchedule(environment)
+        self._commit_rule = CommitRule(context, self._ledger, self._schedule)
         if (handoff := campaign.handoff) and handoff.position == adopted.get_position():
             self._schedule.inherit_close(self._ledger.get_latest(), handoff.close_us)
         versions = VersionSender(context, network, self._monitor, self._replicator)
@@ -330,6 +330,7 @@ class Aggregator:
             self._write_changes(record.members)
             return
         context.set_timer(self._advance_round, self._get_close_us())
+        context.advance_timer(self._advance_round, self._commit_rule.get_release_us())
         if is_complete:
             context.advance_timer(self._advance_round, self._next_write_us)
         if handoff_us > context.now_us:
@@ -369,6 +370,11 @@ class Aggregator:
             self._schedule.extend_round(
                 ledger.get_latest(), now_us, len(ledger.manifest), ledger.count_training_relays()
             )
+        if now_us >= self._get_close_us() and self._commit_rule.has_timer():
+            parent = ledger.get_latest()
+            if due := ledger.reservations.list_due(parent.number, now_us, self._context.timing):
+                self._context.count_branch("close_postponed_for_reservation")
+                self._schedule.postpone_close(parent, now_us, max(item.finish_us for item in due))
         return now_us >= self._get_close_us()
 
     def _commit_round(self, old_members: tuple[Member, ...] = ()) -> None:

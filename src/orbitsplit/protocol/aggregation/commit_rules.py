@@ -3,12 +3,17 @@
 They only close a round earlier than its schedule (`closing.py`), which is then the latest close
 that P4 allows. A submission that the open round cannot take is queued for the next one. The queue
 is not in the record: nothing in it is acknowledged, so its gateway repeats it to a new aggregator.
+
+Under `buffer`, a round keeps a slot for each reservation that is due (`reservations.py`), and gives
+it to the queue one tick before its scheduled close.
 """
 
 from orbitsplit.errors import InputError
+from orbitsplit.protocol.aggregation.closing import CloseSchedule
 from orbitsplit.protocol.aggregation.ledger import Ledger
-from orbitsplit.protocol.context import Environment
+from orbitsplit.protocol.context import Environment, NodeContext
 from orbitsplit.protocol.messages import ContributionHeader, Submission
+from orbitsplit.units import NEVER_US
 
 
 def check_buffer_size(environment: Environment) -> None:
@@ -19,9 +24,12 @@ def check_buffer_size(environment: Environment) -> None:
 
 
 class CommitRule:
-    def __init__(self, environment: Environment, ledger: Ledger) -> None:
+    def __init__(self, context: NodeContext, ledger: Ledger, schedule: CloseSchedule) -> None:
+        environment = context.environment
         settings = environment.scenario.round
+        self._context = context
         self._ledger = ledger
+        self._schedule = schedule
         self._required_count = settings.get_contribution_count(environment.relays.count)
         self._has_one_per_relay = settings.commit_rule == "all"
         self._queue: dict[ContributionHeader, tuple[int, Submission]] = {}  # in arrival order
@@ -43,23 +51,52 @@ class CommitRule:
             if submission.payload is not None and submission != queued[1]:
                 self._queue[header] = (gateway, submission)
             return True
-        if submission.payload is None or not self._must_wait(header):
+        if submission.payload is None or not self._must_wait(header, self._list_reserved_relays()):
             return False
         self._queue[header] = (gateway, submission)
         return True
 
     def pop_submission(self) -> tuple[int, Submission] | None:
         """Remove the oldest queued submission that the open round can take, with its gateway."""
-        if self.is_round_complete():
+        if self.is_round_complete() or not self._queue:
             return None
-        header = next((header for header in self._queue if not self._must_wait(header)), None)
+        reserved = self._list_reserved_relays()
+        header = next((item for item in self._queue if not self._must_wait(item, reserved)), None)
         return None if header is None else self._queue.pop(header)
 
-    def _must_wait(self, header: ContributionHeader) -> bool:
-        return self.is_round_complete() or (
-            self._has_one_per_relay
-            and any(
-                entry.relay == header.relay and entry.base_version < header.base_version
-                for entry in self._ledger.manifest
-            )
+    def get_release_us(self) -> int:
+        """Return when the queue gets the open round's reserved slots, if it waits for them."""
+        return self._get_timeout_us() if self._queue and self._list_reserved_relays() else NEVER_US
+
+    def _get_timeout_us(self) -> int:
+        close_us = self._schedule.get_earliest_close_us(self._ledger.get_latest())
+        return close_us - self._context.timing.tick_us
+
+    def _count_free_slots(self) -> int:
+        return (self._required_count or 0) - len(self._ledger.manifest)
+
+    def _list_reserved_relays(self) -> list[int]:
+        context, ledger, slot_count = self._context, self._ledger, self._count_free_slots()
+        if slot_count <= 0:
+            return []
+        due = ledger.reservations.list_due(
+            ledger.get_latest().number, context.now_us, context.timing
+        )
+        if not due or context.now_us >= (timeout_us := self._get_timeout_us()):
+            return []
+        # The last round of a reservation does not wait for an upload that must come after it.
+        latest = ledger.get_latest().number
+        relays = [
+            item.relay for item in due if item.last_version > latest or item.finish_us < timeout_us
+        ]
+        return relays[:slot_count]
+
+    def _must_wait(self, header: ContributionHeader, reserved_relays: list[int]) -> bool:
+        if self.is_round_complete():
+            return True
+        if reserved_relays and len(reserved_relays) == self._count_free_slots():
+            return header.relay not in reserved_relays and self._ledger.needs_payload(header)
+        return self._has_one_per_relay and any(
+            entry.relay == header.relay and entry.base_version < header.base_version
+            for entry in self._ledger.manifest
         )

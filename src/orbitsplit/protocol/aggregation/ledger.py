@@ -10,6 +10,7 @@ import numpy as np
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.learning.layout import Buffer, view_bytes
 from orbitsplit.learning.merge.merger import Merger, Origin
+from orbitsplit.protocol.aggregation.reservations import Reservations
 from orbitsplit.protocol.consensus.record import (
     ManifestEntry,
     Outcome,
@@ -65,6 +66,7 @@ class Ledger:
             "the open round has a manifest without a sum, or a sum without a manifest",
         )
         self._outcomes = {outcome.relay: outcome for outcome in decode_outcomes(state.outcomes)}
+        self.reservations = Reservations(state.reservations)
 
     def get_latest(self) -> VersionInfo:
         return self.versions[-1]
@@ -120,6 +122,7 @@ class Ledger:
             None if reason else latest + 1,
             reason,
         )
+        self.reservations.remove_relay(header.relay)
         return True
 
     def get_outcome(self, header: ContributionHeader) -> Outcome | None:
@@ -168,6 +171,8 @@ class Ledger:
         return Outcome(header.relay, header.base_version, header.payload_digest, None, reason)
 
     def answer_boot_query(self, query: BootQuery) -> BootReply:
+        """Also record the query's reservation, which counts from the version in the reply."""
+        self.reservations.apply_query(query, self.get_latest().number + self._max_staleness)
         recorded = self._outcomes.get(query.relay)
         base_version = recorded.base_version if recorded else -1
         return BootReply(query.relay, query.nonce, self.get_latest().number, base_version)
@@ -199,6 +204,7 @@ class Ledger:
             )
         )
         self._sum, self._sum_digest, self.manifest = self._merger.create_sum(), b"", []
+        self.reservations.remove_expired(parent.number + 1)
 
     def drop_versions(self, archived_count: int) -> None:
         """Forget the versions below `archived_count`, except the latest."""
@@ -213,6 +219,7 @@ class Ledger:
             self._save_sum(),
             encode(self.manifest),
             encode(list(self._outcomes.values())),
+            self.reservations.export_state(),
         )
 
     def retain_blobs(self, digests: list[bytes]) -> dict[bytes, bytes]:

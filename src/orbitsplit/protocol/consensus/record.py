@@ -69,6 +69,16 @@ class Outcome(Value, frozen=True):
     reason: str | None
 
 
+class Reservation(Value, frozen=True):
+    """The relay's next contribution is fresh up to the round after `last_version`."""
+
+    relay: int
+    nonce: int
+    last_version: int
+    waiting_since_us: int
+    finish_us: int  # of its upload, on idle links
+
+
 class Holder(Value, frozen=True):
     """A satellite whose disk holds each version of its shard below `version_count`."""
 
@@ -93,7 +103,7 @@ class Archive(Value, frozen=True):
 NO_ARCHIVE = Archive(0, 0, ())
 
 
-class RoundState(Value, frozen=True):
+class RoundState(Value, frozen=True, omit_defaults=True):
     versions: tuple[VersionInfo, ...]  # the latest is last; the others are not yet archived
     state_digest: bytes  # the strategy's state after the latest version
     merged_sum_digest: bytes  # the sum that the latest version was computed from
@@ -101,6 +111,7 @@ class RoundState(Value, frozen=True):
     # Encoded lists of ManifestEntry and Outcome, which only an aggregator needs to decode.
     open_manifest: bytes
     outcomes: bytes
+    reservations: tuple[Reservation, ...] = ()  # none before format 4
 
 
 class Record(Value, frozen=True):
