@@ -31,6 +31,8 @@ PROFILE_CYCLE = [
 KILL_PROFILES = ("within_budget", "disks_survive", "disks_lost")
 # From this seed on, a trial has the commit rule `buffer` or `all` instead of the timer.
 FIRST_COMMIT_RULE_SEED = 1_000_000_000
+# From this seed on, a trial has any commit rule, more relays, weak relays and full shared budgets.
+FIRST_CONTENTION_SEED = 2_000_000_000
 FAULT_WINDOW_COUNT = 12  # faults begin within this many pass windows
 RECOVERY_WINDOW_COUNT = 80  # the contact plan continues for this many more
 # model.conv_channels, and the approximate bytes of a version. A record holds four times as many.
@@ -197,12 +199,34 @@ def draw_commit_rule(generator, relay_count):
     return {"round.commit_rule": "buffer", "round.buffer_size": generator.randint(1, relay_count)}
 
 
+def draw_contention_settings(generator, settings, window_s):
+    """Return shared budgets that carry one transfer of every relay in up to three pass windows."""
+    regions = settings["fleet.regions"]
+    relay_count = sum(region["relay_count"] for region in regions)
+    channels, version_byte_count = LARGE_MODEL
+    transfer_kbit_s = version_byte_count / 125 / window_s  # for one transfer in a pass window
+    contention = {}
+    if settings["model.conv_channels"] == channels:  # Control messages would fill smaller budgets.
+        for direction in generator.choice([["uplink"], ["downlink"], ["uplink", "downlink"]]):
+            transfer_count = max(relay_count / generator.uniform(0.3, 3), 4)
+            contention[f"links.satellite_{direction}_kbit_s"] = transfer_count * transfer_kbit_s
+    if "constellation.path" not in settings:  # A contact plan has its own rates for each region.
+        kbit_s = transfer_kbit_s / generator.choice([0.1, 0.4])
+        weak = regions[-1] | {"relay_uplink_kbit_s": kbit_s, "relay_downlink_kbit_s": kbit_s}
+        contention["fleet.regions"] = [*regions[:-1], weak]
+    if generator.random() < 0.6:
+        contention |= draw_commit_rule(generator, relay_count)
+    return contention
+
+
 def draw_specification(generator, seed, directory):
     """Draw the trial of `seed`. Its contact plan, if it has a file, is written to `directory`."""
     profile = get_profile(seed)
     is_beyond_budget = profile in ("disks_survive", "disks_lost")
     has_time_bounds = profile not in KILL_PROFILES or generator.random() < 0.4
     relay_counts = [generator.randint(1, 3) for _ in range(generator.choice([1, 2, 2, 3]))]
+    if seed >= FIRST_CONTENTION_SEED:
+        relay_counts = [count * generator.randint(2, 3) for count in relay_counts]
     if profile in KILL_PROFILES:
         window_s = generator.choice([100, 100, 450])
     elif profile in ("orbits", "long_job"):
@@ -244,7 +268,9 @@ def draw_specification(generator, seed, directory):
             generator, profile, window_s, fault_end_s, satellite_count, killable_relay_count
         ),
     }
-    if seed >= FIRST_COMMIT_RULE_SEED:
+    if seed >= FIRST_CONTENTION_SEED:
+        settings |= draw_contention_settings(generator, settings, window_s)
+    elif seed >= FIRST_COMMIT_RULE_SEED:
         settings |= draw_commit_rule(generator, sum(relay_counts))
     return TrialSpecification(
         profile=profile,
