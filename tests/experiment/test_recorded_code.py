@@ -25,8 +25,6 @@ from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.experiment.saved_verdict import load_saved_verdict, save_verdict
 from orbitsplit.verify import verify_run
 
-pytestmark = pytest.mark.xfail(strict=True, reason="readers run unchecked, unseeded, shared code")
-
 ARGUMENT_SETTINGS = f'{MODEL_SETTINGS}model.arguments.gain_path = "gain.txt"\n'
 ARGUMENT_FILES = {
     "model.py": format_model(gain="float(Path(gain_path).read_text())"),

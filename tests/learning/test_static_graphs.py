@@ -14,7 +14,7 @@ from orbitsplit.learning import kernels
 from orbitsplit.learning.models.stages import Division
 from orbitsplit.learning.models.torch_model import TracedModel
 from orbitsplit.learning.models.torch_stage import TorchStage
-from orbitsplit.scenario.files import load_module
+from orbitsplit.scenario import load_factory
 
 pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
 
@@ -133,7 +133,7 @@ def create_model(tmp_path):
         path = tmp_path / "block.py"
         path.write_text(SOURCE.format(body.replace("\n", "\n        ")))
         torch.manual_seed(0)
-        block = load_module(f"{path}:Block").Block()
+        block = load_factory(f"{path}:Block")()
         head = nn.Linear(block(torch.zeros(2, *SHAPE))[0].numel(), 3)
         return nn.Sequential(nn.Conv2d(4, 4, 1), block, nn.Flatten(), head)
 

@@ -13,8 +13,6 @@ from tests.experiment.studies import write_files
 from orbitsplit.scenario import Factory, load_factory
 from orbitsplit.scenario.module_copies import ModuleCopies
 
-pytestmark = pytest.mark.xfail(strict=True, reason="factories share sys.path and sys.modules")
-
 # The body of `create`, and the file that defines `VALUE`
 LAYOUTS = {
     "module": ("import helper\nreturn helper.VALUE", "helper.py"),

@@ -17,16 +17,20 @@ from orbitsplit.data.partition import Partition
 from orbitsplit.errors import JobError
 from orbitsplit.learning.learner import Learner, build_learner
 from orbitsplit.learning.models.portability import calls_user_code
+from orbitsplit.learning.process_settings import read_process_settings
 from orbitsplit.scenario import Scenario, list_factories
+from orbitsplit.scenario.job_guard import check_reads
 from orbitsplit.simulation.world import World, build_world
 
 
+@check_reads()
 def build_isolated_world(scenario: Scenario, cache_directory: Path | None) -> World:
     """Like `build_world`. The caller must have no other threads."""
     create_learner = _build_isolated_learner if _can_isolate(scenario) else build_learner
     return build_world(scenario, cache_directory, create_learner)
 
 
+@check_reads()
 def build_hosts_world(scenario: Scenario, cache_directory: Path) -> World:
     """Like `build_isolated_world`, but the learner is the child's copy even if it cannot train."""
     create_learner = _build_hosts_learner if _can_isolate(scenario) else build_learner
@@ -61,9 +65,11 @@ def _copy_learner(
     def send_learner(stream: socket.socket) -> None:
         # After any error the job builds the learner, and so reports the error itself.
         with contextlib.suppress(Exception, SystemExit):
+            settings = read_process_settings()
             learner, digest = build_learner(scenario, dataset, partition), b""
+            has_same_settings = read_process_settings() == settings
             with contextlib.suppress(Exception):
-                if not calls_user_code(learner.check_training):
+                if has_same_settings and not calls_user_code(learner.check_training):
                     learner.include_model()
                     digest = learner.check_training()
             reply = pickle.dumps((learner, digest), pickle.HIGHEST_PROTOCOL)

@@ -1,9 +1,5 @@
 """Rebuilds a version's PyTorch model and its preprocessing from a run directory."""
 
-import contextlib
-import json
-import random
-from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -18,13 +14,21 @@ from orbitsplit.data.datasets import load_dataset, standardize_images
 from orbitsplit.data.preprocessing import Preprocessing, describe_preprocessing
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.learning.models.architecture import list_children
-from orbitsplit.records.files import hash_file
-from orbitsplit.records.layout import INPUTS_FILE, RUN_FILE, SCENARIO_FILE
+from orbitsplit.learning.process_settings import (
+    ProcessSettings,
+    isolate_caller,
+    read_process_settings,
+)
+from orbitsplit.records.layout import RUN_FILE, SCENARIO_FILE
 from orbitsplit.records.run import Run
-from orbitsplit.scenario import Scenario, list_source_files
-from orbitsplit.scenario.relocation import find_moved_file
+from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.file_digests import hash_if_readable
+from orbitsplit.scenario.opened_files import read_input_digests
+from orbitsplit.scenario.relocation import iterate_copies
+from orbitsplit.scenario.run_inputs import RunGuard
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.scenario.sections.learning import Model
+from orbitsplit.scenario.sources import discard_reusable_sources
 
 BATCH_SIZE = 64
 
@@ -41,6 +45,7 @@ class Classifier:
     input_shape: tuple[int, ...]
     class_names: list[str]
     preprocessing: Preprocessing
+    settings: ProcessSettings  # as the model's factory has left them
 
     def standardize_clips(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
         images = clips.astype(np.float32).reshape(-1, *self.input_shape)
@@ -54,7 +59,8 @@ class Classifier:
             images = torch.from_numpy(self.standardize_clips(clips[start : start + BATCH_SIZE]))
             # A model's `squeeze()` would remove the axis of a single clip.
             inputs = images if len(images) > 1 else torch.cat([images, images])
-            with torch.no_grad(), _use_one_thread():
+            # With more threads, OpenMP spins after each operator (journal/command-speed.md).
+            with isolate_caller(self.settings), torch.no_grad():
                 outputs.append(self.model(inputs)[: len(images)])
         return torch.cat(outputs).numpy()
 
@@ -64,13 +70,15 @@ def load_classifier(
 ) -> Classifier:
     """`data_path` may be the moved data set of a run that stores no preprocessing."""
     version = resolve_version(run, version)
+    model, settings = _build_model(run, version, factory)
     return Classifier(
-        load_model(run, version, factory),
+        model,
         version,
         run.settings["model"]["cut"],
         tuple(run.info["model"]["input_shape"]),
         run.info["class_names"],
         load_preprocessing(run, data_path),
+        settings,
     )
 
 
@@ -82,29 +90,37 @@ def resolve_version(run: Run, version: int | None) -> int:
 
 
 def load_model(run: Run, version: int | None, factory: str | None) -> nn.Sequential:
-    version = resolve_version(run, version)
+    return _build_model(run, resolve_version(run, version), factory)[0]
+
+
+def _build_model(
+    run: Run, version: int, factory: str | None
+) -> tuple[nn.Sequential, ProcessSettings]:
     tensors = {name: value.copy() for name, value in run.load_version(version).items()}
     path = run.get_version_path(version)
-    if _hash_if_readable(path) != run.read_manifest(version).get("digest"):
+    if hash_if_readable(path) != run.read_manifest(version).get("digest"):
         raise InputError(f"{path}: it differs from its manifest; `orbitsplit recover` rebuilds it")
     settings = _convert_section(run, "model", Model)
     input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
-    if factory is None and settings.factory is not None:
-        factory = _find_factory(run, settings.factory)
-    with _preserve_global_state():
+    with isolate_caller():
         from orbitsplit.learning.models import torch_model  # It changes the thread count.
 
-        if factory is None:
+        if (factory or settings.factory) is None:
             children = list_children(settings, input_shape, class_count)
-            return torch_model.create_builtin_module(children, tensors).eval()
-        seed = run.settings["seed"]
-        settings = msgspec.structs.replace(settings, factory=factory)
-        model = torch_model.create_user_module(settings, input_shape, class_count, seed)
+            return torch_model.create_builtin_module(children, tensors).eval(), ProcessSettings()
+        guard = _create_guard(run, settings, factory)
+        settings, seed = guard.scenario.model, run.settings["seed"]
+        with guard.guard_factories():
+            model = torch_model.create_user_module(settings, input_shape, class_count, seed)
+        if (process_settings := read_process_settings()) != ProcessSettings():
+            discard_reusable_sources()  # The next call needs the top level's effect too.
     try:
         model.load_state_dict({name: torch.from_numpy(value) for name, value in tensors.items()})
     except RuntimeError as error:
-        raise InputError(f"{path} does not fit {factory!r}: {format_user_error(error)}") from error
-    return model.eval()
+        raise InputError(
+            f"{path} does not fit {settings.factory!r}: {format_user_error(error)}"
+        ) from error
+    return model.eval(), process_settings
 
 
 def load_preprocessing(run: Run, data_path: Path | None = None) -> Preprocessing:
@@ -126,11 +142,11 @@ def find_data_settings(run: Run, data_path: Path | None = None) -> Data:
     settings = _convert_section(run, "data", Data)
     if settings.path is not None:
         digest = run.info["provenance"]["input_sha256"].get("data.path")
-        paths = [
-            find_moved_file(Path(settings.path), "data.path", run.path),
-            *filter(None, [data_path]),
-        ]
-        if not (path := next((path for path in paths if _hash_if_readable(path) == digest), None)):
+        copies = iterate_copies(Path(settings.path), digest, [run.path])
+        path = next(
+            copies, data_path if data_path and hash_if_readable(data_path) == digest else None
+        )
+        if path is None:
             cause = (
                 "" if "preprocessing" in run.info else "does not store its standardisation, and "
             )
@@ -149,55 +165,27 @@ def _convert_section(run: Run, name: str, section: type[_Section]) -> _Section:
         raise InputError(f"{run.path / SCENARIO_FILE}: [{name}]: {error}") from error
 
 
-def _find_factory(run: Run, factory: str) -> str:
-    """Return `factory` at its current path, if its files are those with which the run trained.
+def _create_guard(run: Run, settings: Model, factory: str | None) -> RunGuard:
+    """Other code or files can fit the same weights, and would silently give other scores.
 
-    Other code can fit the same weights, and would silently give other scores.
+    With another `factory`, only the files of `model.arguments` must be the run's.
     """
-    source, _, function_name = factory.rpartition(":")
-    if source.endswith(".py"):
-        source = str(find_moved_file(Path(source), "model.factory", run.path))
-    expected = {}
-    if digest := run.info["provenance"]["input_sha256"].get("model.factory"):
-        expected[Path(source)] = digest
-    with contextlib.suppress(OSError, ValueError):
-        recorded = json.loads((run.path / INPUTS_FILE).read_bytes())
-        for name, path in list_source_files(source).items():
-            if digest := recorded.get(f"sha256(model.factory:{name})"):
-                expected[path] = digest
-    for path, digest in expected.items():
-        if _hash_if_readable(path) != digest:
-            raise InputError(
-                f"{run.path} was trained with model.factory = {factory!r}, but {path} is absent or "
-                "has changed; restore it, or name the same model with --factory FILE.py:FUNCTION"
-            )
-    return f"{source}:{function_name}"
-
-
-def _hash_if_readable(path: Path) -> str | None:
-    with contextlib.suppress(OSError):
-        return hash_file(path)
-    return None
-
-
-@contextlib.contextmanager
-def _use_one_thread() -> Iterator[None]:
-    """OpenMP's threads spin after each operator if a core is busy (journal/command-speed.md)."""
-    thread_count = torch.get_num_threads()
-    torch.set_num_threads(1)
+    inputs = read_input_digests(run.path)
+    if factory is not None:
+        inputs = {key: inputs[key] for key in inputs if key.startswith("sha256(model.arguments.")}
+    scenario = Scenario(
+        model=msgspec.structs.replace(settings, factory=factory or settings.factory)
+    )
     try:
-        yield
-    finally:
-        torch.set_num_threads(thread_count)
-
-
-@contextlib.contextmanager
-def _preserve_global_state() -> Iterator[None]:
-    """Building a model as a job does seeds the caller's generators and limits its threads."""
-    python_state, numpy_state = random.getstate(), np.random.get_state()
-    try:
-        with torch.random.fork_rng(devices=[]), _use_one_thread():
-            yield
-    finally:
-        random.setstate(python_state)
-        np.random.set_state(numpy_state)
+        return RunGuard(
+            scenario,
+            run.path,
+            inputs,
+            lambda key: key.startswith(("model.factory", "model.arguments.")),
+        )
+    except InputError as error:
+        hint = ", or name the same model with --factory FILE.py:FUNCTION"
+        raise InputError(
+            f"{run.path} was trained with model.factory = {settings.factory!r}, but {error}"
+            + (hint if "model.arguments." not in str(error) and factory is None else "")
+        ) from error

@@ -6,6 +6,9 @@ from collections.abc import Callable
 
 import numpy as np
 
+# For a file's top level and a plug-in's `__init__`, whose random values are the same in all jobs.
+CONSTRUCTION_SEED = 0
+
 
 def seed_generators(seed: int) -> None:
     """Seed those of NumPy, of `random` and, if this process has imported it, of PyTorch."""
@@ -23,6 +26,8 @@ def save_generators() -> Callable[[], None]:
     def restore_generators() -> None:
         if torch:
             torch.set_rng_state(states[0])
+        elif "torch" in sys.modules:  # It was imported meanwhile, which seeds it from the system.
+            sys.modules["torch"].default_generator.seed()
         np.random.set_state(states[1])
         random.setstate(states[2])
 

@@ -1,7 +1,7 @@
 """Scenarios and sweeps: schema, loading, overrides and validation."""
 
-from orbitsplit.scenario.factories import Factory, find_factory
-from orbitsplit.scenario.files import list_factories, list_input_files, load_factory
+from orbitsplit.scenario.factories import Factory, find_factory, load_factory
+from orbitsplit.scenario.files import list_factories, list_input_files
 from orbitsplit.scenario.imports import list_source_files
 from orbitsplit.scenario.loading import apply_overrides, format_scenario, load_scenario
 from orbitsplit.scenario.overrides import Overrides

@@ -1,17 +1,18 @@
 """A user's factory with its arguments from the scenario, which are checked against its signature."""
 
 import copy
-import functools
 import inspect
-import types
+import sys
 from collections.abc import Callable, Mapping
 from typing import Any
 
 from orbitsplit.errors import InputError, format_user_error
-from orbitsplit.scenario.files import load_factory, load_module
+from orbitsplit.scenario.files import get_factory_source
+from orbitsplit.scenario.input_guard import get_guard
 from orbitsplit.scenario.keys import format_suggestion, format_value
-from orbitsplit.scenario.module_copies import ModuleCopies
+from orbitsplit.scenario.module_copies import ModuleCopies, get_shared_copies
 from orbitsplit.scenario.sections.base import Section
+from orbitsplit.scenario.sources import Sources, reuse_sources
 
 _KEYWORD_KINDS = (inspect.Parameter.POSITIONAL_OR_KEYWORD, inspect.Parameter.KEYWORD_ONLY)
 # By the name of an annotation: the TOML types that fit it, and their description.
@@ -32,36 +33,51 @@ class Factory:
         specification: str,
         arguments: Mapping[str, Any] | None,
         positional_count: int = 0,
+        seed: int | None = None,
     ) -> None:
-        """Raise InputError unless it can be called with that many values and then `arguments`."""
+        """Raise InputError unless it can be called with that many values and then `arguments`.
+
+        `seed` is that with which the caller seeds the global generators for `create_object`.
+        """
         self.key, self.description = key, f"{key} = {specification!r}"
         self._specification, self._arguments = specification, dict(arguments or {})
         self._arguments_key = key.removesuffix("factory") + "arguments"
-        self._function = load_factory(specification)
+        self._call_key = repr((specification, self._arguments, seed))
+        self._guard = get_guard()
+        self.modules = _load_modules(specification, self._call_key)
+        self._function = _get_function(self.modules, specification)
         self._check_arguments(positional_count)
 
     def create_object(self, *values: object) -> Any:
-        """Return the factory's result, or raise InputError."""
-        return self._call_function(self._function, values)
+        """Return the factory's result, or raise InputError. All calls share `modules`."""
+        module_count = len(self.modules.modules)
+        try:
+            return self._call_function(self.modules, values)
+        finally:
+            if len(self.modules.modules) != module_count:
+                self.modules.call_key = self._call_key
 
     def create_isolated_object(self, copies: ModuleCopies) -> Any:
-        """Like `create_object`, in `copies` of the user's modules."""
-        module = copies.copy_module(self._module)
-        return self._call_function(getattr(module, self._specification.rpartition(":")[2]), ())
+        """Like `create_object`, in `copies` of the user's modules, which must be new."""
+        copies.attach_sources(self.modules.sources)
+        return self._call_function(copies, ())
 
-    def _call_function(self, function: Callable[..., Any], values: tuple[object, ...]) -> Any:
+    def _call_function(self, copies: ModuleCopies, values: tuple[object, ...]) -> Any:
+        if self._guard:
+            self._guard.check_data_files(self.key)
         try:
-            return function(*values, **copy.deepcopy(self._arguments))
+            with copies.activate(is_constructing=True):
+                function = getattr(copies.load_main(), self._specification.rpartition(":")[2])
+                return function(*values, **copy.deepcopy(self._arguments))
         except (Exception, SystemExit) as error:
             arguments = [*map(str, values), *(f"{k}={v!r}" for k, v in self._arguments.items())]
             call = f"with {' and '.join(arguments)}" if arguments else "without arguments"
             raise InputError(
                 f"{self.description} failed when called {call}: {format_user_error(error)}"
             ) from error
-
-    @functools.cached_property
-    def _module(self) -> types.ModuleType:
-        return load_module(self._specification)
+        finally:
+            if self._guard:  # The user's code may have caught the exception.
+                self._guard.raise_failure()
 
     def _check_arguments(self, positional_count: int) -> None:
         try:
@@ -96,6 +112,42 @@ def find_factory(section: Section, key_prefix: str) -> Factory | None:
         getattr(section, prefix + name) for name in ("factory", "arguments")
     )
     return Factory(f"{key_prefix}factory", specification, arguments) if specification else None
+
+
+def load_factory(specification: str) -> Callable[..., Any]:
+    """Import `"module:function"` or `"file.py:function"`. This executes the user's code."""
+    return _get_function(_load_modules(specification, ""), specification)
+
+
+def _get_function(modules: ModuleCopies, specification: str) -> Callable[..., Any]:
+    source, _, name = specification.rpartition(":")
+    function: Callable[..., Any] | None = getattr(modules.load_main(), name, None)
+    if not callable(function):
+        raise InputError(
+            f"factory {specification!r}: {source} defines no function or class {name!r}"
+        )
+    return function
+
+
+def _load_modules(specification: str, call_key: str) -> ModuleCopies:
+    """Execute the factory's top level once for each process and version of its files."""
+    source, guard = get_factory_source(specification), get_guard()
+    try:
+        sources = guard.load_sources(source) if guard else reuse_sources(Sources(source), None)
+        modules = get_shared_copies(sources, call_key)
+        with modules.activate(is_constructing=True):
+            modules.load_main()
+    except (Exception, SystemExit) as error:
+        raise InputError(
+            f"factory {specification!r}: importing {source} raised {format_user_error(error)}"
+        ) from error
+    finally:
+        if guard:
+            guard.raise_failure()
+    # The module may have raised the thread count, and OpenMP's threads do not survive a fork.
+    if torch := sys.modules.get("torch"):
+        torch.set_num_threads(1)
+    return modules
 
 
 def _find_accepted_types(parameter: inspect.Parameter) -> tuple[tuple[type, ...], str]:

@@ -1,15 +1,13 @@
 """The files that a scenario names: input data and the user's factories."""
 
-import hashlib
-import importlib
 import os
-import sys
-from collections.abc import Callable
+from collections.abc import Mapping
 from pathlib import Path
-from types import ModuleType
 from typing import Any
 
-from orbitsplit.errors import InputError, format_user_error
+import msgspec
+
+from orbitsplit.errors import InputError
 from orbitsplit.scenario.keys import (
     Key,
     create_value_error,
@@ -21,7 +19,6 @@ from orbitsplit.scenario.relocation import find_moved_file
 from orbitsplit.scenario.schema import Scenario
 from orbitsplit.scenario.table_cache import cache_by_table
 
-FILE_MODULE_PREFIX = "orbitsplit_factory_"
 _FACTORY_FORMAT = 'expected "module:function" or "file.py:function"'
 
 
@@ -88,49 +85,30 @@ def list_factories(scenario: Scenario) -> dict[str, str]:
     }
 
 
-def load_factory(spec: str) -> Callable[..., Any]:
-    """Import `"module:function"` or `"file.py:function"`. This executes the user's code."""
-    source, _, name = spec.rpartition(":")
-    factory: Callable[..., Any] | None = getattr(load_module(spec), name, None)
-    if not callable(factory):
-        raise InputError(f"factory {spec!r}: {source} defines no function or class {name!r}")
-    return factory
+def get_factory_source(specification: str) -> str:
+    """Return the `module` or `file.py` of `"module:function"` or `"file.py:function"`."""
+    if not _is_factory(specification):
+        raise InputError(f"factory {specification!r}: {_FACTORY_FORMAT}")
+    return specification.rpartition(":")[0]
 
 
-def load_module(spec: str) -> ModuleType:
-    """Import the module or file of the factory `spec`."""
-    if not _is_factory(spec):
-        raise InputError(f"factory {spec!r}: {_FACTORY_FORMAT}")
-    source = spec.rpartition(":")[0]
-    try:
-        is_file = source.endswith(".py")
-        module = _import_file(Path(source)) if is_file else importlib.import_module(source)
-    except (Exception, SystemExit) as error:
-        raise InputError(
-            f"factory {spec!r}: importing {source} raised {format_user_error(error)}"
-        ) from error
-    # The module may have raised the thread count, and OpenMP's threads do not survive a fork.
-    if torch := sys.modules.get("torch"):
-        torch.set_num_threads(1)
-    return module
+def replace_files(scenario: Scenario, paths: Mapping[str, Path]) -> Scenario:
+    """Return `scenario` with other files at some of the dotted keys of `list_input_files`."""
 
+    def replace_value(key: Key, value: Any) -> Any:
+        if isinstance(value, msgspec.Struct):
+            return type(value)(**replace_value(key, msgspec.structs.asdict(value)))
+        if isinstance(value, dict):
+            return {name: replace_value((*key, name), item) for name, item in value.items()}
+        if isinstance(value, list | tuple):
+            items = (replace_value((*key, index), item) for index, item in enumerate(value))
+            return type(value)(items)
+        if isinstance(value, str) and (path := paths.get(format_key(key))):
+            return f"{path}{value[len(_get_file(key, value) or '') :]}"
+        return value
 
-def _import_file(path: Path) -> ModuleType:
-    """Execute `path` once per process and content. It may import modules from its directory."""
-    path = path.resolve()
-    source = path.read_bytes()
-    name = f"{FILE_MODULE_PREFIX}{hashlib.sha256(bytes(path) + source).hexdigest()[:16]}"
-    if name not in sys.modules:
-        if str(path.parent) not in sys.path:
-            sys.path.append(str(path.parent))
-        module = sys.modules[name] = ModuleType(name)
-        module.__file__ = str(path)
-        try:
-            exec(compile(source, path, "exec"), vars(module))
-        except BaseException:
-            del sys.modules[name]
-            raise
-    return sys.modules[name]
+    replaced: Scenario = replace_value((), scenario)
+    return replaced
 
 
 @cache_by_table

@@ -1,16 +1,29 @@
-"""The source files that a factory runs, found without importing them."""
+"""Where a factory's modules are, found without importing them and without `sys.modules`."""
 
 import ast
 import contextlib
 import functools
-import importlib.machinery
-import importlib.util
+import importlib
 import os
 import sys
-from collections.abc import Iterator
+from collections.abc import Sequence
+from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
+from typing import NamedTuple
 
 from orbitsplit.errors import is_user_file
+
+# A file beside a factory replaces none of these, because the simulator exchanges their objects.
+SHARED_NAMES = sys.stdlib_module_names | {"__main__", "orbitsplit", "numpy", "torch"}
+
+
+class Location(NamedTuple):
+    file: Path | None  # None for a package without __init__.py
+    directories: tuple[str, ...] | None  # None unless it is a package
+
+    def is_user_module(self) -> bool:
+        paths = [Path(directory, "__init__.py") for directory in self.directories or ()]
+        return all(map(is_user_file, [self.file] if self.file else paths))
 
 
 def list_source_files(source: str) -> dict[str, Path]:
@@ -20,52 +33,101 @@ def list_source_files(source: str) -> dict[str, Path]:
     `import` statements reach. Installed libraries are not followed.
     """
     importlib.invalidate_caches()
-    search_path: list[str] = []
-    if source.endswith(".py"):
-        path = Path(source).resolve()
-        files, search_path = {path.name: path}, [str(path.parent)]
+    main_path, search_path = get_main_path(source), build_search_path(source)
+    if main_path:
+        files = {main_path.name: main_path}
     else:
-        files = _list_module_files(source.partition(".")[0], search_path, is_named=True)
-    pending = [path for path in files.values() if source.endswith(".py") or is_user_file(path)]
+        location = find_top_level_module(source.partition(".")[0], search_path, None)
+        files = _list_module_files(location, is_named=True)
+    pending = [path for path in files.values() if main_path or is_user_file(path)]
     visited_names = set()
     while pending:
         for name in _parse_imported_names(pending.pop().read_bytes()):
             if name not in visited_names:
                 visited_names.add(name)
-                found = _list_module_files(name, search_path, is_named=False)
+                location = find_top_level_module(name, search_path, main_path)
+                found = _list_module_files(location, is_named=False)
                 pending += [path for key, path in found.items() if key not in files]
                 files = found | files
     return files
 
 
-def _list_module_files(name: str, search_path: list[str], is_named: bool) -> dict[str, Path]:
-    """Return the files of a top-level module or package; of an installed one only if `is_named`."""
-    if name in sys.stdlib_module_names or name in ("orbitsplit", "__main__"):
-        return {}
-    files: dict[str, Path] = {}
-    for location in _find_locations(name, search_path):
-        if is_named or is_user_file(location / "__init__.py"):
-            paths = location.glob("**/*.py") if location.is_dir() else [location]
-            files |= {
-                str(path.relative_to(location.parent)): path
-                for path in sorted(paths)
-                if path.suffix == ".py" and path.is_file() and (is_named or is_user_file(path))
-            }
-    return files
+def get_main_path(source: str) -> Path | None:
+    """Return the file of a factory's `file.py`, and None for a `module`."""
+    return Path(source).resolve() if source.endswith(".py") else None
 
 
-def _find_locations(name: str, search_path: list[str]) -> Iterator[Path]:
-    """Search as a job does: `sys.path`, the working directory, then the factory's directory."""
-    specification = importlib.machinery.PathFinder.find_spec(
-        name, [*sys.path, os.getcwd(), *search_path]
+def list_import_directories() -> list[str]:
+    return [os.path.abspath(entry) for entry in (*sys.path, "")]
+
+
+def find_factory_directory(source: str) -> Path | None:
+    """Return the directory that holds the factory's file or, unless installed, top-level module."""
+    if main_path := get_main_path(source):
+        return main_path.parent
+    location = find_top_level_module(source.partition(".")[0], list_import_directories(), None)
+    return _get_parent(location) if location and location.is_user_module() else None
+
+
+def build_search_path(source: str) -> list[str]:
+    """Return the factory's own directory, `sys.path` and the working directory, in that order."""
+    directory = find_factory_directory(source)
+    return [*([str(directory)] if directory else []), *list_import_directories()]
+
+
+def find_top_level_module(
+    name: str, search_path: Sequence[str], main_path: Path | None
+) -> Location | None:
+    """A factory's file, `main_path`, does not hide the installed library after which it is named."""
+    if name in SHARED_NAMES:
+        return None
+    location = find_module(name, search_path)
+    if location and main_path and location.file == main_path:
+        others = [entry for entry in search_path if Path(entry).resolve() != main_path.parent]
+        library = find_module(name, others)
+        return library if library and not library.is_user_module() else location
+    if location and location.file and _get_parent(location) == Path.cwd():
+        # Python prefers any module to a package without __init__.py, however late it is found.
+        others = [entry for entry in search_path if entry != os.getcwd()]
+        earlier = find_module(name, others) if search_path[0] != os.getcwd() else None
+        if earlier and earlier.file is None and _list_module_files(earlier, is_named=False):
+            return earlier
+    if location is None or location.file is None:
+        for finder in sys.meta_path:  # An editable installation has its own.
+            is_other = finder is not PathFinder and not finder.__module__.startswith("orbitsplit.")
+            specification = finder.find_spec(name, None) if is_other else None
+            if specification and specification.has_location:
+                return _convert_specification(specification)
+    return location
+
+
+def find_module(name: str, directories: Sequence[str]) -> Location | None:
+    """`name` has no dots."""
+    specification = PathFinder.find_spec(name, list(directories))
+    return _convert_specification(specification) if specification else None
+
+
+def _get_parent(location: Location) -> Path:
+    return Path(location.directories[0] if location.directories else str(location.file)).parent
+
+
+def _convert_specification(specification: ModuleSpec) -> Location:
+    directories = specification.submodule_search_locations
+    return Location(
+        Path(specification.origin).absolute() if specification.origin else None,
+        None if directories is None else tuple(dict.fromkeys(map(os.path.abspath, directories))),
     )
-    if specification is None or specification.origin is None:
-        with contextlib.suppress(ValueError):  # An editable installation has its own finder.
-            installed = importlib.util.find_spec(name)
-            specification = installed if installed and installed.origin else specification
-    if specification is not None:
-        locations = specification.submodule_search_locations or [specification.origin or ""]
-        yield from (Path(location).absolute() for location in locations if location)
+
+
+def _list_module_files(location: Location | None, is_named: bool) -> dict[str, Path]:
+    """Return the files of a top-level module or package; of an installed one only if `is_named`."""
+    files: dict[str, Path] = {}
+    for root in map(Path, location.directories or [str(location.file)]) if location else ():
+        if is_named or is_user_file(root / "__init__.py"):
+            for path in sorted(root.glob("**/*.py")) if root.is_dir() else [root]:
+                if path.suffix == ".py" and path.is_file() and (is_named or is_user_file(path)):
+                    files.setdefault(str(path.relative_to(root.parent)), path)
+    return files
 
 
 @functools.lru_cache(maxsize=1024)

@@ -1,77 +1,292 @@
-"""Private copies of the user's modules, so that no global variable outlasts a plug-in's object."""
+"""Private copies of a factory's modules, which no other factory and no caller shares.
+
+Their `import` statements, `importlib.import_module` and `sys.path` are their own. `sys.modules` has
+them only under prefixed names, for `pickle` and `inspect`. Installed libraries are shared.
+"""
 
 import builtins
+import contextlib
 import functools
+import importlib.util
+import itertools
+import os
 import sys
-from collections.abc import Mapping, Sequence
-from pathlib import Path
-from types import CodeType, ModuleType
+import threading
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from importlib.machinery import ModuleSpec, PathFinder
+from types import FrameType, ModuleType
 from typing import Any
 
-from orbitsplit.errors import is_user_file
-from orbitsplit.scenario.files import FILE_MODULE_PREFIX
+from orbitsplit.scenario.imports import Location, find_top_level_module
+from orbitsplit.scenario.sources import Sources
 
-_COPIED_NAMES = ("__package__", "__file__", "__path__", "__spec__")
+_OWNER_NAME = "__module_copies__"  # in the copies' builtins
+_UNIMPORTABLE_MAIN_NAME = "__factory__"
+_shared_copies: dict[Sources, list["ModuleCopies"]] = {}
+_shared_indices = itertools.count()
+
+
+class _ThreadState(threading.local):
+    active: "ModuleCopies | None" = None
+
+
+_thread = _ThreadState()
+
+
+class _ModuleProxy(ModuleType):
+    """A module of the standard library in which some attributes are private."""
+
+    def __init__(self, module: ModuleType, **attributes: object) -> None:
+        super().__init__(module.__name__)
+        vars(self).update(attributes, _module=module)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._module, name)
+
+    def __setattr__(self, name: str, value: object) -> None:
+        if name in vars(self):
+            vars(self)[name] = value
+        else:
+            setattr(self._module, name, value)
 
 
 class ModuleCopies:
-    """The copies' `import` statements give further copies. Installed libraries are shared."""
+    sources: Sources
 
     def __init__(self) -> None:
-        self.modules: dict[str, ModuleType] = {}
-        self._builtins = vars(builtins) | {"__import__": self._import_module}
+        self.modules: dict[str, ModuleType] = {}  # by their prefixed names
+        # It encloses the top level of a module that a method imports, after the factory's call.
+        self.enclose_late_import: Callable[[], contextlib.AbstractContextManager[None]] = (
+            contextlib.nullcontext
+        )
+        self.call_key: str | None = None  # of the factory's call, if that has executed a module
+        self._builtins = vars(builtins) | {"__import__": self._import_module, _OWNER_NAME: self}
+        self._locks: dict[str, threading.RLock] = {}
+        self._construction_depth = 0
+        self._hidden_modules: dict[str, ModuleType | None] = {}  # of `sys.modules`, by aliases
 
-    def copy_module(self, module: ModuleType) -> ModuleType:
-        """Execute `module` again at the first call, or return it if it is not the user's."""
-        if (code := _compile_user_module(module)) is None:
+    def attach_sources(self, sources: Sources, name_suffix: str = "") -> None:
+        self.sources, self._prefix = sources, sources.name_prefix + name_suffix
+        self._proxies = {
+            "sys": _ModuleProxy(sys, path=list(sources.search_path)),
+            "importlib": _ModuleProxy(importlib, import_module=self._import_by_name),
+        }
+        if _AliasFinder not in sys.meta_path:  # Another thread may be iterating over the list.
+            sys.meta_path = [_AliasFinder, *sys.meta_path]
+
+    @contextlib.contextmanager
+    def activate(self, is_constructing: bool = False) -> Iterator[None]:
+        """Let libraries on this thread, such as `pickle`, import these modules by their names."""
+        previous, _thread.active = _thread.active, self
+        self._construction_depth += is_constructing
+        if previous is not self:
+            sys.modules.update(self.modules)
+        try:
+            yield
+        finally:
+            self._construction_depth -= is_constructing
+            _thread.active = previous
+            while previous is not self and self._hidden_modules:
+                name, module = self._hidden_modules.popitem()
+                sys.modules.pop(name, None)
+                if module is not None:
+                    sys.modules[name] = module
+
+    def load_main(self) -> ModuleType:
+        """Return the factory's own module, which is executed at the first call."""
+        if (path := self.sources.main_path) is None:
+            return self._import_by_name(self.sources.source)
+        location = Location(path, None)
+        is_importable = path.stem.isidentifier() and self._locate(path.stem)[0] == location
+        return self._load_module(path.stem if is_importable else _UNIMPORTABLE_MAIN_NAME, location)
+
+    def add_alias(self, name: str) -> None:
+        """Put the user's module `name`, if there is one, in `sys.modules` during the activation."""
+        if self._owns_module(name):
+            module = self._import_by_name(name)
+            if not name.startswith(self._prefix):
+                self._hidden_modules.setdefault(name, sys.modules.get(name))
+                if "." in name:
+                    self.add_alias(name.rpartition(".")[0])
+            sys.modules[name] = module
+
+    def find_specification(self, name: str) -> ModuleSpec | None:
+        """Answer the import system, which knows neither the private `sys.path` nor the copies."""
+        top_name = name.partition(".")[0]
+        if not self._owns_module(name):
+            location = self._locate(name)[0] if name == top_name else None
+            if (
+                location
+                and location.file
+                and location != find_top_level_module(name, sys.path, None)
+            ):
+                self._report_binary_module(location)
+                return PathFinder.find_spec(name, self._get_search_path())
+            return None
+        library = find_top_level_module(top_name, sys.path, None)
+        if library and not library.is_user_module():  # Libraries keep their own dependencies.
+            return None
+        own_name = name.removeprefix(self._prefix)
+        if (location := self._locate(own_name)[0]) is None:
+            return None
+        specification = ModuleSpec(name, _AliasLoader(self), origin=str(location.file))  # type: ignore[arg-type]
+        if location.directories is not None:
+            specification.submodule_search_locations = list(location.directories)
+        return specification
+
+    def _report_binary_module(self, location: Location) -> None:
+        if location.file and location.file.suffix != ".py" and not location.directories:
+            self.sources.observer.handle_open(self.sources, str(location.file), False)
+
+    def _get_search_path(self) -> list[str]:
+        entries = map(os.path.abspath, self._proxies["sys"].path)
+        return list(map(self.sources.observer.redirect_path, entries))
+
+    def _owns_module(self, name: str) -> bool:
+        top_name = name.removeprefix(self._prefix).partition(".")[0]
+        return self._prefix + top_name in self.modules or self._locate(top_name)[1]
+
+    def _locate(self, name: str) -> tuple[Location | None, bool]:
+        if name in sys.stdlib_module_names:
+            return None, False
+        if "." not in name:
+            return self.sources.locate_module(name, self._get_search_path())
+        parent = self._import_by_name(name.rpartition(".")[0])
+        return self.sources.locate_module(name, getattr(parent, "__path__", ()))
+
+    def _import_by_name(self, name: str, package: str | None = None) -> ModuleType:
+        name = importlib.util.resolve_name(name, package)
+        if not self._owns_module(name):
+            with self.activate():
+                return self._proxies.get(name) or importlib.import_module(name)
+        name = name.removeprefix(self._prefix)
+        location, is_source = (
+            (None, True) if self._prefix + name in self.modules else self._locate(name)
+        )
+        if location and not is_source:  # an extension module, or bytecode
+            self._report_binary_module(location)
+            module = _load_binary_module(self._prefix + name, location)
+            self._bind_module(name, module)
             return module
-        name = module.__name__
-        parent_name, _, attribute = name.rpartition(".")
-        if parent_name:
-            self.copy_module(sys.modules[parent_name])
-        if name not in self.modules:
-            copy = self.modules[name] = ModuleType(name)
-            variables = {key: vars(module)[key] for key in _COPIED_NAMES if key in vars(module)}
-            vars(copy).update(variables, __builtins__=self._builtins)
-            exec(code, vars(copy))
-            if parent_name in self.modules:
-                setattr(self.modules[parent_name], attribute, copy)
-        return self.modules[name]
+        return self._load_module(name, location)
 
     def _import_module(
         self,
         name: str,
         globals: Mapping[str, Any] | None = None,
         locals: Mapping[str, Any] | None = None,
-        fromlist: Sequence[str] = (),
+        fromlist: Sequence[str] | None = (),
         level: int = 0,
     ) -> ModuleType:
-        module = builtins.__import__(name, globals, locals, fromlist, level)
-        if (copy := self.copy_module(module)) is module:
-            return module
-        if not fromlist:  # `module` is the top-level package of `name`.
-            self._bind_submodules(name)
-        for attribute in vars(copy).get("__all__", ()) if fromlist == ("*",) else fromlist or ():
-            self._bind_submodules(f"{module.__name__}.{attribute}")
-        return copy
+        if level:
+            name = importlib.util.resolve_name(
+                "." * level + name, (globals or {}).get("__package__")
+            )
+        if not self._owns_module(name):
+            with self.activate():
+                module = builtins.__import__(name, globals, locals, fromlist or ())
+            return self._proxies.get(name if fromlist else name.partition(".")[0], module)
+        module = self._import_by_name(name)
+        if not fromlist:
+            return self._import_by_name(name.partition(".")[0])
+        for attribute in vars(module).get("__all__", ()) if "*" in fromlist else fromlist:
+            if "__path__" in vars(module) and not hasattr(module, attribute):
+                submodule_name = f"{name.removeprefix(self._prefix)}.{attribute}"
+                if self._locate(submodule_name)[0]:
+                    self._import_by_name(submodule_name)
+        return module
 
-    def _bind_submodules(self, name: str) -> None:
-        """Make the dotted `name` an attribute of its copied packages, also an extension module."""
+    def _load_module(self, name: str, location: Location | None) -> ModuleType:
+        private_name = self._prefix + name
+        with self._locks.setdefault(name, threading.RLock()):
+            if private_name in self.modules:
+                return self.modules[private_name]
+            if location is None:
+                raise ModuleNotFoundError(f"No module named {name!r}", name=name)
+            module = importlib.util.module_from_spec(_create_specification(private_name, location))
+            vars(module)["__builtins__"] = self._builtins
+            self.modules[private_name] = sys.modules[private_name] = module
+            enclose = (
+                contextlib.nullcontext if self._construction_depth else self.enclose_late_import
+            )
+            try:
+                with enclose(), self.activate(is_constructing=True):
+                    if location.file:
+                        exec(self.sources.compile_file(location.file), vars(module))
+            except BaseException:
+                del self.modules[private_name]
+                sys.modules.pop(private_name, None)
+                raise
+            self._bind_module(name, module)
+            return module
+
+    def _bind_module(self, name: str, module: ModuleType) -> None:
         parent_name, _, attribute = name.rpartition(".")
-        if parent_name and name in sys.modules:
-            self._bind_submodules(parent_name)
-            parent = self.modules.get(parent_name)
-            if parent and attribute not in vars(parent):
-                setattr(parent, attribute, self.copy_module(sys.modules[name]))
+        if parent_name:
+            setattr(self.modules[self._prefix + parent_name], attribute, module)
+
+
+class _AliasFinder:
+    """An entry of `sys.meta_path`, which finds nothing unless its thread runs a factory's code."""
+
+    @staticmethod
+    def find_spec(name: str, path: object = None, target: object = None) -> ModuleSpec | None:
+        return _thread.active.find_specification(name) if _thread.active else None
+
+
+class _AliasLoader:
+    def __init__(self, copies: ModuleCopies) -> None:
+        self._copies = copies
+
+    def create_module(self, specification: ModuleSpec) -> None:
+        return None
+
+    def exec_module(self, module: ModuleType) -> None:
+        """The import system returns whatever replaces `module` in `sys.modules`."""
+        sys.modules.pop(module.__name__, None)
+        try:
+            self._copies.add_alias(module.__name__)
+        except BaseException:
+            sys.modules[module.__name__] = module
+            raise
+
+
+def get_shared_copies(sources: Sources, call_key: str) -> ModuleCopies:
+    """Return the copies that this process keeps of `sources`.
+
+    A module that the factory itself imports may depend on its seed and arguments, the `call_key`.
+    """
+    candidates = _shared_copies.setdefault(sources, [])
+    for copies in candidates:
+        if copies.call_key in (None, call_key):
+            return copies
+    candidates.append(copies := ModuleCopies())
+    copies.attach_sources(sources, f"{next(_shared_indices)}_")
+    return copies
+
+
+def get_active_copies() -> ModuleCopies | None:
+    return _thread.active
+
+
+def get_frame_copies(frame: FrameType) -> ModuleCopies | None:
+    """Return the copies whose code runs in `frame`, if it is the user's."""
+    copies: ModuleCopies | None = frame.f_builtins.get(_OWNER_NAME)
+    return copies
+
+
+def _create_specification(name: str, location: Location) -> ModuleSpec:
+    directories = None if location.directories is None else list(location.directories)
+    specification = location.file and importlib.util.spec_from_file_location(name, location.file)
+    specification = specification or ModuleSpec(name, None)
+    specification.submodule_search_locations = directories
+    return specification
 
 
 @functools.cache
-def _compile_user_module(module: ModuleType) -> CodeType | None:
-    variables = vars(module)
-    if not (file := variables.get("__file__")):  # built in, or a package without __init__.py
-        paths = [Path(directory, "__init__.py") for directory in variables.get("__path__", ())]
-        return compile("", paths[0], "exec") if paths and all(map(is_user_file, paths)) else None
-    is_own = module.__name__.startswith(FILE_MODULE_PREFIX) or is_user_file(Path(file))
-    if not is_own or module.__name__ == "__main__":
-        return None
-    return compile(Path(file).read_bytes(), file, "exec")
+def _load_binary_module(name: str, location: Location) -> ModuleType:
+    specification = _create_specification(name, location)
+    module = sys.modules[name] = importlib.util.module_from_spec(specification)
+    if specification.loader:
+        specification.loader.exec_module(module)
+    return module

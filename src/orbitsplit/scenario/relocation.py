@@ -1,27 +1,32 @@
 """Finds the input files of a job that was moved together with them."""
 
-import json
+import os
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from orbitsplit.records.files import hash_file
-from orbitsplit.records.layout import INPUTS_FILE
+from orbitsplit.scenario.file_digests import hash_if_readable
+from orbitsplit.scenario.opened_files import read_input_digests
+
+
+def iterate_copies(path: Path, digest: str | None, directories: Iterable[Path]) -> Iterator[Path]:
+    """Yield `path`, or if it is gone, each file to which it may have moved, if that has `digest`.
+
+    The candidates are each suffix of `path` under each ancestor of `directories`.
+    """
+    candidates = [path]
+    if path.is_absolute() and not os.path.exists(path):
+        candidates = [
+            ancestor.joinpath(*path.parts[start:])
+            for directory in map(Path.resolve, directories)
+            for ancestor in (directory, *directory.parents)
+            for start in range(len(path.parts) - 1, 0, -1)
+        ]
+    return (item for item in candidates if digest and hash_if_readable(item) == digest)
 
 
 def find_moved_file(path: Path, key: str, run_directory: Path) -> Path:
-    """Return `path`, or if it is gone, the file that has the SHA-256 which the job recorded for `key`.
-
-    The candidates are each suffix of `path` under each ancestor of `run_directory`.
-    """
-    try:
-        if path.exists():
-            return path
-        digest = json.loads((run_directory / INPUTS_FILE).read_bytes())[f"sha256({key})"]
-        directory = run_directory.resolve()
-        for ancestor in (directory, *directory.parents):
-            for start in range(len(path.parts) - 1, 0, -1):
-                candidate = ancestor.joinpath(*path.parts[start:])
-                if candidate.is_file() and hash_file(candidate) == digest:
-                    return candidate
-    except (OSError, ValueError, KeyError, TypeError):
-        pass  # The loader reports the missing file.
-    return path
+    """Return `path`, or if it is gone, the file that has the SHA-256 which the job recorded for `key`."""
+    if os.path.exists(path):
+        return path
+    digest = read_input_digests(run_directory).get(f"sha256({key})")
+    return next(iterate_copies(path, digest, [run_directory]), path)

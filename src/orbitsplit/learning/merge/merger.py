@@ -49,6 +49,7 @@ from orbitsplit.learning.plugins.algorithm import (
 )
 from orbitsplit.learning.plugins.codecs import PluginPayloadCodec
 from orbitsplit.learning.plugins.instances import PluginInstance, create_plugin
+from orbitsplit.learning.process_settings import keep_denormals
 from orbitsplit.learning.seeding import seed_generators
 from orbitsplit.learning.strategies import MergeStrategy, RoundSummary, build_strategy
 from orbitsplit.learning.version_format import VersionFormat
@@ -248,6 +249,7 @@ class Merger:
             tensors[ENCODED_PAYLOAD_NAME] = np.frombuffer(payload, np.uint8)
         return format_tensors(tensors)
 
+    @keep_denormals()
     def commit(
         self,
         parent_file: Buffer,
@@ -309,11 +311,9 @@ class Merger:
 
     def _start_strategy(self, version: int) -> MergeStrategy:
         """Return an instance that depends on no earlier call, and seed the user's generators."""
-        factory = self._strategy_factory
-        if factory is None:
-            return self._create_strategy()
-        strategy: MergeStrategy = create_plugin(factory)
-        seed_generators(random.Random(f"strategy/{self._seed}/{version}").getrandbits(63))
+        strategy = self._create_strategy()
+        if self._strategy_factory:
+            seed_generators(random.Random(f"strategy/{self._seed}/{version}").getrandbits(63))
         return strategy
 
     def _compute_buffer_fraction(self, state: Tensors, contribution_count: int) -> float:
@@ -433,14 +433,14 @@ def build_merger(
 
 
 def _check_strategy_factory(factory: Factory) -> Callable[[], MergeStrategy]:
-    strategy = factory.create_object()
+    strategy = create_plugin(factory)
     if not callable(getattr(strategy, "update_parameters", None)):
         raise InputError(
             f"{factory.description} returned a {type(strategy).__name__}, "
             "which has no method update_parameters"
         )
     PluginInstance(factory, 0).list_methods(("create_state", "update_parameters", "get_weight"))
-    return factory.create_object
+    return functools.partial(create_plugin, factory)
 
 
 def _is_out_of_range(values: Array) -> bool:

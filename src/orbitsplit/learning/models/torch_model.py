@@ -32,7 +32,8 @@ from orbitsplit.learning.models.torch_stage import (
     is_customized,
 )
 from orbitsplit.learning.models.torch_state import can_reach
-from orbitsplit.learning.seeding import seed_generators
+from orbitsplit.learning.process_settings import seed_late_import
+from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 from orbitsplit.scenario import Factory
 from orbitsplit.scenario.sections.learning import Model
 
@@ -110,7 +111,9 @@ def create_user_module(
 ) -> nn.Sequential:
     """Return the model of `settings.factory`, initialised from `seed`."""
     specification = str(settings.factory)
-    factory = Factory("model.factory", specification, settings.arguments, positional_count=2)
+    seed_generators(CONSTRUCTION_SEED)  # for the top level of its file
+    factory = Factory("model.factory", specification, settings.arguments, 2, seed)
+    factory.modules.enclose_late_import = seed_late_import
     seed_generators(seed)
     model = factory.create_object(input_shape, class_count)
     torch.set_num_threads(1)  # The factory may have changed these.

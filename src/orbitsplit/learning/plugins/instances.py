@@ -19,7 +19,8 @@ import numpy as np
 
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
-from orbitsplit.learning.seeding import seed_generators
+from orbitsplit.learning.process_settings import seed_late_import
+from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 from orbitsplit.scenario import Factory
 from orbitsplit.scenario.module_copies import ModuleCopies
 
@@ -28,7 +29,6 @@ Result = TypeVar("Result")
 MAX_SIZE_FACTOR = 16
 MAX_EXTRA_BYTE_COUNT = 1 << 20
 MISSPELLING_SIMILARITY = 0.85
-CONSTRUCTION_SEED = 0
 _shared_objects = contextvars.ContextVar[dict[str, list[Any]]]("shared_objects")
 
 
@@ -42,7 +42,9 @@ def create_plugin(factory: Factory, copies: ModuleCopies | None = None) -> Any:
     if not shared_objects:
         # With two seeds, a decoder would not have its encoder's random projection.
         seed_generators(CONSTRUCTION_SEED)
-        shared_objects.append(factory.create_isolated_object(copies or ModuleCopies()))
+        copies = copies or ModuleCopies()
+        copies.enclose_late_import = seed_late_import
+        shared_objects.append(factory.create_isolated_object(copies))
     return shared_objects[0]
 
 
@@ -58,7 +60,7 @@ def share_plugin(key: str) -> Iterator[None]:
 
 class PluginInstance:
     def __init__(self, factory: Factory, seed: int | str) -> None:
-        self._description = factory.description
+        self._description, self._sources = factory.description, factory.modules.sources
         self._seeds = random.Random(f"plugin/{seed}")
         self._copies = ModuleCopies()
         self._object = create_plugin(factory, self._copies)
@@ -67,7 +69,7 @@ class PluginInstance:
         """Return the method's result after `convert`, which raises an exception if it is invalid."""
         seed_generators(self._seeds.getrandbits(63))
         try:
-            with np.errstate(all="ignore"):
+            with np.errstate(all="ignore"), self._copies.activate():
                 return convert(getattr(self._object, name)(*values))
         except (Exception, SystemExit) as error:
             raise PluginError(
@@ -79,7 +81,7 @@ class PluginInstance:
         names = {name for name in dir(self._object) if callable(getattr(self._object, name, None))}
         absent_names = sorted(set(known_names) - names)
         files = filter(None, (vars(item).get("__file__") for item in self._copies.modules.values()))
-        source = b"".join(Path(file).read_bytes() for file in files)
+        source = b"".join(self._sources.contents[Path(file)] for file in files)
         for name in sorted(names - set(known_names)):
             if name[0] == "_" or re.search(rb"\.%b\b" % re.escape(name.encode()), source):
                 continue

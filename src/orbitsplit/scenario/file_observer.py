@@ -1,0 +1,112 @@
+"""Reports each file that a factory's code opens to its `FileObserver`, through an audit hook."""
+
+import contextlib
+import functools
+import importlib.util
+import os
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+from orbitsplit.errors import is_user_file
+from orbitsplit.scenario.module_copies import ModuleCopies, get_active_copies, get_frame_copies
+from orbitsplit.scenario.sources import Sources
+
+_EVENTS = frozenset(("open", "os.rename", "sqlite3.connect", "pickle.find_class"))
+_WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
+# What these open is a library's own file, or source text for a traceback or for `inspect`.
+_IGNORED_CALLERS = {("importlib._bootstrap", "_find_and_load"), ("linecache", "updatecache")}
+# These open their first argument in native code, which raises no audit event.
+_NATIVE_READERS = (
+    ("safetensors", "safe_open"),
+    ("safetensors.numpy", "safe_open"),
+    ("safetensors.torch", "safe_open"),
+    ("torch.jit", "load"),
+)
+
+
+class _ThreadState(threading.local):
+    is_suspended = False
+
+
+_thread = _ThreadState()
+_default_sources: list[Sources] = []
+
+
+@functools.cache
+def start_observing() -> None:
+    """The hook cannot be removed. It ignores every call that does not come from a factory."""
+    sys.addaudithook(_handle_event)
+
+
+def observe_other_threads(sources: Sources) -> None:
+    """Attribute to `sources` what other threads open. The process may start none of its own."""
+    _default_sources[:] = [sources]
+
+
+def observe_native_readers() -> None:
+    """Replace those that this process has imported, so it must not be a caller's."""
+    importlib.import_module("safetensors")  # Its submodules import the reader from it.
+    for module_name, name in _NATIVE_READERS:
+        function = getattr(sys.modules.get(module_name), name, None)
+        if function and getattr(function, "func", None) is not _call_native_reader:
+            setattr(
+                sys.modules[module_name], name, functools.partial(_call_native_reader, function)
+            )
+
+
+@contextlib.contextmanager
+def suspend_observing() -> Iterator[None]:
+    was_suspended, _thread.is_suspended = _thread.is_suspended, True
+    try:
+        yield
+    finally:
+        _thread.is_suspended = was_suspended
+
+
+def _call_native_reader(function: Callable[..., Any], /, *values: Any, **keywords: Any) -> Any:
+    path = values[0] if values else keywords.get("filename", keywords.get("f"))
+    if isinstance(path, str | os.PathLike):
+        _handle_event("open", (path, "r", os.O_RDONLY))
+    return function(*values, **keywords)
+
+
+def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
+    if event not in _EVENTS or _thread.is_suspended:
+        return
+    copies = _find_copies(sys._getframe().f_back)
+    if event == "pickle.find_class":  # It looks the class's module up in `sys.modules`.
+        if copies:
+            copies.add_alias(arguments[0])
+        return
+    sources = copies.sources if copies else None
+    if not copies and _default_sources and threading.current_thread() != threading.main_thread():
+        sources = _default_sources[0]
+    path = arguments[event == "os.rename"]
+    if isinstance(path, int) or sources is None:
+        return
+    path = os.fsdecode(path)
+    if event == "open" and _is_user_bytecode(path):
+        raise FileNotFoundError(path)  # It can be stale. The loader then reads the source.
+    is_written = event == "os.rename" or (event == "open" and bool(arguments[2] & _WRITE_FLAGS))
+    sources.observer.handle_open(sources, path, is_written)
+
+
+def _find_copies(frame: FrameType | None) -> ModuleCopies | None:
+    while frame:
+        if copies := get_frame_copies(frame):
+            return copies
+        name = frame.f_globals.get("__name__")
+        if (name, frame.f_code.co_name) in _IGNORED_CALLERS or name == Sources.__module__:
+            return None
+        frame = frame.f_back
+    return get_active_copies()  # The factory may be in an installed library.
+
+
+def _is_user_bytecode(path: str) -> bool:
+    with contextlib.suppress(ValueError):
+        return path.endswith(".pyc") and is_user_file(Path(importlib.util.source_from_cache(path)))
+    return False

@@ -1,0 +1,230 @@
+"""Checks every file that a process reads for a job against the SHA-256 that the job has recorded."""
+
+import contextlib
+import os
+import sys
+import sysconfig
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import NoReturn
+
+from orbitsplit.errors import InputError
+from orbitsplit.scenario import file_observer
+from orbitsplit.scenario.file_digests import hash_if_readable
+from orbitsplit.scenario.opened_files import VERSION_KEY, WRITTEN, OpenedFile, list_opened_files
+from orbitsplit.scenario.sources import FileObserver, Sources
+
+# Files under these belong to the system or to libraries, unless the factory is there too.
+_SYSTEM_DIRECTORIES = (
+    *("/proc", "/sys", "/dev", "/etc", "/usr", "/lib", "~/.cache", "~/.config"),
+    *(sys.prefix, sys.base_prefix, sysconfig.get_path("stdlib"), str(Path(__file__).parents[1])),
+)
+_guards: list["InputGuard"] = []
+
+
+class InputGuard(FileObserver):
+    """A subclass says where the opened files are, and what follows from one that is not recorded."""
+
+    def __init__(
+        self, files: Mapping[str, Path], factories: Mapping[str, str], inputs: Mapping[str, str]
+    ) -> None:
+        """Raise InputError if one of `files`, by dotted key, is not that of `inputs`."""
+        self.inputs = dict(inputs)
+        self.failure: str | None = None
+        self._factories = factories
+        self._sources: dict[str, Sources] = {}
+        self._written_paths: set[Path] = set()
+        self._opened_files = [
+            file for file in list_opened_files(inputs) if file.factory_key in factories
+        ]
+        # By path: the SHA-256, and the dotted key of the file or of the factory that reads it.
+        self.expected_files: dict[Path, tuple[str, str]] = {}
+        self._argument_files = {
+            (key.partition("arguments.")[0] + "factory", path)
+            for key, path in files.items()
+            if "arguments." in key
+        }
+        self._data_files = set(self._argument_files)
+        for key, path in files.items():
+            if digest := inputs.get(f"sha256({key})"):
+                self.expected_files[path] = digest, key
+                self._check_file(path)
+
+    def read_code(self) -> None:
+        """Read all factories' modules. Raise InputError if one of them or an opened file differs."""
+        for key, source in self._factories.items():
+            try:
+                sources = self._sources.get(source) or Sources(source)
+            except OSError as error:
+                self._fail(f"{key}: cannot read {error.filename}: {error.strerror}")
+            if difference := find_module_difference(key, sources, self.inputs):
+                self._fail(difference)
+            self._sources[source] = sources
+            for name, path in sources.files.items():
+                self.expected_files[path] = sources.digests[name], key
+        for file in self._opened_files:
+            if file.digest != WRITTEN:
+                path = self._locate_file(file)
+                self.expected_files[path] = file.digest, file.factory_key
+                self._check_file(path)
+                if path.suffix == ".py":
+                    sources = self._sources[self._factories[file.factory_key]]
+                    if sources.read_file(path) != file.digest:
+                        self._fail(format_change(file.factory_key, path))
+                else:
+                    self._data_files.add((file.factory_key, path))
+
+    def load_sources(self, source: str) -> Sources:
+        """Return the checked modules of a factory that is about to run."""
+        if source not in self._sources:
+            self._sources[source] = Sources(source)
+        sources = self._sources[source] = self._prepare_sources(self._sources[source])
+        sources.observer = self
+        file_observer.start_observing()
+        return sources
+
+    def check_data_files(self, factory_key: str) -> None:
+        """Raise InputError if a file of that factory has changed, which it may read natively."""
+        for key, path in self._data_files:
+            if key.endswith(factory_key) and path in self.expected_files:  # also in `before_fork`
+                self._check_file(path)
+
+    def raise_failure(self) -> None:
+        if self.failure:
+            raise InputError(self.failure)
+
+    def handle_open(self, sources: Sources, opened_path: str, is_written: bool) -> None:
+        if "\0" in opened_path:
+            return
+        with file_observer.suspend_observing():
+            path = Path(os.path.abspath(opened_path))
+            if (
+                os.pardir in Path(opened_path).parts
+                and path.resolve() != Path(opened_path).resolve()
+            ):
+                path = Path(opened_path := os.path.realpath(opened_path))  # `..` of a link
+            is_expected, keys = path in self.expected_files, self._list_keys(sources)
+            if not is_expected and _is_library_file(path, sources.directory):
+                return
+            if is_written:
+                self._handle_write(keys, opened_path, path)
+                return
+            if is_expected:
+                self._check_file(path)
+            if path not in self._written_paths and (digest := hash_if_readable(path)):
+                sources.opened_digests[path] = digest
+                keys = [key for key in keys if (key, path) not in self._argument_files]
+                if keys and path not in sources.files.values():
+                    self._handle_read(keys, opened_path, path, digest)
+
+    def handle_import(self, sources: Sources, path: Path, digest: str) -> None:
+        with file_observer.suspend_observing():
+            if path not in self._written_paths:
+                self._handle_read(self._list_keys(sources), str(path), path, digest)
+
+    def _list_keys(self, sources: Sources) -> list[str]:
+        return [key for key, source in self._factories.items() if source == sources.source]
+
+    def _locate_file(self, file: OpenedFile) -> Path:
+        raise NotImplementedError
+
+    def _prepare_sources(self, sources: Sources) -> Sources:
+        raise NotImplementedError
+
+    def _handle_read(self, keys: list[str], opened_path: str, path: Path, digest: str) -> None:
+        """The factories at `keys` read a file that the scenario does not name for them."""
+        raise NotImplementedError
+
+    def _handle_write(self, keys: list[str], opened_path: str, path: Path) -> None:
+        self._written_paths.add(path)
+
+    def _is_written(self, path: Path) -> bool:
+        return path in self._written_paths
+
+    def _check_file(self, path: Path) -> None:
+        digest, key = self.expected_files[path]
+        if hash_if_readable(path) != digest and not self._is_written(path):
+            self._fail(format_change(key, path))
+
+    def _fail(self, message: str) -> NoReturn:
+        self.failure = message
+        raise InputError(message)
+
+
+def find_module_difference(key: str, sources: Sources, inputs: Mapping[str, str]) -> str:
+    """Return how the modules of the factory at `key` differ from `inputs`, or an empty string."""
+    prefix, main_path = f"sha256({key}:", sources.main_path
+    recorded = {
+        name[len(prefix) : -1]: digest for name, digest in inputs.items() if name.startswith(prefix)
+    }
+    if main_path and (digest := inputs.get(f"sha256({key})")):
+        recorded[main_path.name] = digest
+    for name, digest in sources.digests.items():
+        if recorded.get(name, digest) != digest:
+            return format_change(key, sources.files[name])
+        if is_new_import(name, recorded, inputs):
+            return format_new_input(key, sources.files[name])
+    absent_names = recorded.keys() - sources.digests.keys()
+    return (
+        format_change(key, Path(min(absent_names)))
+        if absent_names and VERSION_KEY in inputs
+        else ""
+    )
+
+
+def is_new_import(name: str, recorded_names: Iterable[str], inputs: Mapping[str, str]) -> bool:
+    """Return whether an `import` statement now finds the module `name`, but found none for `inputs`.
+
+    A new file in a known package counts only once it is imported, as an opened file.
+    """
+    top_name = name.partition("/")[0]
+    return VERSION_KEY in inputs and all(
+        other.partition("/")[0] != top_name for other in recorded_names
+    )
+
+
+def format_change(key: str, path: Path) -> str:
+    return (
+        f"the input of {key} at {path} is absent or has changed since the job's start; restore it"
+    )
+
+
+def format_new_input(key: str, path: Path) -> str:
+    return (
+        f"the code of {key} now reads {path}, which the job has not recorded; move that file away"
+    )
+
+
+def get_guard() -> InputGuard | None:
+    return _guards[-1] if _guards else None
+
+
+def install_guard(guard: InputGuard) -> None:
+    """Apply `guard` to every factory that this process, which serves one job, loads from now on."""
+    _guards.append(guard)
+
+
+@contextlib.contextmanager
+def apply_guard(guard: InputGuard) -> Iterator[None]:
+    """Like `install_guard`, for one block. No other thread may load a factory meanwhile."""
+    install_guard(guard)
+    try:
+        yield
+    finally:
+        _guards.remove(guard)
+
+
+def _is_library_file(path: Path, factory_directory: Path | None) -> bool:
+    directories = [Path(os.path.expanduser(name)) for name in _SYSTEM_DIRECTORIES]
+    directories += [
+        parent
+        for parent in path.parents
+        if parent.name in ("site-packages", "dist-packages")
+        or parent.name.endswith((".dist-info", ".egg-info"))
+        or parent.name.startswith("torchinductor_")
+    ]
+    return any(
+        path.is_relative_to(directory)
+        and not (factory_directory and factory_directory.is_relative_to(directory))
+        for directory in directories
+    )

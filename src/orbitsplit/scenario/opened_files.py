@@ -1,0 +1,91 @@
+"""The record of the files that a job's factories have opened or imported, beyond those named.
+
+Each is an input with the key `opened(FACTORY_KEY:PATH)`. PATH is relative only if the code opened it
+relative to the working directory. The value is its SHA-256, or `WRITTEN`.
+"""
+
+import contextlib
+import fcntl
+import json
+import os
+from collections.abc import Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+from orbitsplit.records.files import sync_directory
+from orbitsplit.records.layout import INPUTS_FILE, RUN_FILE
+
+OPENED_FILE_LOG = "opened-files.jsonl"
+# The inputs of a job without factories, or of a release that observed no files, lack this key.
+VERSION_KEY = "opened_files_version"
+FORMAT_VERSION = 1
+WRITTEN = "written"  # by the code itself, like a cache or a log, so it is no input
+_KEY_PREFIX = "opened("
+
+
+class OpenedFile(NamedTuple):
+    factory_key: str
+    path: str
+    digest: str
+
+    @property
+    def key(self) -> str:
+        return f"{_KEY_PREFIX}{self.factory_key}:{self.path})"
+
+    @property
+    def name(self) -> str:
+        """Unlike the path, it stays when a study is moved."""
+        return os.path.basename(self.path)
+
+
+def is_opened_key(key: str) -> bool:
+    return key.startswith(_KEY_PREFIX) or key == VERSION_KEY
+
+
+def list_opened_files(inputs: Mapping[str, str]) -> list[OpenedFile]:
+    parts = (
+        (key[len(_KEY_PREFIX) : -1].partition(":"), digest)
+        for key, digest in inputs.items()
+        if key.startswith(_KEY_PREFIX)
+    )
+    return sorted(OpenedFile(factory_key, path, digest) for (factory_key, _, path), digest in parts)
+
+
+def read_opened_log(directory: Path) -> dict[str, str]:
+    """Return the inputs that the task in `directory` has added to those of its inputs.json."""
+    inputs: dict[str, str] = {}
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        for line in (directory / OPENED_FILE_LOG).read_bytes().splitlines():
+            with contextlib.suppress(ValueError, KeyError, TypeError):  # A kill has truncated it.
+                entry = json.loads(line)
+                inputs[entry["key"]] = entry["sha256"]
+    return inputs
+
+
+def log_opened_file(directory: Path, file: OpenedFile) -> str:
+    """Return the digest of `file` that counts: the first that any process logs, or `WRITTEN`."""
+    with (directory / OPENED_FILE_LOG).open("a") as stream:
+        fcntl.flock(stream, fcntl.LOCK_EX)
+        logged = read_opened_log(directory).get(file.key)
+        if logged == WRITTEN or (logged and file.digest != WRITTEN):
+            return logged
+        entry = {"format_version": FORMAT_VERSION, "key": file.key, "sha256": file.digest}
+        stream.write(f"\n{json.dumps(entry)}")
+        stream.flush()
+        os.fsync(stream.fileno())
+    sync_directory(directory)
+    return file.digest
+
+
+def read_input_digests(directory: Path) -> dict[str, str]:
+    """Return the inputs that the task or job in `directory` has recorded, if any.
+
+    A run that has lost its inputs.json still has the digests of the files that its scenario names.
+    """
+    inputs: dict[str, str] = {}
+    with contextlib.suppress(OSError, ValueError, KeyError, TypeError, AttributeError):
+        digests = json.loads((directory / RUN_FILE).read_bytes())["provenance"]["input_sha256"]
+        inputs |= {f"sha256({key})": digest for key, digest in digests.items()}
+    with contextlib.suppress(OSError, ValueError, TypeError):
+        inputs |= json.loads((directory / INPUTS_FILE).read_bytes())
+    return inputs | read_opened_log(directory)
