@@ -43,12 +43,20 @@ _PATH_SETTING = re.compile(rb"^\w*(path|factory) = .*$", re.MULTILINE)
 
 
 def save_verdict(run_directory: Path) -> None:
-    """Verify the run, and write the verdict with the digest of what was judged."""
+    """Verify the run, and write the verdict with the digest of what was judged.
+
+    A verdict for which the job's own code was not available gets no digest, so it is never reused.
+    """
     from orbitsplit.verify import verify_run
+    from orbitsplit.verify.merges import UNLOADED_CODE_OMISSION
 
     digest = compute_evidence_digest(run_directory)  # First: a concurrent change invalidates it.
-    verdict = verify_run(run_directory).to_dict()
-    write_json(run_directory / VERDICT_FILE, verdict | {DIGEST_KEY: digest})
+    verdict = verify_run(run_directory)
+    omissions = [omission for check in verdict.checks for omission in check.omissions]
+    is_final = not any(omission.startswith(UNLOADED_CODE_OMISSION) for omission in omissions)
+    write_json(
+        run_directory / VERDICT_FILE, verdict.to_dict() | {DIGEST_KEY: digest if is_final else None}
+    )
 
 
 def load_saved_verdict(run_directory: Path) -> dict[str, Any] | None:

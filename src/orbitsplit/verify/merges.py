@@ -4,6 +4,9 @@ The merge is linear. So the weighted checksums that the relays recorded must equ
 of the version's stored sum, and the strategy must turn parent and sum into the version's bytes.
 """
 
+import copy
+import re
+
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
@@ -13,12 +16,16 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.merge.checksums import CHECKSUM_COUNT, combine_checksums, compute_checksums
 from orbitsplit.learning.merge.merger import Merger, Origin
+from orbitsplit.learning.process_settings import isolate_caller
 from orbitsplit.learning.strategies import MergeStrategy
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records import events
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.layout import AUDIT_DIRECTORY
 from orbitsplit.records.partial_versions import complete_version
+from orbitsplit.scenario import Scenario, list_factories
+from orbitsplit.scenario.opened_files import read_input_digests
+from orbitsplit.scenario.run_inputs import RunGuard
 from orbitsplit.units import to_microseconds
 from orbitsplit.verify.large_matrices import (
     MAX_RECOMPUTED_RANK,
@@ -35,6 +42,13 @@ from orbitsplit.verify.run_records import (
 )
 from orbitsplit.verify.verdict import Check
 
+_UNMERGED_OMISSION = "the weight rule and the versions' bytes, because"
+UNLOADED_CODE_OMISSION = f"{_UNMERGED_OMISSION} the strategy cannot be loaded"
+# The settings of the factories that `Merger` calls
+_MERGE_KEY = re.compile(
+    r"(before_fork\[\d+]\.)?(strategy\.|training\.(algorithm|update_codec)_)(factory$|arguments\.)"
+)
+
 
 def check_merges(records: RunRecords, check: Check, is_exact: bool) -> None:
     """With `is_exact`, recompute every byte, however long the strategy takes."""
@@ -48,18 +62,7 @@ def check_merges(records: RunRecords, check: Check, is_exact: bool) -> None:
     is_exact |= bool(records.scenario.before_fork)  # An audit strategy replaces only the last.
     is_exact |= bool(records.scenario.training.algorithm_factory)  # It audits no broadcast.
     strategy = None if is_exact else build_audit_strategy(records.scenario.strategy)
-    merger = _load_merger(records, check, strategy) if manifests else None
-    is_approximate = bool(strategy and merger) and _has_large_matrix(records)
-    if is_approximate:
-        check.omissions.append(
-            f"the exact bytes of matrices with over {MAX_RECOMPUTED_RANK} rows and columns: "
-            "their steps are within 1% of the exact ones (`verify --exact` recomputes them)"
-        )
-    # As in the job: the rounding of a matrix product depends on the number of BLAS threads.
-    with threadpool_limits(1):
-        audited_count, recomputed_count = _audit_versions(
-            records, check, merger, manifests, is_approximate
-        )
+    audited_count, recomputed_count = _audit_with_recorded_code(records, check, manifests, strategy)
     check.notes.append(
         f"{acknowledged_count:,} acknowledged, {len(versions_by_id):,} merged, "
         f"checksums of {audited_count} versions audited, {recomputed_count} recomputed"
@@ -73,6 +76,46 @@ def check_merges(records: RunRecords, check: Check, is_exact: bool) -> None:
         recomputed_version_count=recomputed_count,
         uncommitted_count=open_count,
     )
+
+
+def _audit_with_recorded_code(
+    records: RunRecords, check: Check, manifests: list[Manifest], strategy: MergeStrategy | None
+) -> tuple[int, int]:
+    """What other code or files than the job's would compute is no evidence against the job."""
+    if not manifests or not any(map(_MERGE_KEY.match, list_factories(records.scenario))):
+        return _audit_merges(records, check, manifests, records.scenario, strategy)
+    earlier_state = copy.deepcopy(vars(check))
+    try:
+        with isolate_caller():
+            inputs = read_input_digests(records.run.path)
+            guard = RunGuard(records.scenario, records.run.path, inputs, _MERGE_KEY.match)
+            with guard.guard_factories():
+                counts = _audit_merges(records, check, manifests, guard.scenario, strategy)
+        guard.raise_failure()
+        return counts
+    except InputError as error:
+        vars(check).update(earlier_state)
+        check.omissions.append(f"{UNLOADED_CODE_OMISSION} ({error})")
+        return _audit_versions(records, check, None, manifests, is_approximate=False)
+
+
+def _audit_merges(
+    records: RunRecords,
+    check: Check,
+    manifests: list[Manifest],
+    scenario: Scenario,
+    strategy: MergeStrategy | None,
+) -> tuple[int, int]:
+    merger = _load_merger(records, check, scenario, strategy) if manifests else None
+    is_approximate = bool(strategy and merger) and _has_large_matrix(records)
+    if is_approximate:
+        check.omissions.append(
+            f"the exact bytes of matrices with over {MAX_RECOMPUTED_RANK} rows and columns: "
+            "their steps are within 1% of the exact ones (`verify --exact` recomputes them)"
+        )
+    # As in the job: the rounding of a matrix product depends on the number of BLAS threads.
+    with threadpool_limits(1):
+        return _audit_versions(records, check, merger, manifests, is_approximate)
 
 
 def _audit_versions(
@@ -215,18 +258,18 @@ def _has_large_matrix(records: RunRecords) -> bool:
 
 
 def _load_merger(
-    records: RunRecords, check: Check, strategy: MergeStrategy | None
+    records: RunRecords, check: Check, scenario: Scenario, strategy: MergeStrategy | None
 ) -> Merger | None:
     initial_file = records.read_intact_version(0)
     if initial_file is None:
-        reason = "version 0 is missing or corrupt"
+        omission = f"{_UNMERGED_OMISSION} version 0 is missing or corrupt"
     else:
         facts = records.facts
         tensors = parse_tensors(initial_file)
         version_format = VersionFormat(tensors, tensors.keys() & facts.frozen_names)
         try:
             return Merger(
-                records.scenario,
+                scenario,
                 initial_file,
                 facts.buffer_names,
                 facts.relay_count,
@@ -234,8 +277,8 @@ def _load_merger(
                 version_format,
             )
         except InputError as error:
-            reason = f"the strategy cannot be loaded ({error})"
-    check.omissions.append(f"the weight rule and the versions' bytes, because {reason}")
+            omission = f"{UNLOADED_CODE_OMISSION} ({error})"
+    check.omissions.append(omission)
     return None
 
 
