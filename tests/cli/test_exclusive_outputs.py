@@ -7,7 +7,6 @@ from orbitsplit.cli.conversions import export_contacts
 from orbitsplit.contacts.plan import ContactPlan
 
 
-@pytest.mark.xfail(strict=True, reason="the output is checked only at the start")
 def test_contacts_do_not_replace_a_file_that_appeared(tiny_scenario_path, tmp_path, monkeypatch):
     output_path = tmp_path / "contacts.csv"
 

@@ -12,8 +12,6 @@ from orbitsplit.errors import JobError
 from orbitsplit.experiment.inputs import describe_inputs
 from orbitsplit.experiment.output_directory import initialize_run_directory
 
-pytestmark = pytest.mark.xfail(strict=True, reason="an error is taken for another")
-
 # The code in the third argument injects an error.
 FAILING_JOB = """
 import errno, os, sys
@@ -97,6 +95,7 @@ def test_log_whose_sync_failed_is_repaired_by_a_resume(tmp_path, module):
     assert resume_run(directory, overrides).verdict.passed
 
 
+@pytest.mark.xfail(strict=True, reason="its round's close is taken for the commit")
 def test_failed_row_of_the_reader_is_no_violation(tmp_path):
     injection = (
         "fail_once(log.LogWriter, 'write', "

@@ -14,8 +14,6 @@ from orbitsplit.records.files import sync_tree, write_atomically
 from orbitsplit.records.log import encode_frame, read_rows, truncate_unsynced_damage
 from orbitsplit.records.run import Run
 
-xfail = pytest.mark.xfail(strict=True, reason="damage and errors are misjudged")
-
 ROWS = [ReaderAdopted(number, number, bytes([1] * 31 + [0])) for number in range(4)]
 FRAMES = [encode_frame([row]) for row in ROWS]
 SYNCED_BYTE_COUNT = len(FRAMES[0] + FRAMES[1])
@@ -30,7 +28,6 @@ def list_damaged_logs(frames):
     return logs
 
 
-@xfail
 @pytest.mark.parametrize("frame_count", [2, 4])
 def test_damage_to_the_last_synced_frame_is_an_error(tmp_path, frame_count):
     path = tmp_path / "a.log"
@@ -43,7 +40,6 @@ def test_damage_to_the_last_synced_frame_is_an_error(tmp_path, frame_count):
         assert path.read_bytes() == data
 
 
-@xfail
 def test_log_that_ends_before_its_watermark_is_an_error(tmp_path):
     path = tmp_path / "a.log"
     for byte_count in range(SYNCED_BYTE_COUNT):
@@ -60,14 +56,12 @@ def test_watermark_of_an_earlier_release_may_divide_a_frame(tmp_path):
             assert list(read_rows(path, SYNCED_BYTE_COUNT + byte_count)) == ROWS[:row_count]
 
 
-@xfail
 def test_watermark_excludes_a_frame_that_is_still_written(tmp_path):
     (tmp_path / "events.log").write_bytes(FRAMES[0] + FRAMES[1] + FRAMES[2][:20])
     LogSyncer(tmp_path, 5)
     assert Run(tmp_path).read_watermark().byte_counts == {"events.log": SYNCED_BYTE_COUNT}
 
 
-@xfail
 def test_damage_to_the_last_frame_of_a_complete_run_is_an_error(tmp_path):
     (tmp_path / "summary.json").write_text('{"status": "finished"}')
     for data in list_damaged_logs(FRAMES[:2]):
@@ -76,7 +70,6 @@ def test_damage_to_the_last_frame_of_a_complete_run_is_an_error(tmp_path):
             list(Run(tmp_path).read_events())
 
 
-@xfail
 def test_file_system_that_cannot_sync_directories_is_usable(tmp_path, monkeypatch):
     error_numbers = {True: errno.EINVAL}
 

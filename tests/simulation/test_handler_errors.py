@@ -8,7 +8,6 @@ import pytest
 from orbitsplit.backends.transport import Connection, Poller
 
 
-@pytest.mark.xfail(strict=True, reason="an error is taken for another")
 @pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EAGAIN, errno.EPIPE])
 def test_error_of_a_handler_reaches_the_caller(error_number):
     def handle_frame(header, payload):

@@ -2,7 +2,6 @@
 
 import os
 
-import pytest
 from tests.experiment.interruptions import SCENARIO_PATH
 
 from orbitsplit import load_scenario
@@ -10,7 +9,6 @@ from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.simulation.world import build_world
 
 
-@pytest.mark.xfail(strict=True, reason="it is written without a sync")
 def test_old_disk_is_synced(tmp_path, monkeypatch):
     files, inodes = RunFiles(build_world(load_scenario(SCENARIO_PATH)), tmp_path, 30), []
     (tmp_path / "nodes/satellite-0").mkdir(parents=True)

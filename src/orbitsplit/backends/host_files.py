@@ -131,7 +131,9 @@ class RunFiles:
             ]
             if snapshot := next((path for path in paths if path.exists()), None):
                 erase_disk(directory)
-                write_atomically(directory / DISK_FILE, encode_disk(read_snapshot(snapshot)))
+                write_atomically(
+                    directory / DISK_FILE, encode_disk(read_snapshot(snapshot)), sync=True
+                )
 
     def read_snapshots(self, node: int) -> dict[int, dict[str, bytes]]:
         paths = self._get_directory(SNAPSHOT_DIRECTORY, node).glob("[0-9]*")

@@ -29,6 +29,10 @@ Buffer = bytes | bytearray | memoryview
 FrameHandler = Callable[[memoryview, memoryview], None]
 
 
+class InvalidFrameError(ConnectionError):
+    """It closes the connection on which the frame arrived. A handler's other errors propagate."""
+
+
 def align_length(length: int) -> int:
     return -(-length // ALIGNMENT) * ALIGNMENT
 
@@ -225,16 +229,17 @@ class Connection:
         if mask & ~select.EPOLLOUT:
             try:
                 is_open = self._read_frames()
-                while is_open and self._count_pending and self._count_pending():
+                while is_open and self._has_pending_bytes():
                     is_open = self._read_frames()
-            except BlockingIOError:
-                return
-            except OSError:
+            except InvalidFrameError:
                 is_open = False
             if not is_open and not self.is_closed:
                 if self._handle_close:  # first, so that the other end sees the close afterwards
                     self._handle_close()
                 self.close()
+
+    def _has_pending_bytes(self) -> bool:
+        return bool(self._count_pending and not self.is_closed and self._count_pending())
 
     def _write_backlog(self) -> None:
         backlog = self.backlog
@@ -261,15 +266,25 @@ class Connection:
             buffers.pop() if buffers else memoryview(mmap.mmap(-1, READ_BYTES, mmap.MAP_PRIVATE))
         )
         try:
-            count = self._stream.recv_into(buffer)
-            self._parse_frames(buffer[:count])
+            if count := self._receive_bytes(buffer):
+                self._parse_frames(buffer[:count])
         finally:
             buffers.append(buffer)
-        return count > 0
+        return count != 0
+
+    def _receive_bytes(self, buffer: memoryview) -> int | None:
+        """Return their number: None if none has arrived, and 0 if the stream has ended or failed."""
+        try:
+            return self._stream.recv_into(buffer)
+        except BlockingIOError:
+            return None
+        except OSError:
+            return 0
 
     def _read_partial(self, partial: io.BytesIO) -> bool:
         with partial.getbuffer() as view, view[partial.tell() :] as rest:
-            count = self._stream.recv_into(rest)
+            if (count := self._receive_bytes(rest)) is None:
+                return True
             is_complete = count == len(rest)
         partial.seek(count, io.SEEK_CUR)
         if is_complete:
@@ -283,7 +298,7 @@ class Connection:
 
     def _start_partial(self, start: memoryview, byte_count: int) -> None:
         if byte_count > MAX_FRAME_BYTES:
-            raise ConnectionError(f"a frame exceeds {MAX_FRAME_BYTES} bytes")
+            raise InvalidFrameError(f"a frame exceeds {MAX_FRAME_BYTES} bytes")
         self._partial = io.BytesIO(bytes(byte_count))
         self._partial.write(start)
 

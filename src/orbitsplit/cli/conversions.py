@@ -152,6 +152,7 @@ def export_contacts(
     """Write the planned contacts as CSV, or for ION or HDTN."""
     from orbitsplit.contacts.plan import build_contact_plan
     from orbitsplit.fleet.relays import build_relays
+    from orbitsplit.records.files import rename_exclusively
     from orbitsplit.scenario import load_scenario
     from orbitsplit.units import SECOND_US
 
@@ -170,7 +171,7 @@ def export_contacts(
         path = Path(directory, "contacts")
         plan.export_contacts(path, contact_format.value, round(duration_s * SECOND_US))
         if output_path is not None:
-            path.rename(output_path)
+            rename_exclusively(path, output_path)
             print(f"Wrote {output_path}")
         else:
             with path.open("rb") as stream:

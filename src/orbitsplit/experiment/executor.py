@@ -86,6 +86,7 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     inspection: Inspection | None = None  # For a check with a `stored_directory`.
     report_path: str | None = None
     is_preempted: bool = False
+    is_system_error: bool = False  # For a failed task: a system call failed, such as a write.
     is_machine_lost: bool = False  # For a lost job: its worker has left the cluster, or is silent.
     lost_machine_count: int = 0  # For a lost job that is spread: its machines that were lost.
     has_released_hosts: bool = False  # For a lost job: its standing hosts have closed its files.

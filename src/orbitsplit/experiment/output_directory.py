@@ -16,7 +16,7 @@ from typing import TypeVar
 import msgspec
 
 from orbitsplit.errors import InputError
-from orbitsplit.records.files import sync_directory, write_atomically
+from orbitsplit.records.files import sync_parent, write_atomically
 from orbitsplit.records.layout import (
     CACHE_DIRECTORY,
     CHECKPOINT_DIRECTORY,
@@ -128,8 +128,7 @@ def open_output_directory(
             created_paths = [path for path in (directory, *directory.parents) if not path.exists()]
             directory.mkdir(parents=True, exist_ok=True)
             for path in created_paths:
-                with contextlib.suppress(PermissionError):  # The parent need not be readable.
-                    sync_directory(path.parent)
+                sync_parent(path)
             stack.enter_context(lock_directory(directory))
         except OSError as error:
             raise InputError(f"cannot use output directory {directory}: {error}") from error

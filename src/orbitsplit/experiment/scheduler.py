@@ -160,6 +160,7 @@ class Scheduler:
     _locks: dict[str, contextlib.ExitStack] = field(default_factory=dict)
     _verification_counts: dict[str, int] = field(default_factory=dict)
     _has_current_figures: bool = False
+    _verification_error: str = ""  # of the machine, so it is no violation
 
     def __post_init__(self) -> None:
         """Raise InputError if a job cannot continue from its directory.
@@ -214,6 +215,8 @@ class Scheduler:
                 if self.progress_callback is not None:
                     self.progress_callback(self.jobs)
                 if not self._active:
+                    if self._verification_error:
+                        raise JobError(self._verification_error)
                     return
                 for result in self.executor.wait_for_results(POLL_INTERVAL_S):
                     job = self._active.pop(result.task)
@@ -435,6 +438,11 @@ class Scheduler:
             return
         if result.outcome == "completed":
             job.verdict = _read_verdict(job.directory)
+        elif result.is_system_error:
+            self._verification_error = (
+                f"cannot write {job.directory / VERDICT_FILE}: {result.reason}. "
+                "The job's results are stored; repeat the command to verify them."
+            )
         else:
             job.verdict = _create_error_verdict(job.directory, result.reason)
         job.state = "ended"

@@ -93,8 +93,10 @@ def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -
         return msgspec.structs.replace(failure, lost_machine_count=error.machine_count)
     except RestartError as error:
         return create_failure(task, str(error), "lost")
-    except (JobError, OSError) as error:
+    except JobError as error:
         return create_failure(task, str(error))
+    except OSError as error:
+        return msgspec.structs.replace(create_failure(task, str(error)), is_system_error=True)
 
 
 def create_failure(task: Task, reason: str, outcome: TaskOutcome = "failed") -> TaskResult:

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.files import rename_exclusively
 
 
 @contextlib.contextmanager
@@ -34,5 +35,7 @@ def stage_output(path: Path, is_directory: bool = False) -> Iterator[Path]:
         if path.is_dir():  # It may be the working directory, so it is not replaced.
             for entry in sorted(staged_path.iterdir()):
                 shutil.move(entry, path)
-        else:
+        elif is_directory:
             staged_path.rename(path)
+        else:
+            rename_exclusively(staged_path, path)

@@ -1,5 +1,6 @@
 """The run directory's format version, file names and atomic writes."""
 
+import contextlib
 import ctypes
 import fcntl
 import hashlib
@@ -7,7 +8,8 @@ import os
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
-from orbitsplit.records.sync_queue import get_sync_queue
+from orbitsplit.errors import InputError
+from orbitsplit.records.sync_queue import get_sync_queue, sync_descriptor
 
 FORMAT_VERSION = 4
 READABLE_FORMAT_VERSIONS = (1, 2, 3, 4)
@@ -46,6 +48,15 @@ def write_atomically(path: Path, data: bytes | memoryview, sync: bool = False) -
         raise
     if sync:
         sync_directory(path.parent)
+
+
+def rename_exclusively(source: Path, target: Path) -> None:
+    """Rename a file. Raise InputError if `target` exists, even if it has only just appeared."""
+    try:
+        target.touch(exist_ok=False)
+    except FileExistsError:
+        raise InputError(f"{target}: already exists, and is never overwritten") from None
+    source.replace(target)
 
 
 def write_once(path: Path, data: bytes) -> None:
@@ -90,9 +101,15 @@ def sync_directory(directory: Path) -> None:
     """Make the entries of `directory` survive a power loss."""
     descriptor = os.open(directory, os.O_RDONLY)
     try:
-        os.fsync(descriptor)
+        sync_descriptor(descriptor)
     finally:
         os.close(descriptor)
+
+
+def sync_parent(path: Path) -> None:
+    """Make the entry `path` survive a power loss, unless its parent may not be read."""
+    with contextlib.suppress(PermissionError):
+        sync_directory(path.parent)
 
 
 def sync_paths(paths: Sequence[Path]) -> None:

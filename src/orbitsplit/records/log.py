@@ -5,6 +5,7 @@ each) followed by the payload, a MessagePack array of rows. A writer that is kil
 its last frame incomplete, so an invalid last frame is ignored and any other is an error.
 A corrupt length can make any frame look like the last, so the reader searches for a later one.
 A power loss can damage any frame that was not synced; the log then ends before that frame.
+Damage to a frame that was synced is always an error, even if it is the last.
 """
 
 import itertools
@@ -56,34 +57,84 @@ def _is_torn_tail(tail: memoryview) -> bool:
     )
 
 
-def _split_frames(path: Path, data: bytes) -> Iterator[tuple[memoryview, int]]:
+def _is_incomplete_frame(tail: memoryview) -> bool:
+    """Return whether `tail` is only the start of a frame, and not a whole one that is damaged."""
+    if len(tail) < _HEADER.size:
+        return True
+    length, checksum = _HEADER.unpack_from(tail)
+    has_corrupt_length = zlib.crc32(tail[_HEADER.size :]) == checksum
+    return _HEADER.size + length > len(tail) and not has_corrupt_length and _is_torn_tail(tail)
+
+
+def _create_damage_error(path: Path, offset: int) -> InputError:
+    return InputError(f"{path}: the frame at byte {offset} fails its CRC-32 check")
+
+
+def _split_frames(
+    path: Path, data: bytes, is_synced: bool = False
+) -> Iterator[tuple[memoryview, int]]:
     """Yield the payload and end offset of each valid frame, stopping at a torn tail."""
     view = memoryview(data)
     offset = 0
     while offset + _HEADER.size <= len(data):
         payload = _read_payload(view, offset)
         if payload is None:
-            if not _is_torn_tail(view[offset:]):
-                raise InputError(f"{path}: the frame at byte {offset} fails its CRC-32 check")
+            if not (_is_incomplete_frame if is_synced else _is_torn_tail)(view[offset:]):
+                raise _create_damage_error(path, offset)
             return
         offset += _HEADER.size + len(payload)
         yield payload, offset
 
 
-def _measure_valid_prefix(path: Path, data: bytes, synced_byte_count: int) -> int:
-    """Return the length of the leading valid frames. Damage to the synced bytes is an error."""
-    offset = max((end for _, end in _split_frames(path, data[:synced_byte_count])), default=0)
-    view = memoryview(data)
-    while offset + _HEADER.size <= len(data) and (payload := _read_payload(view, offset)):
+def _skip_valid_frames(view: memoryview) -> int:
+    offset = 0
+    while offset + _HEADER.size <= len(view) and (payload := _read_payload(view, offset)):
         offset += _HEADER.size + len(payload)
     return offset
 
 
+def _measure_valid_prefix(path: Path, data: bytes, synced_byte_count: int) -> int:
+    """Return the length of the leading valid frames. Damage to the synced bytes is an error."""
+    if len(data) < synced_byte_count:
+        raise InputError(f"{path}: it has {len(data)} bytes, but {synced_byte_count} were synced")
+    view = memoryview(data)
+    offset = _skip_valid_frames(view)
+    # Before format 4, a watermark could divide a frame that was still being written.
+    if offset < synced_byte_count and (
+        not _is_incomplete_frame(view[offset:synced_byte_count])
+        or _skip_valid_frames(view[synced_byte_count:])
+    ):
+        raise _create_damage_error(path, offset)
+    return offset
+
+
+def measure_whole_frames(path: Path, start: int) -> int:
+    """Return the log's length without an incomplete last frame. A frame begins at `start`."""
+    with path.open("rb") as stream:
+        stream.seek(start)
+        view = memoryview(stream.read())
+    offset = _skip_valid_frames(view)
+    return start + (offset if _is_incomplete_frame(view[offset:]) else len(view))
+
+
 def truncate_unsynced_damage(path: Path, synced_byte_count: int) -> None:
-    """End the log at `path` before its first invalid frame beyond `synced_byte_count`."""
+    """End the log at `path` before its first invalid frame beyond `synced_byte_count`.
+
+    The valid frames beyond it are written again: after a failed sync, only the cache has them,
+    and the next sync would skip them.
+    """
     data = path.read_bytes()
-    if (valid_length := _measure_valid_prefix(path, data, synced_byte_count)) < len(data):
-        os.truncate(path, valid_length)
+    valid_length = _measure_valid_prefix(path, data, synced_byte_count)
+    if len(data) > min(synced_byte_count, valid_length):
+        with path.open("r+b") as stream:
+            stream.truncate(valid_length)
+            stream.seek(synced_byte_count)
+            stream.write(data[synced_byte_count:valid_length])
+
+
+def read_synced_rows(path: Path) -> Iterator[Row]:
+    """Yield the rows of a log that was synced to its end."""
+    return decode_rows(path, path.read_bytes(), is_synced=True)
 
 
 def read_rows(path: Path, synced_byte_count: int | None = None) -> Iterator[Row]:
@@ -97,13 +148,13 @@ def read_rows(path: Path, synced_byte_count: int | None = None) -> Iterator[Row]
     return decode_rows(path, data)
 
 
-def decode_rows(path: Path, data: bytes) -> Iterator[Row]:
+def decode_rows(path: Path, data: bytes, is_synced: bool = False) -> Iterator[Row]:
     """Yield the rows of `data`, the content of the log that errors call `path`."""
-    return itertools.chain.from_iterable(_decode_frames(path, data))
+    return itertools.chain.from_iterable(_decode_frames(path, data, is_synced))
 
 
-def _decode_frames(path: Path, data: bytes) -> Iterator[list[Row]]:
-    for payload, end in _split_frames(path, data):
+def _decode_frames(path: Path, data: bytes, is_synced: bool) -> Iterator[list[Row]]:
+    for payload, end in _split_frames(path, data, is_synced):
         try:
             yield _DECODER.decode(payload)
         except msgspec.DecodeError as error:

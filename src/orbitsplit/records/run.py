@@ -41,7 +41,7 @@ from orbitsplit.records.layout import (
     find_record_root,
     omit_broadcast,
 )
-from orbitsplit.records.log import read_rows
+from orbitsplit.records.log import read_rows, read_synced_rows
 from orbitsplit.records.names import NodeNames
 from orbitsplit.records.scheduled_rounds import resolve_schedules
 from orbitsplit.records.watermark import Watermark, read_watermark
@@ -244,10 +244,11 @@ class Run:
 
     def _read_logs(self, pattern: str) -> Iterator[Row]:
         root, watermark = find_record_root(self.path, pattern), self.read_watermark()
+        has_ended = (self.path / SUMMARY_FILE).exists()
 
         def read_log(path: Path) -> Iterator[Row]:
             if watermark is None:
-                return read_rows(path)
+                return read_synced_rows(path) if has_ended else read_rows(path)
             return read_rows(path, watermark.byte_counts.get(str(path.relative_to(root)), 0))
 
         return itertools.chain.from_iterable(map(read_log, sorted(root.glob(pattern), key=str)))

@@ -8,6 +8,7 @@ import ctypes
 import errno
 import functools
 import os
+import stat
 import struct
 import threading
 from collections.abc import Iterable
@@ -25,7 +26,17 @@ _call_system.argtypes = (ctypes.c_long,) * 6
 _call_system.restype = ctypes.c_long
 
 
+def sync_descriptor(descriptor: int) -> None:
+    """Call `fsync`. A file system that has none for directories is accepted."""
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno != errno.EINVAL or not stat.S_ISDIR(os.fstat(descriptor).st_mode):
+            raise
+
+
 class Sync:
+    is_directory = False
     error_number: int | None = None  # None while it runs, and 0 after a success
 
 
@@ -59,7 +70,7 @@ class SyncQueue:
         if self._context and _call_system(self._submit_number, self._context, 1, address, 0, 0) > 0:
             self._running[id(sync)] = sync
         else:
-            (os.fdatasync if is_data_only else os.fsync)(descriptor)
+            (os.fdatasync if is_data_only else sync_descriptor)(descriptor)
             sync.error_number = 0
         return sync
 
@@ -67,7 +78,9 @@ class SyncQueue:
         """Start the `fsync` of a file or a directory."""
         descriptor = os.open(path, os.O_RDONLY)
         try:
-            return self.start_sync(descriptor)
+            sync = self.start_sync(descriptor)
+            sync.is_directory = stat.S_ISDIR(os.fstat(descriptor).st_mode)
+            return sync
         finally:
             os.close(descriptor)
 
@@ -82,7 +95,7 @@ class SyncQueue:
         for sync in syncs:
             while sync.error_number is None:
                 self._collect_completions(min_count=1)
-            if sync.error_number:
+            if sync.error_number and not (sync.is_directory and sync.error_number == errno.EINVAL):
                 raise OSError(sync.error_number, os.strerror(sync.error_number))
 
     def _collect_completions(self, min_count: int) -> None:

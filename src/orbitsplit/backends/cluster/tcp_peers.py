@@ -14,7 +14,7 @@ from orbitsplit.backends.cluster.root_link import RootLink
 from orbitsplit.backends.cluster.tls import TlsSettings, wrap_stream
 from orbitsplit.backends.frames import PeerFrame
 from orbitsplit.backends.peers import PeerHandler, Peers, decode_peer_frame
-from orbitsplit.backends.transport import Buffer, Connection, Poller
+from orbitsplit.backends.transport import Buffer, Connection, InvalidFrameError, Poller
 
 MAX_UNADMITTED_COUNT = 1024
 
@@ -30,7 +30,7 @@ class OutgoingConnection(Connection):
 
 
 def _reject_frame(header: memoryview, payload: memoryview) -> None:
-    raise ConnectionError("a frame arrived on an outgoing connection")
+    raise InvalidFrameError("a frame arrived on an outgoing connection")
 
 
 class TcpPeers(Peers):
@@ -115,7 +115,7 @@ class TcpPeers(Peers):
                 frame = decode_peer_frame(header)
                 packer.unpack_frame(frame)
             except (msgspec.DecodeError, ValueError, IndexError) as error:
-                raise ConnectionError(f"malformed frame: {error}") from error
+                raise InvalidFrameError(f"malformed frame: {error}") from error
             self._handle_frame(frame, payload)
 
         Connection(stream, self._poller, handle_frame).read_input()  # TLS may have buffered some

@@ -26,7 +26,7 @@ from orbitsplit.experiment.continuation.rewind import (
     read_rewind,
 )
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
-from orbitsplit.experiment.job.durability import mark_logs_synced
+from orbitsplit.experiment.job.durability import mark_logs_synced, replace_log
 from orbitsplit.experiment.job.summary import is_unplanned_fault
 from orbitsplit.records import events, layout
 from orbitsplit.records.events import Row
@@ -120,6 +120,8 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
     divergence = None
     with contextlib.suppress(FileNotFoundError):
         divergence = (run_directory / layout.DIVERGENCE_FILE).read_text()
+    if divergence:
+        write_atomically(run_directory / layout.REPLAY_FAILURE_FILE, divergence.encode(), sync=True)
     restore_backup(run_directory)
     store.load_checkpoints()
     store.retain_checkpoints(store.checkpoints)
@@ -162,6 +164,14 @@ def has_resumed_cold(rows: Iterable[Row]) -> bool:
     return any(isinstance(row, events.ColdStarted) and row.reason == "resume" for row in rows)
 
 
+def read_replay_failure(run_directory: Path, rows: Iterable[Row], is_central: bool) -> str | None:
+    """Return why a resume made a cold start, in any attempt, unless a rewind has discarded that."""
+    has_cold_start = has_resumed_cold(rows)  # Central training logs none.
+    if (path := run_directory / layout.REPLAY_FAILURE_FILE).exists():
+        return path.read_text() if has_cold_start or is_central else None
+    return "a replay failed under an earlier release" if has_cold_start else None
+
+
 def _find_unplanned_fault_us(run_directory: Path) -> int | None:
     """Return the time of the first unplanned fault, if a replay can undo it."""
     rows = list(Run(run_directory).read_events())
@@ -186,7 +196,7 @@ def _cancel_stop(run_directory: Path, store: CheckpointStore) -> None:
     store.retain_checkpoints([])  # they hold the length of the event log
     rows = Run(run_directory).read_events()
     frames = [encode_frame([row]) for row in rows if not isinstance(row, events.TrainingStopped)]
-    write_atomically(run_directory / layout.EVENT_LOG, b"".join(frames), sync=True)
+    replace_log(run_directory, layout.EVENT_LOG, b"".join(frames))
     _delete_rewind(run_directory)
 
 

@@ -1,10 +1,12 @@
 """Applies a `Continuation` to a job's directory. After a kill at any step, it can be decided again."""
 
+import contextlib
 import itertools
 import shutil
 from collections.abc import Mapping
 from pathlib import Path
 
+from orbitsplit.errors import InputError
 from orbitsplit.experiment.continuation.decision import Continuation
 from orbitsplit.experiment.continuation.rewind import request_extension
 from orbitsplit.experiment.continuation.stored_job import read_format_version
@@ -16,7 +18,12 @@ from orbitsplit.experiment.output_directory import (
     write_settings,
 )
 from orbitsplit.records import layout
-from orbitsplit.records.files import FORMAT_VERSION, format_version_stem, sync_directory
+from orbitsplit.records.files import (
+    FORMAT_VERSION,
+    format_version_stem,
+    sync_directory,
+    write_atomically,
+)
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
@@ -39,6 +46,7 @@ def apply_continuation(
     _raise_format_version(directory)
     remove_report(directory)
     if continuation.is_replayed:
+        _keep_replay_failure(directory)
         for name in _END_FILES:
             (directory / name).unlink(missing_ok=True)
         sync_directory(directory)
@@ -46,6 +54,13 @@ def apply_continuation(
         request_extension(directory)
     # Last, so that no summary stands beside a limit it lacks.
     write_settings(directory, scenario, inputs)
+
+
+def _keep_replay_failure(directory: Path) -> None:
+    """Before format 4, only the summary has the reason of a resume's cold start."""
+    with contextlib.suppress(InputError):
+        if reason := (Run(directory).summary or {}).get("replay_failure"):
+            write_atomically(directory / layout.REPLAY_FAILURE_FILE, reason.encode(), sync=True)
 
 
 def _raise_format_version(directory: Path) -> None:

@@ -99,7 +99,14 @@ class Checkpointer:
             self._store.add_checkpoint(checkpoint)
             self.checkpoint_count += 1
         elif reply:
+            self._syncer.has_failed = True  # The child may have received a log's only error.
             raise JobError(f"a checkpoint could not be saved: {reply.decode(errors='replace')}")
+
+    def advance_watermark(self, time_us: int) -> None:
+        """Do nothing until the child has answered, since its sync of the same logs may fail."""
+        self.finish_commit(timeout_s=0)
+        if self._pending is None:
+            self._syncer.advance_watermark(time_us)
 
     def close(self) -> None:
         if self._pending:

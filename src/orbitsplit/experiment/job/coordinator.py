@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -35,6 +34,7 @@ from orbitsplit.experiment.continuation.replay import (
     StartPoint,
     has_resumed_cold,
     prepare_resume,
+    read_replay_failure,
 )
 from orbitsplit.experiment.job.central import train_centrally
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore, format_checkpoint_name
@@ -55,6 +55,7 @@ from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStop
 from orbitsplit.records.files import (
     overwrite_sector,
     sync_directory,
+    sync_parent,
     write_atomically,
     write_volatile,
 )
@@ -74,6 +75,7 @@ from orbitsplit.records.layout import (
     VERSION_DIRECTORY,
 )
 from orbitsplit.records.log import LogWriter, read_rows
+from orbitsplit.records.ownership import remove_own_entries
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.checkpoint import restore_simulation
@@ -186,8 +188,9 @@ class JobCoordinator:
     ) -> dict[str, Any]:
         world, failure, end_us = self._world, None, 0
         self._cluster, self._pools = cluster, pools
+        is_central = world.scenario.training.scheme == "central"
         try:
-            if world.scenario.training.scheme == "central":
+            if is_central:
                 end_us = train_centrally(world, self._results, self, self._events)
             else:
                 self._run_simulation(process_limit, hosts_directory)
@@ -198,6 +201,8 @@ class JobCoordinator:
             raise
         except (JobError, InputError, OSError) as error:
             failure = str(error)
+            with contextlib.suppress(JobError):  # The syncer must learn if a log's sync failed.
+                self._checkpointer.finish_commit(world.scenario.runtime.hang_timeout_s)
         finally:
             self._checkpointer.close()
             self._prefetcher.close()
@@ -219,11 +224,11 @@ class JobCoordinator:
             )
         try:
             self._results.finish_evaluations()
-        except JobError as error:
+        except (JobError, OSError) as error:
             failure = failure or str(error)
         self._results.close()
         self._event_log.close()
-        shutil.rmtree(self._directory / SNAPSHOT_DIRECTORY, ignore_errors=True)
+        remove_own_entries(self._directory, SNAPSHOT_DIRECTORY)
         if not failure:
             self._store.retain_checkpoints(self._store.list_extension_start())
             release_rewound_records(self._directory, None)
@@ -233,7 +238,7 @@ class JobCoordinator:
             "process_count": self._process_count,
             "checkpoint_count": self._checkpointer.checkpoint_count,
             "checkpoint_time_s": round(self._checkpointer.total_time_s, 3),
-            "replay_failure": self._start.divergence,
+            "replay_failure": read_replay_failure(self._directory, self._events, is_central),
         }
         if machines := cluster or pools:
             summary |= machines.summarize_machines()
@@ -247,7 +252,8 @@ class JobCoordinator:
         self._events.append(row)
         self._event_log.write([row])
         if isinstance(row, SYNCED_EVENTS):
-            self._event_log.sync()
+            with self._syncer.record_failure():
+                self._event_log.sync()
         if is_unplanned_fault(row):
             self._has_unplanned_faults = True
             is_undone = self._is_in_sweep and not has_resumed_cold(self._events)
@@ -282,7 +288,7 @@ class JobCoordinator:
         if self._simulation:  # a cell can lag behind the clock by a round of training
             timing = self._world.timing
             lag_us = timing.max_training_us + timing.slot_us
-            self._syncer.advance_watermark(self._simulation.now_us - lag_us)
+            self._checkpointer.advance_watermark(self._simulation.now_us - lag_us)
             horizon_us = self._world.get_plan_horizon_us(self._simulation.now_us)
             self._prefetcher.prefetch_block(horizon_us)
         if self._cluster:
@@ -416,8 +422,8 @@ def _create_directories(world: World, run_directory: Path) -> None:
         *payloads,
     ):
         (run_directory / name).mkdir(parents=True, exist_ok=True)
-    for directory in (run_directory / NODE_DIRECTORY, run_directory.parent):
-        sync_directory(directory)
+    sync_directory(run_directory / NODE_DIRECTORY)
+    sync_parent(run_directory)
     for name in (SUMMARY_FILE, CONTACTS_FILE):  # an interruption may have truncated it
         (run_directory / name).unlink(missing_ok=True)
     if not (run_directory / RUN_FILE).exists():

@@ -1,8 +1,10 @@
 """Syncs a job's logs at intervals, and repairs them after an interruption."""
 
+import contextlib
 import glob
 import os
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -17,7 +19,8 @@ from orbitsplit.records.layout import (
     VERSION_DIRECTORY,
     WATERMARK_FILE,
 )
-from orbitsplit.records.log import LogWriter, truncate_unsynced_damage
+from orbitsplit.records.log import LogWriter, measure_whole_frames, truncate_unsynced_damage
+from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.watermark import (
     Watermark,
     read_boot_id,
@@ -34,6 +37,9 @@ class LogSyncer:
     def __init__(self, run_directory: Path, start_us: int) -> None:
         """Repair the logs of an interrupted job that resumes at `start_us`. No writer is open."""
         self._directory = run_directory
+        # Linux reports a failed write-back once, so a later sync succeeds without the lost pages.
+        # The watermark then stays where it is, and a resume repairs the logs beyond it.
+        self.has_failed = False
         self._watermark = Watermark(start_us, read_boot_id(), {})
         if inherited := read_watermark(run_directory):
             for name in self.measure_logs():
@@ -52,11 +58,23 @@ class LogSyncer:
         self._sync_logs(self._watermark.time_us)
 
     def sync_run(self) -> None:
-        """Sync the whole run directory, and remove the watermark. No row may follow."""
+        """Sync the job's files, and remove the watermark unless a sync has failed. No row may follow."""
+        if self.has_failed:
+            return
         synced_logs = self.measure_logs().items() & self._watermark.byte_counts.items()
-        sync_tree(self._directory, [*SYNCED_DIRECTORY_NAMES, *(name for name, _ in synced_logs)])
+        skipped_paths = [*SYNCED_DIRECTORY_NAMES, *(name for name, _ in synced_logs)]
+        sync_tree(self._directory, [*skipped_paths, *list_entries(self._directory).foreign])
         (self._directory / WATERMARK_FILE).unlink(missing_ok=True)
         sync_directory(self._directory)
+
+    @contextlib.contextmanager
+    def record_failure(self) -> Iterator[None]:
+        """Enclose every sync of a log in this."""
+        try:
+            yield
+        except OSError:
+            self.has_failed = True
+            raise
 
     def measure_logs(self) -> dict[str, int]:
         return {
@@ -67,15 +85,15 @@ class LogSyncer:
 
     def _sync_logs(self, time_us: int) -> None:
         started_s, byte_counts = time.monotonic(), self.measure_logs()
-        paths = [
-            self._directory / name
-            for name, byte_count in byte_counts.items()
-            if byte_count != self._watermark.byte_counts.get(name)
-        ]
-        sync_paths([*paths, *{path.parent for path in paths}])
+        paths = []
+        for name, byte_count in byte_counts.items():
+            if byte_count != (synced_count := self._watermark.byte_counts.get(name)):
+                paths.append(path := self._directory / name)
+                byte_counts[name] = measure_whole_frames(path, synced_count or 0)
+        with self.record_failure():
+            sync_paths([*paths, *{path.parent for path in paths}])
         self._watermark = Watermark(time_us, self._watermark.boot_id, byte_counts)
-        content = msgspec.json.encode(self._watermark)
-        write_atomically(self._directory / WATERMARK_FILE, content, sync=True)
+        _write_watermark(self._directory, self._watermark)
         now_s = time.monotonic()
         self._due_s = now_s + max(MIN_SYNC_INTERVAL_S, SYNC_INTERVAL_FACTOR * (now_s - started_s))
 
@@ -84,3 +102,15 @@ def mark_logs_synced(run_directory: Path, end_us: int) -> None:
     """Give a job that ended at `end_us` a watermark again, which covers all of its logs."""
     if read_watermark(run_directory) is None:
         LogSyncer(run_directory, end_us)
+
+
+def replace_log(run_directory: Path, name: str, content: bytes) -> None:
+    """Rewrite the log `name`, whose synced length in the watermark then no longer applies."""
+    if watermark := read_watermark(run_directory):
+        watermark.byte_counts.pop(name, None)
+        _write_watermark(run_directory, watermark)
+    write_atomically(run_directory / name, content, sync=True)
+
+
+def _write_watermark(run_directory: Path, watermark: Watermark) -> None:
+    write_atomically(run_directory / WATERMARK_FILE, msgspec.json.encode(watermark), sync=True)

@@ -76,10 +76,15 @@ class Evaluator:
 
     def _receive_result(self, header: memoryview, payload: memoryview) -> None:
         result, number = _decode(header), self._pending.pop(0)
-        if isinstance(result, str):
-            raise JobError(f"the evaluation of version {number} raised {result}")
         self._attempt_count = 0
-        self._handle_result(number, result)
+        try:
+            if isinstance(result, str):
+                raise JobError(f"the evaluation of version {number} raised {result}")
+            self._handle_result(number, result)
+        except (JobError, OSError):  # No later result may follow the missing one.
+            self._pending.clear()
+            self._connection.close()
+            raise
 
     def _serve_requests(self, stream: socket.socket) -> None:
         map_batches = partial(_map_in_processes, self._max_process_count)
