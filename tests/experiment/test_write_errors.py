@@ -95,7 +95,6 @@ def test_log_whose_sync_failed_is_repaired_by_a_resume(tmp_path, module):
     assert resume_run(directory, overrides).verdict.passed
 
 
-@pytest.mark.xfail(strict=True, reason="its round's close is taken for the commit")
 def test_failed_row_of_the_reader_is_no_violation(tmp_path):
     injection = (
         "fail_once(log.LogWriter, 'write', "

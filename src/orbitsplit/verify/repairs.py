@@ -21,6 +21,7 @@ from orbitsplit.records.events import (
 from orbitsplit.units import compute_transmission_us, to_seconds
 from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
 from orbitsplit.verify.intervals import Interval, add_running_time, merge_intervals
+from orbitsplit.verify.measures import Adoption
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
@@ -47,10 +48,15 @@ def check_repairs(records: RunRecords, check: Check, reported_versions: Collecti
     history = _CopyHistory(records)
     # The logs of a live job were read at different moments.
     end_us = records.end_us - (records.pass_window_us if records.state == "unfinished" else 0)
-    adoptions = [*records.get_rows(ReaderAdopted), *records.get_rows(RelayAdopted)]
+    adoptions: list[Adoption] = [*records.get_rows(ReaderAdopted), *records.get_rows(RelayAdopted)]
     first_adoption_us = min((row.time_us for row in adoptions), default=end_us)
+    last_adopted = max((row.version for row in adoptions), default=0)
     longest_us = 0
     for version, manifest in records.manifests.items():
+        # The job failed between saving it and logging that, so only its round's close is known,
+        # which precedes the commit. Its copies are still counted on the final disks.
+        if records.state == "failed" and version > last_adopted:
+            continue
         # Version 0 is committed once a client has it, which is after the job's start.
         commit_us = records.commit_times_us[version] if version else first_adoption_us
         for state in history.list_shortages(manifest.digest, commit_us, end_us):
