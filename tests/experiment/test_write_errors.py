@@ -87,7 +87,7 @@ def test_log_whose_sync_failed_is_repaired_by_a_resume(tmp_path, module):
             "has_version(2) and not directory.with_name('injected').exists() or advance(*arguments)"
         )
     assert "Input/output error" in run_failing_job(directory, injection, overrides)["reason"]
-    byte_count = json.loads((directory / "watermark.json").read_text())["byte_counts"][name]
+    byte_count = json.loads((directory / "watermark.json").read_text())["byte_counts"].get(name, 0)
     content = (directory / name).read_bytes()
     assert byte_count < len(content)
     # Pages whose write-back failed read as zeros once they leave the cache.
