@@ -123,7 +123,7 @@ class Run:
     def metrics(self) -> list[dict[str, Any]]:
         """The complete rows of `metrics.csv`. Numbers are converted, and blank cells are None."""
         path = self.path / METRICS_FILE
-        if not path.exists():
+        if not path.is_file():  # A link to a device could be read without end.
             return []
         try:
             text = path.read_text(encoding="utf-8").partition("\0")[0]  # zeroed by a power loss
