@@ -13,8 +13,6 @@ from orbitsplit.data.clip_settings import ClipSettings
 from orbitsplit.data.recordings import find_recordings
 from orbitsplit.data.spectrogram import FrameReader
 
-pytestmark = pytest.mark.xfail(strict=True, reason="Annotations are misread or misapplied.")
-
 SETTINGS = ClipSettings(max_frequency_hz=8000)
 
 

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Literal
 
 import numpy as np
+from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import check_column
@@ -16,11 +17,13 @@ from orbitsplit.tables.reader import open_text, read_table
 MAX_TIME_S = 1e9
 MAX_ROW_COUNT = 5_000_000
 LABEL_COLUMNS = ("Species", "Common Name", "Species Code", "Annotation", "Label", "Class")
+OFFSET_TOLERANCE_S = 0.01  # Raven rounds the offset.
 
 _SUFFIXES = (".txt", ".tsv", ".csv")
 _HEAD_BYTE_COUNT = 2**16
 _BEGIN, _END, _OFFSET = "Begin Time (s)", "End Time (s)", "File Offset (s)"
 _FILE_COLUMNS = ("Begin Path", "Begin File")
+_END_FILE_COLUMNS = ("End Path", "End File")
 _TIME = r"\s*(\d+[.,]?\d*(?:[eE][-+]?\d+)?|[.,]\d+)\s*"
 _LABEL_LINE = re.compile(rf"{_TIME}\t{_TIME}(?:\t(.*))?")
 # Audacity accepts only tabs, so the reader refuses these lines with that reason.
@@ -31,12 +34,17 @@ Format = Literal["raven", "audacity"]
 
 @dataclass(frozen=True)
 class Annotation:
-    """`file` is the recording as a Raven table names it. `label` may be empty."""
+    """`file` is the recording as a Raven table names it. `label` may be empty.
+
+    The times count from the start of `file`, although it may end in the next one, `end_file`.
+    """
 
     start_s: float
     end_s: float
     label: str
     file: str | None = None
+    end_file: str | None = None
+    skip_reason: str = ""
 
 
 def detect_format(path: Path) -> Format | None:
@@ -50,7 +58,11 @@ def detect_format(path: Path) -> Format | None:
         return None
     # Only ASCII characters matter here. The reader reports an encoding other than UTF-8.
     lines = head.decode("ascii", "ignore").replace("\0", "").replace('"', "").splitlines()
-    headers = [key for key in map(normalize_column, lines) if "begintime" in key]
+    headers = [
+        normalize_column(line)
+        for index, line in enumerate(lines)
+        if "begintime" in normalize_column(line) and _is_header(line, lines[index + 1 :])
+    ]
     if any(
         key.startswith("selection") or "beginfile" in key or "beginpath" in key for key in headers
     ):
@@ -62,6 +74,21 @@ def detect_format(path: Path) -> Format | None:
     is_blank = not "".join(lines).strip()
     has_label = any(_LABEL_LINE.fullmatch(s) or _RESAVED_LABEL_LINE.fullmatch(s) for s in lines)
     return "audacity" if is_blank or has_label else None
+
+
+def _is_header(line: str, later_lines: list[str]) -> bool:
+    """A README can name the columns too, but no row with a time or a number follows."""
+    delimiter = max("\t;,|", key=line.count)
+    keys = list(map(normalize_column, line.split(delimiter)))
+    indices = [index for index, key in enumerate(keys) if key.startswith("begintime")]
+    rows = [row.split(delimiter) for row in later_lines if row.strip(f" {delimiter}")]
+    if len(keys) < 2 or not indices:
+        return False
+    return not rows or any(
+        len(row) > indices[0]
+        and (row[0].strip().isdigit() or row[indices[0]].strip()[:1].isdigit())
+        for row in rows
+    )
 
 
 def read_audacity_labels(path: Path) -> list[Annotation]:
@@ -90,8 +117,15 @@ def read_audacity_labels(path: Path) -> list[Annotation]:
 def read_raven_table(path: Path, label_column: str | None) -> list[Annotation]:
     """Read each selection once, although it has a row in every view and channel."""
     label_columns = LABEL_COLUMNS if label_column is None else (label_column,)
-    optional = {_OFFSET: float, **dict.fromkeys((*_FILE_COLUMNS, *label_columns), str)}
-    table = read_table(path, {_BEGIN: float, _END: float}, optional, MAX_ROW_COUNT)
+    text_columns = (*_FILE_COLUMNS, *_END_FILE_COLUMNS, *label_columns)
+    table = read_table(
+        path,
+        {_BEGIN: float, _END: float},
+        {_OFFSET: float, **dict.fromkeys(text_columns, str)},
+        MAX_ROW_COUNT,
+        exact_columns=(*_END_FILE_COLUMNS, *label_columns[1:]),
+        has_literal_quotes=True,
+    )
     if table.row_count == 0:
         return []
     if not any(column in table for column in label_columns):
@@ -111,7 +145,7 @@ def read_raven_table(path: Path, label_column: str | None) -> list[Annotation]:
         offsets_s = table[_OFFSET]
         is_valid = (offsets_s >= 0) & (offsets_s <= MAX_TIME_S)
         check_column(table, _OFFSET, is_valid, f"must be from 0 to {MAX_TIME_S:g}")
-        is_shifted = np.abs(offsets_s - starts_s) > 0.01  # Raven rounds the offset.
+        is_shifted = np.abs(offsets_s - starts_s) > OFFSET_TOLERANCE_S
         if not file_column:
             check_column(table, _OFFSET, ~is_shifted, f"differs from {_BEGIN}; add Begin File")
         ends_s = np.where(is_shifted, np.round(ends_s - starts_s + offsets_s, 9), ends_s)
@@ -123,7 +157,22 @@ def read_raven_table(path: Path, label_column: str | None) -> list[Annotation]:
         )
     column = _find_filled_column(table, label_columns)
     labels = table[column].tolist() if column else [""] * table.row_count
-    return list(dict.fromkeys(map(Annotation, starts_s.tolist(), ends_s.tolist(), labels, files)))
+    end_files = _list_end_files(table, files, table[_BEGIN] - starts_s)
+    fields = (starts_s.tolist(), ends_s.tolist(), labels, files, end_files)
+    return list(dict.fromkeys(map(Annotation, *fields)))
+
+
+def _list_end_files(
+    table: Table, files: list[str | None], file_starts_s: NDArray[np.float64]
+) -> list[str | None]:
+    """Without a column, a selection may end in a file whose start in the sequence lies within it."""
+    if column := _find_filled_column(table, _END_FILE_COLUMNS):
+        return [file or None for file in table[column].tolist()]
+    order = np.argsort(file_starts_s, kind="stable")
+    indices = np.searchsorted(file_starts_s[order], table[_END] - OFFSET_TOLERANCE_S) - 1
+    rows = order[np.maximum(indices, 0)]  # of the last file that starts before each selection's end
+    is_within = file_starts_s[rows] > table[_BEGIN]
+    return [files[row] if flag else None for row, flag in zip(rows, is_within, strict=True)]
 
 
 def _find_filled_column(table: Table, columns: tuple[str, ...]) -> str | None:

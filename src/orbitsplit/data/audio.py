@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import math
 import multiprocessing
 import os
@@ -133,8 +134,9 @@ def import_audio(
     multilabel_count = sum(int((arrays[name].sum(axis=1) > 1).sum()) for name in label_names)
     if not multilabel_count:
         arrays |= {name: arrays[name].argmax(axis=1) for name in label_names}
-    if origin.no_call_class not in class_names:
-        origin = ClipOrigin(settings)
+    rates_hz = [decoded.sample_rate_hz for decoded in splits["train"]]
+    no_call_name = origin.no_call_class if origin.no_call_class in class_names else None
+    origin = ClipOrigin(settings, no_call_name, (min(rates_hz), max(rates_hz)))
     arrays[ORIGIN_ARRAY] = np.array(msgspec.json.encode(origin).decode())
     _write_outputs(output, arrays, partition_path, sensors["train"])
     return ImportReport(
@@ -186,12 +188,13 @@ def _list_validation_warnings(
 def _list_split_warnings(splits: dict[str, list[Decoded]], class_names: list[str]) -> list[str]:
     """Describe the flaws that an index's own split can have."""
     warnings = []
-    train_digests = {decoded.digest for decoded in splits["train"]}
-    if shared := {d.recording.name for d in splits["test"] if d.digest in train_digests}:
-        warnings.append(
-            f"{len(shared)} files, such as {min(shared)}, have both training and test segments, "
-            "so a model can recognise the recording by its background"
-        )
+    for first, second in itertools.combinations(("train", "validation", "test"), 2):
+        digests = {decoded.digest for decoded in splits.get(first, ())}
+        if shared := {d.recording.name for d in splits.get(second, ()) if d.digest in digests}:
+            warnings.append(
+                f"{len(shared)} files, such as {min(shared)}, have segments in both the {first} and "
+                f"the {second} split, so a model can recognise the recording by its background"
+            )
     if untrained := set(class_names) - {decoded.recording.species for decoded in splits["train"]}:
         warnings.append(f"the species {sorted(untrained)} have no training clips")
     return warnings

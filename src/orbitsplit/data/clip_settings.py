@@ -40,4 +40,5 @@ class ClipOrigin:
 
     settings: ClipSettings
     no_call_class: str | None = None
+    sample_rates_hz: tuple[int, int] | None = None  # the training recordings' lowest and highest
     format_version: Literal[1] = 1

@@ -1,5 +1,6 @@
 """Decodes an audio file with FFmpeg's libraries, with silence in place of lost frames."""
 
+import contextlib
 import itertools
 import math
 from collections.abc import Iterator
@@ -43,6 +44,21 @@ def decode_blocks(path: Path, timeline: Timeline) -> Iterator[tuple[int, NDArray
                     yield sample_rate_hz, samples.reshape(block.samples, -1).T
         except av.FFmpegError as error:
             raise InputError(f"cannot be decoded: {error.strerror}") from error
+
+
+def has_audio(path: Path) -> bool:
+    with contextlib.suppress(OSError, InputError):
+        return path.is_file() and next(_decode_frames(path, Timeline()), None) is not None
+    return False
+
+
+def measure_duration_s(path: Path) -> float | None:
+    """Return None if the file cannot be decoded. A header's length may be wrong."""
+    with contextlib.suppress(OSError, InputError):
+        if path.is_file():
+            blocks = decode_blocks(path, Timeline())
+            return round(sum(block.shape[1] / rate_hz for rate_hz, block in blocks), 9)
+    return None
 
 
 def _get_frame_format(frame: av.AudioFrame) -> tuple[str, str, int]:

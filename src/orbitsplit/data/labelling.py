@@ -37,6 +37,7 @@ def decode_file(recordings: list[Recording], origin: ClipOrigin) -> list[Decoded
     calls = [recording for recording in recordings if not recording.is_unannotated_time]
     whole_s = (0, spectrogram.duration_s)
     calls_s = np.array([call.segment_s or whole_s for call in calls], np.float64).reshape(-1, 2)
+    calls_s[:, 1] = np.clip(spectrogram.duration_s, calls_s[:, 0], calls_s[:, 1])
     warnings = spectrogram.timeline.list_warnings()
 
     def decode_recording(recording: Recording) -> Decoded | Skip:
@@ -49,7 +50,8 @@ def decode_file(recordings: list[Recording], origin: ClipOrigin) -> list[Decoded
             if recording.is_unannotated_time:
                 clips = _extract_unannotated_clips(spectrogram, settings, calls_s)
             else:
-                clips = extract_clips(spectrogram, settings, segment_s)
+                call_s = None if segment_s == recording.segment_s else recording.segment_s
+                clips = extract_clips(spectrogram, settings, segment_s, call_s)
         except InputError as error:
             return Skip(recording.label, str(error))
         limits_s = segment_s or whole_s
@@ -63,7 +65,9 @@ def decode_file(recordings: list[Recording], origin: ClipOrigin) -> list[Decoded
             if (species := calls[call_index].species) != recording.species
         ]
         rate_hz = spectrogram.sample_rate_hz
-        return Decoded(recording, digest, clips, rate_hz, duration_s, warnings, other_labels)
+        return Decoded(
+            recording, digest, clips, clips_s, rate_hz, duration_s, warnings, other_labels
+        )
 
     return list(map(decode_recording, recordings))
 

@@ -8,8 +8,9 @@ from pathlib import Path
 
 import numpy as np
 
-from orbitsplit.data.annotated_files import RecordingFinder, read_annotations
-from orbitsplit.data.annotations import detect_format
+from orbitsplit.data.annotated_files import read_annotations
+from orbitsplit.data.annotations import detect_format, read_audacity_labels
+from orbitsplit.data.recording_finder import AUDIO_SUFFIXES, RecordingFinder
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import check_column, parse_node_column
 from orbitsplit.tables.names import normalize_name, unify_spellings
@@ -18,7 +19,6 @@ from orbitsplit.tables.reader import read_table
 
 MAX_RECORDING_COUNT = 5_000_000
 
-AUDIO_SUFFIXES = (".wav", ".flac", ".mp3", ".ogg", ".opus", ".m4a", ".aif", ".aiff")
 TEXT_SUFFIXES = (".txt", ".tsv", ".csv", ".aup3", ".json", ".xml")
 _SPLIT_NAMES = {
     **dict.fromkeys(("train", "training"), "train"),
@@ -26,10 +26,14 @@ _SPLIT_NAMES = {
     **dict.fromkeys(("test", "testing"), "test"),
 }
 _NO_CALL_REASON = "its annotation file has no rows; --no-call-class would use it"
+_NO_RECORDING_REASON = "no recording named {} was found in a directory of its site"
 _UNIT = "(time)?(s|secs?|seconds|ms|samples?)?$"
+_SUBJECT = "^(t|time|segment|clip|call|event|selection|annotation|label|window|file)?"
 _SYNONYMS = {
-    "start_s": f"^(t|time|segment|clip|call)?(start|begin|onset|offset){_UNIT}|^(from|tmin)s?$",
-    "end_s": f"^(t|time|segment|clip|call)?(end|stop|offset){_UNIT}|^(to|tmax)s?$",
+    "start_s": f"{_SUBJECT}(start|begin|onset|offset|from|[tx]min|mint|mintime){_UNIT}"
+    f"|^(t|time)(0|1|min){_UNIT}",
+    "end_s": f"{_SUBJECT}(end|stop|finish|offset|to|[tx]max|maxt|maxtime){_UNIT}"
+    f"|^(t|time)(2|max){_UNIT}",
     "split": "split|^(fold|set|subset|partition|(is)?(train|test)(ing)?|traintest)$",
     "sensor": "^(sensor|recorder|device|client)(id|name|index|number)?$",
 }
@@ -83,7 +87,7 @@ def find_recordings(
         files = walk_directory(source.parent)
         recordings = _apply_annotations(source.parent, files, [source], label_column, False)
         if not recordings and file_format == "audacity":  # An index can also start with two times.
-            recordings = _read_index(source)
+            recordings = _read_unmatched_labels(source)
     else:
         recordings = _read_index(source)
     if not recordings:
@@ -105,11 +109,11 @@ def _apply_annotations(
     lists_other_files: bool = True,
 ) -> list[Recording]:
     """Replace `files` by the segments of the annotation files among `candidate_paths`, if any."""
-    finder = RecordingFinder([f.path for f in files if f.path.suffix.lower() not in TEXT_SUFFIXES])
+    formats = {path: kind for path in candidate_paths if (kind := detect_format(path))}
+    audio_paths = [file.path for file in files if file.path.suffix.lower() not in TEXT_SUFFIXES]
+    finder = RecordingFinder(directory, audio_paths, list(formats))
     segments, used_paths = [], set()
-    for path in candidate_paths:
-        if not (file_format := detect_format(path)):
-            continue
+    for path, file_format in formats.items():
         if file_format == "audacity" and finder.find_annotated(path) is None:
             continue  # It may be any other table of numbers.
         for audio_path, annotation in read_annotations(path, file_format, finder, label_column):
@@ -121,9 +125,11 @@ def _apply_annotations(
             if annotation is None:
                 segment = replace(segment, is_unannotated_time=True, skip_reason=_NO_CALL_REASON)
             else:
-                reason = "" if annotation.label else f"{path.name} gives it no label"
+                reason = (
+                    annotation.skip_reason if annotation.label else f"{path.name} gives it no label"
+                )
                 if audio_path is None:
-                    reason = f"no recording named {annotation.file or 'like this file'} was found"
+                    reason = _NO_RECORDING_REASON.format(annotation.file or "like this file")
                 segment_s = annotation.start_s, annotation.end_s
                 segment = replace(
                     segment, species=annotation.label, segment_s=segment_s, skip_reason=reason
@@ -132,7 +138,12 @@ def _apply_annotations(
     if not lists_other_files:
         return segments
     if not any(segment.segment_s for segment in segments):
-        return files
+        return [
+            replace(file, skip_reason=_NO_CALL_REASON)
+            if file.skip_reason and file.path in used_paths
+            else file
+            for file in files
+        ]
     species = {normalize_name(segment.species) for segment in segments if segment.species}
     return segments + [
         file
@@ -141,6 +152,16 @@ def _apply_annotations(
         for file in files
         if file.path not in used_paths
     ]
+
+
+def _read_unmatched_labels(source: Path) -> list[Recording]:
+    """Read a file that resembles Audacity labels, but has no recording."""
+    try:
+        read_audacity_labels(source)
+    except InputError:
+        return _read_index(source)
+    reason = _NO_RECORDING_REASON.format("like this file")
+    return [Recording(source, source.name, "", skip_reason=reason)]
 
 
 def _add_unannotated_time(source: Path, recordings: list[Recording], name: str) -> list[Recording]:

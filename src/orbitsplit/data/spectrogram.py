@@ -23,6 +23,7 @@ from orbitsplit.errors import InputError
 
 DYNAMIC_RANGE_DB = 45.0
 ACTIVITY_RANGE_DB = 10.0
+MAX_SAMPLE_RATE_HZ = 4_000_000  # Above any recorder's. The filters grow with the rate.
 
 
 class Clips(NamedTuple):
@@ -70,6 +71,11 @@ class FrameReader:
                 f"sample rate {rate_hz} Hz is too low for "
                 f"min_frequency_hz = {settings.min_frequency_hz:g}"
             )
+        if rate_hz > MAX_SAMPLE_RATE_HZ:
+            raise InputError(
+                f"sample rate {rate_hz} Hz exceeds the limit of {MAX_SAMPLE_RATE_HZ} Hz; "
+                "its header may be damaged"
+            )
         self._hop = max(round(rate_hz * settings.clip_duration_s / settings.frame_count), 1)
         self._transform_length = 2 ** math.ceil(math.log2(2 * self._hop))
         self.sample_rate_hz, self.hop_s = rate_hz, self._hop / rate_hz
@@ -97,7 +103,8 @@ class FrameReader:
                 frames = sliding_window_view(samples, 2 * hop, axis=1)[:, ::hop]
                 with np.errstate(invalid="ignore", over="ignore"):
                     # A recorder's constant offset is not a sound below the frequency range.
-                    frames = frames - (frames @ window / window.sum())[..., None]
+                    frames = frames - frames[..., hop : hop + 1]  # so that no residue is left
+                    frames -= (frames @ window / window.sum())[..., None]
                     spectra = np.fft.rfft(frames * window, self._transform_length)
                     bin_power = (spectra.real**2 + spectra.imag**2).mean(axis=0)
                 yield bin_power
@@ -156,11 +163,15 @@ def compute_spectrogram(path: Path, settings: ClipSettings) -> Spectrogram:
 
 
 def extract_clips(
-    spectrogram: Spectrogram, settings: ClipSettings, segment_s: tuple[float, float] | None = None
+    spectrogram: Spectrogram,
+    settings: ClipSettings,
+    segment_s: tuple[float, float] | None = None,
+    call_s: tuple[float, float] | None = None,
 ) -> Clips:
     """Return the most active clips of the file or segment, which overlap by half, in time order.
 
-    Raise `InputError`, without the file's name, if there is none.
+    The last clip ends with the segment. If that surrounds a short call, `call_s` is the call, and
+    each clip holds it. Raise `InputError`, without the file's name, if there is no clip.
     """
     frames = slice(0, None) if segment_s is None else spectrogram.find_frames(*segment_s)
     power = spectrogram.power[frames]
@@ -170,17 +181,41 @@ def extract_clips(
     activity = np.maximum(power - np.percentile(power, 10, axis=0), 0).sum(axis=1)
     padding = max(settings.frame_count - len(power), 0)
     power, activity = np.pad(power, ((0, padding), (0, 0))), np.pad(activity, (0, padding))
-    stride = settings.frame_count // 2
-    windows = sliding_window_view(power, settings.frame_count, axis=0)[::stride]
-    scores = sliding_window_view(activity, settings.frame_count)[::stride].sum(axis=1)
+    last_start = len(power) - settings.frame_count
+    starts = np.arange(0, last_start + 1, settings.frame_count // 2)
+    if call_s:
+        starts = _select_call_starts(
+            spectrogram, settings, frames.start, starts, last_start, call_s
+        )
+    else:
+        starts = np.union1d(starts, [last_start])
+    scores = sliding_window_view(activity, settings.frame_count)[starts].sum(axis=1)
     is_active = scores >= np.percentile(scores, 95) * 10 ** (-ACTIVITY_RANGE_DB / 10)
-    candidates = np.flatnonzero(is_active & (windows.max(axis=(1, 2)) > 0))
+    has_sound = sliding_window_view(power.any(axis=1), settings.frame_count)[starts].any(axis=1)
+    candidates = np.flatnonzero(is_active & has_sound)
     if candidates.size == 0:
         raise InputError("silent")
     strongest = np.argsort(-scores[candidates], kind="stable")[: settings.max_clips_per_recording]
-    indices = np.sort(candidates[strongest])
-    starts_s: Floats = np.float64(spectrogram.hop_s) * (frames.start + indices * stride)
-    return Clips(scale_clips(windows[indices]), starts_s)
+    starts = starts[np.sort(candidates[strongest])]
+    windows = sliding_window_view(power, settings.frame_count, axis=0)[starts]
+    return Clips(scale_clips(windows), np.float64(spectrogram.hop_s) * (frames.start + starts))
+
+
+def _select_call_starts(
+    spectrogram: Spectrogram,
+    settings: ClipSettings,
+    first_frame: int,
+    starts: NDArray[np.int64],
+    last_start: int,
+    call_s: tuple[float, float],
+) -> NDArray[np.int64]:
+    """Return the `starts` whose clips reach the call's centre, or else `last_start`."""
+    center = (call_s[0] + min(call_s[1], spectrogram.duration_s)) / 2 / spectrogram.hop_s
+    if (has_call := first_frame + starts + settings.frame_count - 1 >= center).any():
+        return starts[has_call]
+    if call_s[0] >= (first_frame + last_start + settings.frame_count + 1) * spectrogram.hop_s:
+        raise InputError("starts after the file's last complete frame")
+    return np.array([last_start])
 
 
 def scale_clips(windows: Floats) -> NDArray[np.uint8]:

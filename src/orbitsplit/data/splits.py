@@ -5,8 +5,12 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from orbitsplit.data.frequency_range import Floats
 from orbitsplit.data.recordings import Recording
 from orbitsplit.data.spectrogram import Clips
+from orbitsplit.data.split_search import repair_split
+
+_SPLIT_PRIORITIES = ("train", "test", "validation")
 
 
 class Skip(NamedTuple):
@@ -21,6 +25,7 @@ class Decoded:
     recording: Recording
     digest: bytes
     clips: Clips
+    clips_s: Floats  # The start and the end of the audio in each clip.
     sample_rate_hz: int
     duration_s: float
     warnings: list[str]  # About the whole file.
@@ -49,10 +54,13 @@ def assign_splits(
                 or originals.setdefault((*key, recording.species), result) is not result
             ):
                 skipped.append(Skip(recording.label, f"a copy of {first.label} ({first.species})"))
+    leaks = _find_leaks(list(originals.values()))
+    skipped += [Skip(decoded.recording.label, reason) for decoded, reason in leaks.items()]
     # A seeded hash of the content orders the members, so file names and order are irrelevant.
     by_species: dict[str, list[Decoded]] = defaultdict(list)
     for decoded in sorted(originals.values(), key=lambda member: _get_sort_key(member, seed)):
-        by_species[decoded.recording.species].append(decoded)
+        if decoded not in leaks:
+            by_species[decoded.recording.species].append(decoded)
     split_by_digest = _split_files(by_species, test_fraction)
     if validation_fraction:
         split_by_digest |= _choose_validation_files(
@@ -70,6 +78,26 @@ def assign_splits(
     return dict(splits), sorted(skipped)
 
 
+def _find_leaks(members: list[Decoded]) -> dict[Decoded, str]:
+    """Return the rows whose audio an index has also put in the training or the test split."""
+    kept: dict[tuple[bytes, str], list[Decoded]] = defaultdict(list)
+    leaks: dict[Decoded, str] = {}
+    for index, split in enumerate(_SPLIT_PRIORITIES):
+        for member in (member for member in members if member.recording.split == split):
+            others = (o for name in _SPLIT_PRIORITIES[:index] for o in kept[member.digest, name])
+            if other := next((other for other in others if _shares_audio(member, other)), None):
+                source = other.recording
+                leaks[member] = f"it overlaps {source.label}, in the {source.split} split"
+            else:
+                kept[member.digest, split].append(member)
+    return leaks
+
+
+def _shares_audio(first: Decoded, second: Decoded) -> bool:
+    starts_s, ends_s = second.clips_s.T
+    return bool(((first.clips_s[:, :1] < ends_s) & (first.clips_s[:, 1:] > starts_s)).any())
+
+
 def _get_sort_key(decoded: Decoded, seed: int) -> tuple[str, bytes, tuple[float, ...]]:
     recording, digest = decoded.recording, hashlib.sha256(b"%d" % seed + decoded.digest).digest()
     return recording.species, digest, recording.segment_s or ()
@@ -81,12 +109,15 @@ def _split_files(by_species: dict[str, list[Decoded]], test_fraction: float) -> 
     digest_lists = [
         list(dict.fromkeys(m.digest for m in members)) for members in by_species.values()
     ]
-    for digests in sorted((digests for digests in digest_lists if len(digests) > 1), key=len):
+    digest_lists = sorted((digests for digests in digest_lists if len(digests) > 1), key=len)
+    for digests in digest_lists:
         test_count = min(max(round(test_fraction * len(digests)), 1), len(digests) - 1)
         test_count -= Counter(map(split_by_digest.get, digests))["test"]
         for index, digest in enumerate([d for d in digests if d not in split_by_digest]):
             split_by_digest[digest] = "test" if index < test_count else "train"
-    return defaultdict(lambda: "train", split_by_digest)
+    test_digests = {digest for digest, name in split_by_digest.items() if name == "test"}
+    test_digests = repair_split(digest_lists, test_digests)
+    return defaultdict(lambda: "train", dict.fromkeys(test_digests, "test"))
 
 
 def _choose_validation_files(

@@ -64,9 +64,8 @@ def check_column(table: Table, column: str, is_valid: NDArray[np.bool_], require
     if not is_valid.all():
         row = int(np.argmin(is_valid))
         value = table[column][row].item()
-        raise InputError(
-            f"{table.path}, line {table.get_line(row)}: {column} = {value!r} {requirement}"
-        )
+        cell = column if value != value else f"{column} = {value!r}"  # A blank number is NaN.
+        raise InputError(f"{table.path}, line {table.get_line(row)}: {cell} {requirement}")
 
 
 def get_index_column(table: Table, column: str, count: int) -> NDArray[Any]:

@@ -8,7 +8,7 @@ import csv
 import io
 import math
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TextIO
@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
 from orbitsplit.tables.names import find_intended_column, normalize_column
+from orbitsplit.tables.quoting import escape_literal_quotes, holds_rows
 
 MAX_HEADER_LINE = 100
 MAX_TEXT_LENGTH = 1024
@@ -67,6 +68,8 @@ class TableParser:
         required: Mapping[str, type],
         optional: Mapping[str, type],
         synonyms: Mapping[str, str],
+        exact_columns: Collection[str],
+        has_literal_quotes: bool,
     ) -> None:
         self.path = path
         self.stream = stream
@@ -76,7 +79,9 @@ class TableParser:
         self.types = {
             name: kind for name, kind in {**required, **optional}.items() if name in self.header
         }
-        self._check_header([name for name in optional if name not in self.header], synonyms)
+        absent_names = [name for name in optional if name not in (*self.header, *exact_columns)]
+        self._check_header(absent_names, synonyms)
+        self.has_literal_quotes = has_literal_quotes and self.delimiter == "\t"
         self.dtype = np.dtype(
             [
                 (name, _DTYPES[self.types[name]]) if name in self.types else (f"#{index}", "U1")
@@ -185,7 +190,7 @@ class TableParser:
         """Return None unless every non-empty line is a complete, valid row."""
         kinds = self.types.values()
         has_point = self.decimal_separator == "." and self.is_separator_certain
-        if text.isspace():
+        if text.isspace() or (self.has_literal_quotes and '"' in text):
             return None
         # Until "." is known to be the decimal separator, it may occur only in other columns.
         dtype = self.integer_dtype if "." in text and not has_point else self.dtype
@@ -232,6 +237,8 @@ class TableParser:
 
     def _split_rows(self, lines: Iterable[str]) -> Iterator[tuple[int, list[str]]]:
         """Yield the line number and cells of each non-empty row, padded to the header's length."""
+        if self.has_literal_quotes:
+            lines = escape_literal_quotes(lines, len(self.header), self._is_row)
         reader = csv.reader(lines, delimiter=self.delimiter, skipinitialspace=True, strict=True)
         column_count = len(self.header)
         line_number = self.line_count + 1
@@ -243,11 +250,19 @@ class TableParser:
                         f"{len(cells)} cells, but the header has {column_count}; "
                         f"quote any value that contains {self.delimiter!r}",
                     )
+                if any(holds_rows(cell, self.delimiter, column_count) for cell in cells):
+                    raise self._create_error(
+                        line_number, "a quoted cell holds later rows; remove its unpaired quotes"
+                    )
                 if "".join(cells).strip():
                     yield line_number, cells + [""] * (column_count - len(cells))
                 line_number = self.line_count + reader.line_num + 1
         except csv.Error as error:
             raise self._create_error(line_number, f"invalid quoting: {error}") from None
+
+    def _is_row(self, line: str) -> bool:
+        cells = dict(zip(self.header, line.split(self.delimiter), strict=False))
+        return all(_NUMBER.fullmatch(cells.get(name, "").strip(' \n"')) for name in self.required)
 
     def _parse_cell(self, line_number: int, name: str, cell: str) -> object:
         kind = self.types[name]

@@ -1,7 +1,7 @@
 """Opens a user's CSV file and enforces its size limits."""
 
 import contextlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 from typing import TextIO
 
@@ -21,6 +21,9 @@ def read_table(
     max_row_count: int = MAX_ROW_COUNT,
     synonyms: Mapping[str, str] = {},
     converters: Mapping[str, Converter] = {},
+    *,
+    exact_columns: Collection[str] = (),
+    has_literal_quotes: bool = False,
 ) -> Table:
     """Read the named columns, each of type int, float or str, and ignore the others.
 
@@ -28,10 +31,14 @@ def read_table(
     non-finite value raises InputError with the file, line, column and value. So does an unknown
     column that resembles an absent optional one, in spelling or by its pattern in `synonyms`.
     A required column's converter is applied to each block of rows, so its text is never held whole.
+    A column may resemble one of `exact_columns`. With `has_literal_quotes`, a file with tabs need
+    not be quoted as CSV, so no quote joins two rows; its required columns must be numbers.
     """
     path = Path(path)
     with open_text(path, max_row_count) as stream:
-        parser = TableParser(path, stream, required, optional, synonyms)
+        parser = TableParser(
+            path, stream, required, optional, synonyms, exact_columns, has_literal_quotes
+        )
         return parser.parse_rows(max_row_count, converters)
 
 

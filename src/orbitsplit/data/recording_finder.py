@@ -1,0 +1,118 @@
+"""Finds a recording by the name that an annotation file gives it."""
+
+import functools
+import os
+from collections import defaultdict
+from collections.abc import Sequence
+from pathlib import Path, PureWindowsPath
+
+from orbitsplit.data.decoding import has_audio
+from orbitsplit.errors import InputError
+
+AUDIO_SUFFIXES = (".wav", ".flac", ".mp3", ".ogg", ".opus", ".m4a", ".aif", ".aiff")
+
+
+class RecordingFinder:
+    """Finds recordings among `paths` by name, whatever its case. All paths are below `root`.
+
+    Recorders at different sites write equal names. So a recording in another directory than its
+    annotation file is not used if another directory of recordings, or another annotation file of
+    that recording's name, has more directory names in common with the other.
+    """
+
+    def __init__(self, root: Path, paths: Sequence[Path], annotation_paths: Sequence[Path]) -> None:
+        self._root = root
+        self._by_name: dict[str, list[Path]] = defaultdict(list)
+        self._by_directory: dict[Path, list[Path]] = defaultdict(list)
+        for path in paths:
+            self._by_directory[path.parent].append(path)
+            for name in {path.name.casefold(), path.stem.casefold()}:
+                self._by_name[name].append(path)
+        self._list_names = functools.cache(self._list_directory_names)
+        self._find_best_rank = functools.cache(self._compute_best_rank)
+        self._is_recording = functools.cache(_is_recording)
+        self._annotation_directories: dict[str, set[Path]] = defaultdict(set)
+        for path in annotation_paths:
+            self._annotation_directories[self._find_stem(path)].add(path.parent)
+
+    def find_annotated(self, annotation_path: Path) -> Path | None:
+        """Return `NAME.wav` for `NAME.txt`, `NAME.Table.1.selections.txt` or `NAME_labels.txt`."""
+        stem = self._find_stem(annotation_path)
+        path = self._select_path(self._list_recordings(stem), annotation_path, ())
+        if path is None or path.parent == annotation_path.parent:
+            return path
+        rank = self._rank_directory(path.parent, annotation_path.parent, ())
+        others = self._annotation_directories[stem]
+        is_taken = any(self._rank_directory(path.parent, other, ()) > rank for other in others)
+        return None if is_taken else path
+
+    def find_named(self, file: str, annotation_path: Path) -> Path | None:
+        """Return the recording of a table's `file`, which may be a path on another machine."""
+        parts = PureWindowsPath(file.casefold()).parts or ("",)
+        namesakes = self._list_recordings(parts[-1])
+        if os.path.isfile(path := annotation_path.parent / file.replace("\\", "/")):
+            return next((other for other in namesakes if other.resolve() == path.resolve()), path)
+        return self._select_path(namesakes, annotation_path, parts[:-1])
+
+    def list_between(self, first: Path, last: Path) -> list[Path]:
+        """Return the recordings in the directory of `first` whose names are between the two."""
+        paths = self._by_directory.get(first.parent, [])
+        return [p for p in paths if first.name < p.name < last.name and self._is_recording(p)]
+
+    def _list_recordings(self, name: str) -> list[Path]:
+        return list(filter(self._is_recording, self._by_name.get(name, ())))
+
+    def _find_stem(self, annotation_path: Path) -> str:
+        stem = annotation_path.stem.casefold()
+        stem = stem if self._list_recordings(stem) else stem.removesuffix("labels").rstrip("_- ")
+        while stem and not self._list_recordings(stem):
+            stem = stem.rpartition(".")[0]
+        return stem
+
+    def _select_path(
+        self, paths: list[Path], annotation_path: Path, parts: tuple[str, ...]
+    ) -> Path | None:
+        """`parts` are the directories in the path by which a table names the recording."""
+        directory = annotation_path.parent
+
+        def rank_path(path: Path) -> tuple[tuple[int, int], bool, bool]:
+            rank = self._rank_directory(path.parent, directory, parts)
+            return rank, path.parent == directory, path.parent.name == directory.name
+
+        if not (ranked := sorted(paths, key=rank_path, reverse=True)):
+            return None
+        rank, is_beside, _ = rank_path(ranked[0])
+        if not is_beside and rank < self._find_best_rank(directory, parts):
+            return None
+        if len(ranked) > 1 and rank_path(ranked[0]) == rank_path(ranked[1]):
+            raise InputError(
+                f"{annotation_path}: it could annotate {ranked[0]} or {ranked[1]}; put it beside "
+                "its recording, and name it after the recording's whole file name"
+            )
+        return ranked[0]
+
+    def _compute_best_rank(self, directory: Path, parts: tuple[str, ...]) -> tuple[int, int]:
+        ranks = {
+            other: self._rank_directory(other, directory, parts) for other in self._by_directory
+        }
+        return next(
+            ranks[other]
+            for other in sorted(ranks, key=ranks.__getitem__, reverse=True)
+            if any(map(self._is_recording, self._by_directory[other]))
+        )
+
+    def _rank_directory(
+        self, directory: Path, annotation_directory: Path, parts: tuple[str, ...]
+    ) -> tuple[int, int]:
+        """Return the length of the common end with `parts`, and the number of common names."""
+        pairs = zip(reversed(directory.parts), reversed(parts), strict=False)
+        common_end_count = [*(own.casefold() == other for own, other in pairs), False].index(False)
+        annotation_names = self._list_names(annotation_directory).union(parts)
+        return common_end_count, len(self._list_names(directory) & annotation_names)
+
+    def _list_directory_names(self, directory: Path) -> frozenset[str]:
+        return frozenset(name.casefold() for name in directory.relative_to(self._root).parts)
+
+
+def _is_recording(path: Path) -> bool:
+    return path.suffix.lower() in AUDIO_SUFFIXES or has_audio(path)
