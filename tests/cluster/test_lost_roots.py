@@ -1,10 +1,8 @@
 """`lost_machine_count` of a single job whose root is lost."""
 
-import pytest
 from tests.cluster.loopback import WAIT_TIMEOUT_S, patch_environment, read_json
 
 
-@pytest.mark.xfail(strict=True, reason="only a loss that the supervisor detects first is counted")
 def test_root_whose_call_fails_counts_as_lost(cluster, scenario_path, tmp_path):
     source = """
 from orbitsplit.experiment.cluster.remote_job import RemoteJob

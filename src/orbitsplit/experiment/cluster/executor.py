@@ -88,6 +88,7 @@ class ClusterExecutor:
             if job.list_attempts():
                 continue
             self._jobs.remove(job)
+            self._lost_machine_count += job.count_lost_workers()
             if self._spanning and self._spanning.needs_more_memory(job, self._local):
                 self.start_task(job.task)
                 continue
@@ -160,7 +161,6 @@ class ClusterExecutor:
         for attempt in job.list_attempts():
             if self._calls.is_lost(attempt.worker, job.task):
                 job.handle_lost_worker(attempt, "has left, or is silent")
-                self._lost_machine_count += 1
         attempts = job.list_attempts()
         timely = [attempt for attempt in attempts if not self._workers.is_late(attempt.worker)]
         for attempt in sorted(timely, key=Attempt.get_rank, reverse=True)[1:]:

@@ -31,6 +31,7 @@ class Attempt:
     worker: str
     progress: tasks.Progress = field(default_factory=lambda: tasks.Progress(uuid.uuid4().hex))
     is_ended: bool = False  # from then on, it writes nothing
+    is_machine_lost: bool = False
     requested_checkpoint_name: str = ""
     has_inputs: bool = False
     pool_list: bytes = b""  # the last one that its worker has stored
@@ -70,6 +71,9 @@ class RemoteJob:
     def list_attempts(self) -> list[Attempt]:
         return [attempt for attempt in self._attempts if not attempt.is_ended]
 
+    def count_lost_workers(self) -> int:
+        return len({attempt.worker for attempt in self._attempts if attempt.is_machine_lost})
+
     def start_attempt(self, worker: str) -> None:
         self._attempts.append(attempt := Attempt(worker))
         self._all_attempts[attempt.progress.attempt_id] = attempt
@@ -80,6 +84,7 @@ class RemoteJob:
         with self._lock:
             if not attempt.is_ended:
                 self.loss = loss or self.loss
+                attempt.is_machine_lost = loss is not None and loss.is_machine_lost
                 attempt.is_ended = True
 
     def handle_lost_worker(self, attempt: Attempt, cause: str) -> None:
