@@ -26,7 +26,6 @@ def test_two_copies_of_the_frozen_part_violate_p3(damaged_run):
     assert "frozen.bin is intact on 2 satellites' disks" in violation
 
 
-@pytest.mark.xfail(strict=True, reason="recover needs intact copies, which nothing repairs")
 def test_corrupt_copies_of_the_frozen_part_are_replaced(damaged_run):
     directory, content = damaged_run
     install_frozen_part(directory, content, compares_content=True)

@@ -94,7 +94,6 @@ def test_manifest_that_was_absent_during_the_run_is_a_violation(run):
     assert "version 1 was on 0 live satellites' disks" in list_violations(run)
 
 
-@pytest.mark.xfail(strict=True, reason="recover needs a record's sums")
 def test_latest_version_is_recovered_from_a_record_whose_sum_is_corrupt(run, tmp_path):
     records = filter(None, (read_record(disk.get) for disk in read_disks(run).values()))
     state = max(records, key=lambda record: record.get_position()).round
@@ -106,7 +105,6 @@ def test_latest_version_is_recovered_from_a_record_whose_sum_is_corrupt(run, tmp
     assert recover_versions(run, tmp_path / "recovered") == number + 1
 
 
-@pytest.mark.xfail(strict=True, reason="recover needs a later version to miss one")
 def test_recover_reports_a_latest_version_without_an_intact_copy(run, tmp_path):
     number = len(list(run.glob("versions/*.json"))) - 1
     info, _ = find_holders(run, number)

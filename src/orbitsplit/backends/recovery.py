@@ -8,12 +8,13 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.protocol.consensus.record import REPLICA_COUNT, decode_manifest
+from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Record, decode_manifest
 from orbitsplit.protocol.stored import (
     Reader,
     StoredVersion,
     parse_version_keys,
     read_archived_info,
+    read_record,
     read_version,
 )
 from orbitsplit.records.disk_reader import find_disk_file, open_disk
@@ -26,7 +27,6 @@ from orbitsplit.records.partial_versions import (
     hash_blob,
     is_partial_version,
 )
-from orbitsplit.simulation.cold_start import find_highest_record
 from orbitsplit.units import to_seconds
 
 
@@ -37,31 +37,27 @@ def list_satellite_disks(run_directory: Path) -> list[Reader]:
     ]
 
 
-def read_versions(disks: list[Reader], last_archived: int = 0) -> Iterator[StoredVersion]:
+def read_versions(disks: list[Reader], version_count: int = 1) -> Iterator[StoredVersion]:
     """Yield every version in order. Raise JobError after the last if one has no copy left.
 
-    The search continues past a missing version up to the record's latest, or to `last_archived`.
+    The search continues past a missing version up to the record's latest, or for `version_count`.
     """
-    highest = find_highest_record(disks)
-    recorded = {
-        info.number: StoredVersion(
-            info, highest.blobs[info.digest], highest.blobs[info.manifest_digest]
-        )
-        for info in (highest.record.round.versions if highest else ())
-        if highest
-    }
+    records = filter(None, map(read_record, disks))
+    highest = max(records, key=Record.get_position, default=None)
+    recorded = {info.number: info for info in (highest.round.versions if highest else ())}
     disks, number, missing = list(disks), 0, []
     while True:
-        version = _find_archived(disks, number) or recorded.get(number)
+        copies = (read_version(disk, recorded.get(number)) for disk in disks)
+        version = _find_archived(disks, number) or next(filter(None, copies), None)
         if version:
             yield version
-        elif number < max((*recorded, last_archived)):
+        elif number <= max((*recorded, version_count - 1)):
             missing.append(number)
         else:
             break
         number += 1
-    if missing or number == 0:
-        raise JobError(f"no satellite's disk holds an intact copy of versions {missing or [0]}")
+    if missing:
+        raise JobError(f"no satellite's disk holds an intact copy of versions {missing}")
 
 
 def format_manifest(version: StoredVersion) -> bytes:
@@ -94,10 +90,13 @@ def write_version(directory: Path, version: StoredVersion, frozen_part: Buffer =
     write_atomically(directory / f"{stem}.json", format_manifest(version), sync=True)
 
 
-def install_frozen_part(run_directory: Path, frozen_part: Buffer) -> None:
+def install_frozen_part(
+    run_directory: Path, frozen_part: Buffer, compares_content: bool = False
+) -> None:
     """Keep `REPLICA_COUNT` copies of the frozen parameters in the satellites' directories.
 
     Every node has them, as it has the model's code, but a copy for each would fill the disk.
+    With `compares_content`, a corrupt copy is replaced like an absent one.
     """
     if not frozen_part:
         return
@@ -108,7 +107,7 @@ def install_frozen_part(run_directory: Path, frozen_part: Buffer) -> None:
     )
     for path in paths[:REPLICA_COUNT]:
         with contextlib.suppress(FileNotFoundError):  # A crash is erasing that directory.
-            if not path.exists():
+            if not path.exists() or (compares_content and path.read_bytes() != frozen_part):
                 write_atomically(path, bytes(frozen_part), sync=True)
     for path in paths[REPLICA_COUNT:]:
         path.unlink(missing_ok=True)
@@ -126,7 +125,7 @@ def recover_versions(run_directory: Path, output_directory: Path) -> int:
     output_directory.mkdir(parents=True, exist_ok=True)
     version_count, frozen_part = 0, b""
     last_archived = max(map(_find_last_archived, _list_directories(run_directory)), default=0)
-    for version in read_versions(list_satellite_disks(run_directory), last_archived):
+    for version in read_versions(list_satellite_disks(run_directory), last_archived + 1):
         if is_partial_version(version.file) and not frozen_part:
             frozen_part = _find_frozen_part(run_directory, version)
         write_version(output_directory, version, frozen_part)

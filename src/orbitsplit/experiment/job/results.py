@@ -134,7 +134,7 @@ class Results:
         self.evaluator.wait_for_version(len(self.versions), self._handle_idle)
 
     def close(self) -> None:
-        install_frozen_part(self._directory, self._frozen_part)
+        install_frozen_part(self._directory, self._frozen_part, compares_content=True)
         self.evaluator.close()
         self._reader_log.close()
         if self._metric_writer:
