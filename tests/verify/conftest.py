@@ -19,6 +19,8 @@ import pytest
 import safetensors.numpy
 
 from orbitsplit.learning.merge.merger import build_merger
+from orbitsplit.protocol.consensus.record import ManifestEntry, VersionInfo, encode
+from orbitsplit.protocol.stored import StoredVersion, encode_archived_version
 from orbitsplit.records import events
 from orbitsplit.records.disk_format import encode_disk
 from orbitsplit.records.files import FORMAT_VERSION
@@ -33,6 +35,21 @@ END_S = 3000
 
 def compute_digest(data):
     return hashlib.sha256(data).digest()
+
+
+def encode_manifest(manifest):
+    return encode(
+        [
+            ManifestEntry(
+                int(str(entry["relay"]).removeprefix("relay-")),
+                entry["base_version"],
+                entry["weight"],
+                bytes.fromhex(entry["payload_digest"]),
+                entry["clip_count"],
+            )
+            for entry in manifest["contributions"]
+        ]
+    )
 
 
 class RunBuilder:
@@ -145,8 +162,26 @@ class RunBuilder:
             header = "source,destination,start_s,end_s,kbit_s\n"
             (directory / "contacts.csv").write_text(header + "".join(lines))
         for satellite, files in self.blobs.items():
-            self.write_disk(satellite, {f"blob/{compute_digest(x).hex()}": x for x in files})
+            self.write_disk(satellite, self.encode_archive(files))
         return directory
+
+    def encode_archive(self, files):
+        """Return the keys and values of a disk that archives the versions with these `files`."""
+        values = {}
+        for number, (file, manifest) in enumerate(
+            zip(self.version_files, self.manifests, strict=False)
+        ):
+            if file in files:
+                encoded = encode_manifest(manifest)
+                info = VersionInfo(
+                    number,
+                    compute_digest(file),
+                    bytes.fromhex(manifest["parent_digest"] or ""),
+                    compute_digest(encoded),
+                    to_microseconds(manifest["time_s"]),
+                )
+                values |= encode_archived_version(StoredVersion(info, file, encoded))
+        return values
 
     def write_disk(self, satellite, values):
         path = self.directory / f"nodes/satellite-{satellite}/node.store"

@@ -20,7 +20,6 @@ def damaged_run(run, tmp_path):  # noqa: F811
     return directory, content
 
 
-@pytest.mark.xfail(strict=True, reason="verify ignores frozen.bin")
 def test_two_copies_of_the_frozen_part_violate_p3(damaged_run):
     [violation] = verify_run(damaged_run[0]).get_check("P3").violations
     assert "frozen.bin is intact on 2 satellites' disks" in violation

@@ -59,7 +59,6 @@ def list_violations(run):
     return "\n".join(verify_run(run).get_check("P3").violations)
 
 
-@pytest.mark.xfail(strict=True, reason="verify counts only the blobs of the weights")
 @pytest.mark.parametrize("part", ["entry", "manifest"])
 def test_weights_alone_are_no_copy(run, tmp_path, part):
     info, holders = find_holders(run, 1)
@@ -72,7 +71,6 @@ def test_weights_alone_are_no_copy(run, tmp_path, part):
         recover_versions(run, tmp_path / "recovered")
 
 
-@pytest.mark.xfail(strict=True, reason="verify counts only the blobs of the weights")
 def test_archived_manifest_must_equal_the_saved_one(run):
     path = run / "versions/000001.json"
     manifest = json.loads(path.read_text())

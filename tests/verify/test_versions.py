@@ -222,7 +222,7 @@ def test_p3_judges_the_disk_of_a_holder_that_is_killed_after_the_last_slot(build
 def test_p3_blob_with_wrong_hash(builder):
     builder.write_files()
     keys = [f"blob/{hashlib.sha256(file).hexdigest()}" for file in builder.blobs[2]]
-    builder.write_disk(2, dict.fromkeys(keys, b"\0"))
+    builder.write_disk(2, builder.encode_archive(builder.blobs[2]) | dict.fromkeys(keys, b"\0"))
     assert verify_run(builder.directory).get_check("P3").violation_count == 4
 
 
@@ -243,7 +243,7 @@ def test_p3_reads_write_ahead_log_of_format_1_and_changes_no_file(builder):
     (directory := builder.directory / "nodes/satellite-3").mkdir()
     with closing(sqlite3.connect(directory / "node.sqlite", isolation_level=None)) as connection:
         connection.executescript("PRAGMA journal_mode = WAL; CREATE TABLE entries (key, value)")
-        rows = [(f"blob/{hashlib.sha256(file).hexdigest()}", file) for file in files]
+        rows = builder.encode_archive(files).items()
         connection.executemany("INSERT INTO entries VALUES (?, ?)", rows)
         digests = hash_files()
         assert builder.directory / "nodes/satellite-3/node.sqlite-wal" in digests

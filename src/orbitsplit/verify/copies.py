@@ -1,11 +1,13 @@
 """P3: every version has intact copies on three satellites' disks, so any two can be lost."""
 
-from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+from operator import attrgetter
 from pathlib import Path
 
 from orbitsplit.records.disk_reader import open_disk
-from orbitsplit.records.layout import CLUSTER_AGENTS_FILE, NODE_DIRECTORY
+from orbitsplit.records.layout import CLUSTER_AGENTS_FILE, FROZEN_PART_FILE, NODE_DIRECTORY
+from orbitsplit.records.partial_versions import complete_version, is_partial_version
+from orbitsplit.verify.disk_contents import VersionEntry, create_entries, read_disk_content
 from orbitsplit.verify.faults import list_third_losses
 from orbitsplit.verify.repairs import REQUIRED_COPY_COUNT, check_repairs
 from orbitsplit.verify.run_records import RunRecords, compute_hex_digest
@@ -26,14 +28,17 @@ def check_copies(records: RunRecords, check: Check) -> None:
         for satellite, fault in crashes
         if fault.fault_index >= 0 and fault.end_us > end_us
     }
-    satellites = sorted(set(range(records.names.satellite_count)) - crashed)
-    digests = {manifest.digest for manifest in records.manifests.values()}
-    holders: defaultdict[str, set[int]] = defaultdict(set)
-    damaged_satellites = _find_holders(records, satellites, digests, holders)
+    entries = create_entries(records.manifests)
+    holders: dict[int, set[int]] = {number: set() for number in records.manifests}
+    damaged_satellites = _find_holders(records, crashed, entries, holders)
     if records.state == "unfinished":  # A disk that changed while it was copied is read again.
-        scarce_digests = {item for item in digests if len(holders[item]) < REQUIRED_COPY_COUNT}
-        if scarce_digests:
-            damaged_satellites = _find_holders(records, satellites, scarce_digests, holders)
+        scarce_entries = {
+            number: entry
+            for number, entry in entries.items()
+            if len(holders[number]) < REQUIRED_COPY_COUNT
+        }
+        if scarce_entries:
+            damaged_satellites = _find_holders(records, crashed, scarce_entries, holders)
 
     is_repair_open = not records.is_finished and any(
         fault.time_us > end_us - repair_us for _, fault in crashes
@@ -42,8 +47,8 @@ def check_copies(records: RunRecords, check: Check) -> None:
     if has_remote_disks:
         check.omissions.append("the copies, because the disks are on the cluster's machines")
     repairing_versions, violated_versions = [], set()
-    for number, manifest in records.manifests.items():
-        copies = sorted(holders[manifest.digest])
+    for number, satellites in holders.items():
+        copies = sorted(satellites)
         if len(copies) >= REQUIRED_COPY_COUNT or has_remote_disks:
             continue
         if copies and is_repair_open:
@@ -55,7 +60,7 @@ def check_copies(records: RunRecords, check: Check) -> None:
                 f"{[records.names.format(node) for node in copies]}, "
                 f"expected at least {REQUIRED_COPY_COUNT}"
             )
-    min_copy_count = min((len(holders[digest]) for digest in digests), default=0)
+    min_copy_count = min(map(len, holders.values()), default=0)
     if not has_remote_disks:
         check.notes.append(
             f"{len(records.manifests)} versions, each on at least {min_copy_count} disks"
@@ -66,6 +71,8 @@ def check_copies(records: RunRecords, check: Check) -> None:
         check.notes.append(f"{len(damaged_satellites)} disks are damaged")
     if repairing_versions:
         check.notes.append(f"repair after a recent crash is open for versions {repairing_versions}")
+    if records.is_finished:
+        _check_frozen_part(records, check)
     check_repairs(records, check, violated_versions)
     if not check.passed and list_third_losses(records.faults.list_losses(), repair_us):
         check.notes.append("three satellites were lost within 3W, which is beyond the promise")
@@ -74,33 +81,57 @@ def check_copies(records: RunRecords, check: Check) -> None:
 
 def _find_holders(
     records: RunRecords,
-    satellites: list[int],
-    digests: Collection[str],
-    holders: defaultdict[str, set[int]],
+    crashed: Collection[int],
+    entries: Mapping[int, VersionEntry],
+    holders: dict[int, set[int]],
 ) -> list[int]:
-    """Add the satellites that hold each digest to `holders`. Return those with damaged disks."""
-    damaged_satellites = []
-    for satellite in satellites:
-        directory = records.run.find_record_path(NODE_DIRECTORY) / records.names.format(satellite)
-        intact_digests, is_damaged = _read_disk(directory, digests)
-        for digest in intact_digests:
-            holders[digest].add(satellite)
-        if is_damaged:
-            damaged_satellites.append(satellite)
-    return damaged_satellites
+    """Add the live satellites that hold each version to `holders`. Return those with damaged disks.
+
+    `recover` reads the archives and the highest record, so a record's copy counts only while the
+    highest record names that version.
+    """
+    contents = [
+        read_disk_content(directory, {} if satellite in crashed else entries)
+        for satellite, directory in enumerate(_list_directories(records))
+    ]
+    highest = max(contents, key=attrgetter("position"))
+    recorded_numbers = {
+        entry.number for entry in highest.recorded_entries if entry == entries.get(entry.number)
+    }
+    for satellite, content in enumerate(contents):
+        for number in content.archived_numbers | (content.recorded_numbers & recorded_numbers):
+            holders[number].add(satellite)
+    return [
+        satellite
+        for satellite, content in enumerate(contents)
+        if content.is_damaged and satellite not in crashed
+    ]
 
 
-def _read_disk(directory: Path, digests: Collection[str]) -> tuple[list[str], bool]:
-    """Return the digests whose blobs are intact, and whether anything was unreadable."""
-    intact_digests, is_damaged = [], False
-    with open_disk(directory) as disk:
-        keys = set(disk.keys)
-        for digest in digests:
-            key = f"blob/{digest}"
-            # Single values may be readable although the list of keys is not.
-            if (key in keys or disk.is_damaged) and (blob := disk.read(key)) is not None:
-                if compute_hex_digest(blob) == digest:
-                    intact_digests.append(digest)
-                else:
-                    is_damaged = True
-        return intact_digests, is_damaged or disk.is_damaged
+def _check_frozen_part(records: RunRecords, check: Check) -> None:
+    """A partial version needs the frozen parameters too, which are stored beside the disks."""
+    if (manifest := records.manifests.get(0)) is None:
+        return
+    directories, file = _list_directories(records), b""
+    for directory in directories:
+        with open_disk(directory) as disk:
+            if file := disk.read(f"blob/{manifest.digest}") or b"":
+                break
+    if not is_partial_version(file):
+        return
+    paths = [directory / FROZEN_PART_FILE for directory in directories]
+    copy_count = sum(
+        compute_hex_digest(complete_version(file, path.read_bytes())) == manifest.digest
+        for path in paths
+        if path.exists()
+    )
+    if copy_count < REQUIRED_COPY_COUNT:
+        check.add_violation(
+            f"{FROZEN_PART_FILE} is intact on {copy_count} satellites' disks, "
+            f"expected at least {REQUIRED_COPY_COUNT}"
+        )
+
+
+def _list_directories(records: RunRecords) -> list[Path]:
+    directory = records.run.find_record_path(NODE_DIRECTORY)
+    return [directory / records.names.format(node) for node in range(records.names.satellite_count)]

@@ -1,0 +1,115 @@
+"""The versions that one satellite's disk can rebuild: their entries, weights and manifests."""
+
+import hashlib
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from orbitsplit.records.disk_reader import DiskReader, open_disk
+from orbitsplit.units import to_microseconds
+from orbitsplit.verify.run_records import Manifest, compute_hex_digest
+
+DIGEST_BYTE_COUNT = 32
+Decoded = TypeVar("Decoded")
+
+
+class VersionEntry(msgspec.Struct, array_like=True, frozen=True):
+    number: int
+    digest: bytes
+    parent_digest: bytes
+    manifest_digest: bytes
+    closed_us: int
+
+
+class _Round(msgspec.Struct, array_like=True):
+    versions: list[VersionEntry]  # The later fields are not decoded.
+
+
+class _Record(msgspec.Struct, array_like=True):
+    term: tuple[int, ...]
+    sequence: int
+    members: Any
+    old_members: Any
+    anchor_region: int
+    round: _Round
+
+
+@dataclass
+class DiskContent:
+    archived_numbers: set[int] = field(default_factory=set)  # with intact blobs
+    position: tuple[int, ...] = ()  # of the record, if there is one
+    recorded_entries: set[VersionEntry] = field(default_factory=set)
+    recorded_numbers: set[int] = field(default_factory=set)  # with intact blobs
+    is_damaged: bool = False
+
+
+def create_entries(manifests: Mapping[int, Manifest]) -> dict[int, VersionEntry]:
+    """Return the entry with which a disk names each version, unless no disk could encode it."""
+    entries = {}
+    for number, manifest in manifests.items():
+        try:
+            rows = [
+                (
+                    item.parse_relay(),
+                    item.base_version,
+                    item.weight,
+                    bytes.fromhex(item.payload_digest),
+                    item.clip_count,
+                )
+                for item in manifest.contributions
+            ]
+            entries[number] = VersionEntry(
+                number,
+                bytes.fromhex(manifest.digest),
+                bytes.fromhex(manifest.parent_digest or ""),
+                hashlib.sha256(msgspec.msgpack.encode(rows)).digest(),
+                to_microseconds(manifest.time_s),
+            )
+        except (ValueError, OverflowError):
+            continue
+    return entries
+
+
+def read_disk_content(directory: Path, entries: Mapping[int, VersionEntry]) -> DiskContent:
+    """Return which of `entries` the disk has in its archive, and which in its record."""
+    content = DiskContent()
+    with open_disk(directory) as disk:
+        is_intact: dict[bytes, bool] = {}
+
+        def has_blobs(entry: VersionEntry) -> bool:
+            for digest in {entry.digest, entry.manifest_digest} - is_intact.keys():
+                blob = disk.read(f"blob/{digest.hex()}")
+                is_intact[digest] = blob is not None and compute_hex_digest(blob) == digest.hex()
+                content.is_damaged |= blob is not None and not is_intact[digest]
+            return is_intact[entry.digest] and is_intact[entry.manifest_digest]
+
+        if record := _read_value(disk, "record", _Record):
+            content.position = (*record.term, record.sequence)
+            content.recorded_entries = set(record.round.versions)
+            content.recorded_numbers = {
+                entry.number
+                for entry in record.round.versions
+                if entry == entries.get(entry.number) and has_blobs(entry)
+            }
+        content.archived_numbers = {
+            number
+            for number, entry in entries.items()
+            if _read_value(disk, f"version/{number:06d}", VersionEntry) == entry
+            and has_blobs(entry)
+        }
+        content.is_damaged |= disk.is_damaged
+    return content
+
+
+def _read_value(disk: DiskReader, key: str, value_type: type[Decoded]) -> Decoded | None:
+    """Decode a value that follows its own SHA-256. Return None if it is absent or corrupt."""
+    if (stored := disk.read(key)) is None:
+        return None
+    digest, data = stored[:DIGEST_BYTE_COUNT], stored[DIGEST_BYTE_COUNT:]
+    if hashlib.sha256(data).digest() != digest:
+        disk.is_damaged = True
+        return None
+    return msgspec.msgpack.decode(data, type=value_type)
