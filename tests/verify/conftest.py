@@ -7,6 +7,7 @@ Satellite 0 hands off to satellite 1 at 280 s and sets at 300 s. Satellites 0 to
 and satellites 1 to 3 store each version as it commits.
 """
 
+import copy
 import hashlib
 import itertools
 import json
@@ -154,7 +155,7 @@ class RunBuilder:
             (directory / f"audit/{number:06d}.safetensors").write_bytes(file)
         (directory / "history/clients.log").write_bytes(encode_frame(self.history))
         (directory / "links/links.log").write_bytes(
-            encode_frame(self.transmissions + self.disk_rows)
+            encode_frame(self.transmissions + self._add_manifest_digests(self.disk_rows))
         )
         (directory / "events.log").write_bytes(encode_frame(self.events))
         if self.contacts is not None:
@@ -199,6 +200,19 @@ class RunBuilder:
         verdict = self.verify_files()
         assert verdict.passed, verdict.format_text()
         return verdict
+
+    def _add_manifest_digests(self, rows):
+        """A test lists a version by its digest, and a disk logs its manifest's too."""
+        digests = {
+            compute_digest(file): compute_digest(encode_manifest(manifest))
+            for file, manifest in zip(self.version_files, self.manifests, strict=False)
+        }
+        rows = copy.deepcopy(rows)
+        for row in rows:
+            for name in ("digests", "stored_digests", "deleted_digests"):
+                listed = getattr(row, name, [])
+                listed += [digests[digest] for digest in listed if digest in digests]
+        return rows
 
     def _add_manifest(self, parent_digest, time_s, entries):
         version, digest = len(self.manifests), compute_digest(self.version_files[-1])

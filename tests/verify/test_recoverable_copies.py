@@ -80,7 +80,6 @@ def test_archived_manifest_must_equal_the_saved_one(run):
     assert "version 1 is intact on 0 live satellites' disks" in list_violations(run)
 
 
-@pytest.mark.xfail(strict=True, reason="verify ignores the manifests in the disks' logs")
 def test_manifest_that_was_absent_during_the_run_is_a_violation(run):
     info, _ = find_holders(run, 1)
     for path in run.glob("links/*.log"):

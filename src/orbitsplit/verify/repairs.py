@@ -19,6 +19,7 @@ from orbitsplit.records.events import (
     RelayAdopted,
 )
 from orbitsplit.units import compute_transmission_us, to_seconds
+from orbitsplit.verify.disk_contents import VersionEntry, create_entries
 from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
 from orbitsplit.verify.intervals import Interval, add_running_time, merge_intervals
 from orbitsplit.verify.measures import Adoption
@@ -52,14 +53,14 @@ def check_repairs(records: RunRecords, check: Check, reported_versions: Collecti
     first_adoption_us = min((row.time_us for row in adoptions), default=end_us)
     last_adopted = max((row.version for row in adoptions), default=0)
     longest_us = 0
-    for version, manifest in records.manifests.items():
+    for version in records.manifests:
         # The job failed between saving it and logging that, so only its round's close is known,
         # which precedes the commit. Its copies are still counted on the final disks.
         if records.state == "failed" and version > last_adopted:
             continue
         # Version 0 is committed once a client has it, which is after the job's start.
         commit_us = records.commit_times_us[version] if version else first_adoption_us
-        for state in history.list_shortages(manifest.digest, commit_us, end_us):
+        for state in history.list_shortages(version, commit_us, end_us):
             missing_count = REQUIRED_COPY_COUNT - len(state.holders)
             message = (
                 f"version {version} was on {len(state.holders)} live satellites' disks from "
@@ -87,12 +88,16 @@ def check_repairs(records: RunRecords, check: Check, reported_versions: Collecti
 class _CopyHistory:
     def __init__(self, records: RunRecords) -> None:
         self._records = records
-        # By digest: the time, the satellite, and "stored", "deleted" or "lost".
-        self._changes: defaultdict[str, list[tuple[int, int, str]]] = defaultdict(list)
+        # By version: the time, the satellite, and "stored", "deleted" or "lost".
+        self._changes: defaultdict[int, list[tuple[int, int, str]]] = defaultdict(list)
         self._loss_times_us: list[int] = []  # one for each lost copy
-        self._disks: defaultdict[int, set[str]] = defaultdict(set)
+        self._disks: defaultdict[int, set[bytes]] = defaultdict(set)
+        self._entries: defaultdict[bytes, list[VersionEntry]] = defaultdict(list)  # by blob
+        for entry in create_entries(records.manifests).values():
+            for digest in (entry.digest, entry.manifest_digest):
+                self._entries[digest].append(entry)
         self._stopped_periods: dict[tuple[int, int, frozenset[int]], list[Interval]] = {}
-        digests = {manifest.digest for manifest in records.manifests.values()}
+        digests = set(self._entries)
         crashes = [fault for fault in records.faults.faults if fault.kind == "crash"]
         rows: list[FaultFired | DiskChanged | DiskListed] = [*crashes, *records.disk_rows]
         for row in sorted(rows, key=attrgetter("time_us")):  # A crash precedes its slot's rows.
@@ -100,22 +105,22 @@ class _CopyHistory:
                 for satellite in records.faults.list_satellite_victims(row):
                     self._change_disk(row.time_us, satellite, set(), "lost")
             elif isinstance(row, DiskListed):
-                listed = digests.intersection(map(bytes.hex, row.digests))
+                listed = digests.intersection(row.digests)
                 self._change_disk(row.time_us, row.satellite, listed, "lost")
             else:
                 stored, deleted = (
-                    digests.intersection(map(bytes.hex, items))
+                    digests.intersection(items)
                     for items in (row.stored_digests, row.deleted_digests)
                 )
                 if stored or deleted:
                     content = (self._disks[row.satellite] | stored) - deleted
                     self._change_disk(row.time_us, row.satellite, content, "deleted")
 
-    def list_shortages(self, digest: str, start_us: int, end_us: int) -> Iterator[CopyState]:
-        """Yield the parts of the range in which fewer than three live satellites held `digest`."""
+    def list_shortages(self, version: int, start_us: int, end_us: int) -> Iterator[CopyState]:
+        """Yield the parts of the range in which fewer than three live satellites held `version`."""
         holders: set[int] = set()
         loss_times_us = dict.fromkeys(self._list_unlogged_holders(start_us), start_us)
-        groups = itertools.groupby([*self._changes[digest], (end_us, -1, "")], key=itemgetter(0))
+        groups = itertools.groupby([*self._changes[version], (end_us, -1, "")], key=itemgetter(0))
         for time_us, changes in groups:
             if start_us < min(time_us, end_us) and len(holders) < REQUIRED_COPY_COUNT:
                 yield CopyState(
@@ -189,12 +194,14 @@ class _CopyHistory:
                 periods.append((left_us, right_us))
         return merge_intervals(periods)
 
-    def _change_disk(self, time_us: int, satellite: int, content: set[str], removal: str) -> None:
+    def _change_disk(self, time_us: int, satellite: int, content: set[bytes], removal: str) -> None:
+        """A copy is a version's weights and its manifest. Equal versions share only the former."""
         previous, self._disks[satellite] = self._disks[satellite], content
-        for digest in content - previous:
-            self._changes[digest].append((time_us, satellite, "stored"))
-        removed = previous - content
-        for digest in removed:
-            self._changes[digest].append((time_us, satellite, removal))
-        if removal == "lost":
-            self._loss_times_us += [time_us] * len(removed)
+        for entry in {entry for digest in content ^ previous for entry in self._entries[digest]}:
+            blobs = {entry.digest, entry.manifest_digest}
+            if blobs <= content:
+                self._changes[entry.number].append((time_us, satellite, "stored"))
+            elif blobs <= previous:
+                self._changes[entry.number].append((time_us, satellite, removal))
+                if removal == "lost":
+                    self._loss_times_us.append(time_us)
