@@ -84,3 +84,21 @@ def test_drain_waits_for_a_contact_that_the_plan_has_after_three_days(tmp_path):
     outcome_types = ContributionAcknowledged | ContributionLost
     outcomes = [type(row) for row in trial.read_history() if isinstance(row, outcome_types)]
     assert outcomes == [ContributionAcknowledged]
+
+
+@pytest.mark.xfail(strict=True, reason="the drain allows 3W of contact, whatever its rate")
+def test_drain_waits_for_an_upload_that_takes_over_three_windows(tmp_path):
+    overrides = {"stop.max_time_s": 20, "stop.max_commit_gap_s": 3 * WINDOW_S}
+    scenario = create_ring_scenario(tmp_path, satellite_count=5, relay_count=1, overrides=overrides)
+    rows = contact_plans.format_ring(5, 30_000, 2000)
+    rows += contact_plans.format_contact("satellite-0", "relay-0", 0, 5, 64)
+    for start_s in range(WINDOW_S, 30_000, 25 * WINDOW_S):
+        rows += contact_plans.format_contact(
+            "satellite-0", "relay-0", start_s, start_s + WINDOW_S, 0.025
+        )
+    contact_plans.write_contact_plan(tmp_path / "plan.csv", rows)
+    trial, simulation = start_trial(scenario)
+    simulation.run()
+    outcome_types = ContributionAcknowledged | ContributionLost
+    outcomes = [type(row) for row in trial.read_history() if isinstance(row, outcome_types)]
+    assert outcomes == [ContributionAcknowledged]
