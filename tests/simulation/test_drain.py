@@ -86,7 +86,6 @@ def test_drain_waits_for_a_contact_that_the_plan_has_after_three_days(tmp_path):
     assert outcomes == [ContributionAcknowledged]
 
 
-@pytest.mark.xfail(strict=True, reason="the drain allows 3W of contact, whatever its rate")
 def test_drain_waits_for_an_upload_that_takes_over_three_windows(tmp_path):
     overrides = {"stop.max_time_s": 20, "stop.max_commit_gap_s": 3 * WINDOW_S}
     scenario = create_ring_scenario(tmp_path, satellite_count=5, relay_count=1, overrides=overrides)

@@ -8,7 +8,7 @@ from orbitsplit.protocol.consensus.record import Member
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.supervisor import Supervisor
 from orbitsplit.simulation.world import World
-from orbitsplit.units import NEVER_US, SECOND_US, to_microseconds
+from orbitsplit.units import NEVER_US, SECOND_US, compute_transmission_us, to_microseconds
 
 REPAIR_WINDOW_COUNT = 6  # how long the end of a job waits for a repair that makes no progress
 # A drain continues beyond stop.max_commit_gap_s, in steps, for a relay in a coverage gap.
@@ -81,7 +81,7 @@ class Drain:
         return True
 
     def _is_awaiting_pass(self, now_us: int, since_us: int) -> bool:
-        """Return whether an undrained relay has had under 3W of usable contact since `since_us`."""
+        """Return whether an undrained relay has had too little usable contact since `since_us`."""
         plan, nodes = self._world.plan, list(self._iterate_undrained_nodes())
         coverage_end_us = plan.get_coverage_end_us()
         end_us = since_us + MAX_DRAIN_US if coverage_end_us is None else coverage_end_us
@@ -97,8 +97,12 @@ class Drain:
         )
 
     def _has_enough_contact(self, contacts: Rows, since_us: int, now_us: int) -> bool:
-        """A contact in a planned partition does not count: it may not reach the aggregator."""
-        world, total_us = self._world, 0
+        """Return whether `contacts` last 3W beyond the time to upload a payload twice.
+
+        A contact in a planned partition does not count: it may not reach the aggregator.
+        """
+        world, total_us = self._world, 0.0
+        byte_count = 2.0 * world.get_phase(self._progress.version).learner.update_byte_count
         for contact in contacts:
             satellite, start_us = (
                 int(contact["destination"]),
@@ -107,7 +111,10 @@ class Drain:
             others = set(range(world.plan.satellite_count)) - {satellite}
             routes = world.router.find_routes(satellite, others, start_us, 0, horizon_us=0)
             if len(routes) == len(others):
-                total_us += min(int(contact["end_us"]), now_us) - start_us
+                duration_us = min(int(contact["end_us"]), now_us) - start_us
+                upload_us = compute_transmission_us(byte_count, float(contact["kbit_s"]))
+                total_us += max(duration_us - upload_us, 0)
+                byte_count *= max(1 - duration_us / max(upload_us, 1), 0)
             if total_us >= 3 * world.plan.pass_window_us:
                 return True
         return False
