@@ -21,6 +21,7 @@ from orbitsplit.experiment.output_directory import (
     is_run_directory,
     open_output_directory,
     read_json,
+    require_unlocked_sweep,
     write_scenario,
 )
 from orbitsplit.experiment.scheduler import (
@@ -100,6 +101,7 @@ def run_job(
             directory, lambda path: resume and is_run_directory(path), hint
         ) as output,
     ):
+        require_unlocked_sweep(directory)
         job = ScheduledJob(directory.name, scenario, directory)
         if source:
             initialize_fork(directory, scenario, *source)

@@ -24,6 +24,7 @@ from orbitsplit.records.layout import (
     FIGURE_FORMATS,
     FIGURE_NAMES,
     INPUTS_FILE,
+    JOB_DIRECTORY,
     LOCK_FILE,
     MEASURES_FILE,
     REPORT_FILE,
@@ -85,6 +86,16 @@ def is_locked(directory: Path) -> bool:
     except (FileNotFoundError, NotADirectoryError):
         return False
     return bool(_FLOCK.unpack(answer)[0] != fcntl.F_UNLCK)
+
+
+def require_unlocked_sweep(job_directory: Path) -> None:
+    """Raise InputError if `job_directory` belongs to a live sweep, which has decided its course.
+
+    The caller has locked the job. A sweep locks itself before it looks at its jobs' locks.
+    """
+    parent = job_directory.resolve().parent
+    if parent.name == JOB_DIRECTORY and is_locked(parent.parent):
+        raise InputError(f"{job_directory} is in use by the launcher of the sweep {parent.parent}")
 
 
 def require_empty_directory(directory: Path, hint: str = "") -> None:

@@ -168,8 +168,9 @@ class Scheduler:
         It writes nothing, except to complete the installation of a worker's result.
         """
         for job in self.jobs:
-            if not (self.is_sweep and is_locked(job.directory)):
-                finish_installation(job.directory)
+            if self.is_sweep and is_locked(job.directory):
+                raise InputError(f"{job.directory} is in use by another launcher")
+            finish_installation(job.directory)
             job.stored = read_stored_job(job.directory)
             self._decide_continuation(job)
             if job.stored.summary and job.continuation.action in ("keep", "relabel"):

@@ -161,16 +161,21 @@ class Run:
         """Yield the relays' rows alone, which are a small part of the history."""
         return resolve_schedules(self._read_logs(RELAY_LOG_PATTERN))
 
+    def read_adoptions(self) -> dict[int, ReaderAdopted]:
+        """Return the reader's first row of each version, even one whose files are absent."""
+        rows: dict[int, ReaderAdopted] = {}
+        for row in self._read_logs(READER_LOG):
+            if isinstance(row, ReaderAdopted):
+                rows.setdefault(row.version, row)
+        return rows
+
     def read_commit_times_s(self) -> dict[int, float]:
         """Return the time at which a client first saw each version, by version.
 
         The reader sees a version before any relay. If an interruption has lost its row, the time
         at which the round closed is the closest that is recorded.
         """
-        times_s: dict[int, float] = {}
-        for row in self._read_logs(READER_LOG):
-            if isinstance(row, ReaderAdopted):
-                times_s.setdefault(row.version, to_seconds(row.time_us))
+        times_s = {number: to_seconds(row.time_us) for number, row in self.read_adoptions().items()}
         return {
             manifest["version"]: times_s.get(manifest["version"], manifest["time_s"])
             for manifest in self.manifests

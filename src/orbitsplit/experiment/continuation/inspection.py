@@ -34,7 +34,7 @@ def find_model_difference(world: World, run_directory: Path) -> str:
     The values of trainable tensors do not count: a continued job takes them from its records.
     """
     run, version_format = Run(run_directory), world.learner.version_format
-    if not run.list_manifest_paths():
+    if not run.get_version_path(0).exists():
         return ""
     stored = run.load_version(0)
     file = complete_version(world.learner.initial_version, version_format.frozen_part.data)

@@ -24,7 +24,8 @@ def accept_staged_records(run_directory: Path, copied_version_count: int = 0) ->
     stored, staged = Run(run_directory), Run(run_directory / layout.STAGING_DIRECTORY)
     # On a worker, every job returns to the time before an unplanned fault.
     rewind, _ = find_replay_rewind(run_directory, is_in_sweep=True)
-    kept_numbers = set(read_kept_commit_times_us(stored, rewind))
+    kept_numbers = {int(path.stem) for path in stored.list_manifest_paths()}
+    kept_numbers &= read_kept_commit_times_us(stored, rewind).keys()
     summary = None
     try:
         summary = staged.summary

@@ -14,6 +14,7 @@ from typing import NoReturn
 import msgspec
 
 from orbitsplit.errors import InputError, JobError, ReplayDivergedError
+from orbitsplit.experiment.continuation.absent_versions import restore_absent_versions
 from orbitsplit.experiment.continuation.backup import (
     commit_backup,
     copy_log_prefixes,
@@ -59,14 +60,26 @@ class Replay:
         self._start_us = start_us
         self._rewind = rewind
         run, end_us = Run(run_directory), rewind.time_us if rewind else NEVER_US
-        times_us = read_kept_commit_times_us(run, rewind).values()
-        self.version_count = len(times_us)
+        times_us = read_kept_commit_times_us(run, rewind)
+        self.version_count = max(times_us, default=-1) + 1
+        stored_numbers = {manifest["version"] for manifest in run.manifests}
+        self._absent_digests = {  # of the versions that have no manifest to be compared with
+            number: row.digest
+            for number, row in run.read_adoptions().items()
+            if number in times_us and number not in stored_numbers
+        }
         outcomes = _select_outcomes(run.read_relay_history()) if compares_outcomes else []
         self._outcomes = [row for row in outcomes if start_us < row.time_us < end_us]
-        self._end_us = max([*times_us, *(row.time_us for row in self._outcomes)], default=0)
+        self._end_us = max(
+            [*times_us.values(), *(row.time_us for row in self._outcomes)], default=0
+        )
 
     def has_caught_up(self, now_us: int, version_count: int) -> bool:
         return now_us >= self._end_us and version_count >= self.version_count
+
+    def has_other_digest(self, number: int, digest: bytes) -> bool:
+        """Return whether the reader saw another digest of a version whose files are absent."""
+        return self._absent_digests.get(number, digest) != digest
 
     def check_outcomes(self) -> None:
         """Report a divergence unless the relays' new logs hold every former outcome."""
@@ -89,6 +102,11 @@ class Replay:
             raise JobError(
                 f"{reason}, and the disks exclude a cold start, because an input file changed "
                 "while they were written"
+            )
+        if absent_numbers := sorted(self._absent_digests):
+            raise JobError(
+                f"{reason}, and {layout.VERSION_DIRECTORY}/ lacks versions {absent_numbers}, "
+                "which no satellite's disk holds; restore their files"
             )
         write_atomically(self._directory / layout.DIVERGENCE_FILE, reason.encode(), sync=True)
         raise ReplayDivergedError(f"{reason}; the job continues with a cold start")
@@ -123,6 +141,7 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
     if divergence:
         write_atomically(run_directory / layout.REPLAY_FAILURE_FILE, divergence.encode(), sync=True)
     restore_backup(run_directory)
+    restore_absent_versions(run_directory)
     store.load_checkpoints()
     store.retain_checkpoints(store.checkpoints)
     reserved_us = _read_reserved_us(run_directory)
@@ -166,7 +185,7 @@ def has_resumed_cold(rows: Iterable[Row]) -> bool:
 
 def read_replay_failure(run_directory: Path, rows: Iterable[Row], is_central: bool) -> str | None:
     """Return why a resume made a cold start, in any attempt, unless a rewind has discarded that."""
-    has_cold_start = has_resumed_cold(rows)  # Central training logs none.
+    has_cold_start = has_resumed_cold(rows)  # Central training logs none once it has stopped.
     if (path := run_directory / layout.REPLAY_FAILURE_FILE).exists():
         return path.read_text() if has_cold_start or is_central else None
     return "a replay failed under an earlier release" if has_cold_start else None
@@ -208,8 +227,8 @@ def _delete_rewind(run_directory: Path) -> None:
 def _list_version_files(run_directory: Path, first_number: int) -> list[str]:
     """Return the files of the versions from `first_number` on: the last first, with its manifest."""
     names = []
-    for path in reversed(Run(run_directory).list_manifest_paths()[first_number:]):
-        stem = format_version_stem(int(path.stem))
+    numbers = [int(path.stem) for path in Run(run_directory).list_manifest_paths()]
+    for stem in (format_version_stem(number) for number in numbers[::-1] if number >= first_number):
         names += [
             f"{layout.VERSION_DIRECTORY}/{stem}.json",
             f"{layout.VERSION_DIRECTORY}/{stem}.safetensors",

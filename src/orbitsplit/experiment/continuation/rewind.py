@@ -4,13 +4,15 @@ because an input file changed while it ran.
 The launcher writes it, and the job deletes it once its replay has reached that time.
 """
 
+import contextlib
 from pathlib import Path
 
 import msgspec
 
+from orbitsplit.errors import InputError
 from orbitsplit.experiment.output_directory import read_json, write_json
 from orbitsplit.records.events import TrainingStopped
-from orbitsplit.records.layout import REWIND_FILE
+from orbitsplit.records.layout import REWIND_FILE, RUN_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.units import to_microseconds
 
@@ -41,16 +43,36 @@ def request_extension(run_directory: Path) -> None:
 
 
 def read_kept_commit_times_us(run: Run, rewind: Rewind | None) -> dict[int, int]:
-    """Return, by number, the commit time of each stored version that `rewind` does not discard."""
-    items = [
-        (number, to_microseconds(time_s)) for number, time_s in run.read_commit_times_s().items()
-    ]
-    if rewind:
-        items = [item for item in items if item[1] < rewind.time_us][: rewind.version_count]
-    return dict(items)
+    """Return, by number, the commit time of each version that `rewind` does not discard.
+
+    A version that the reader has logged counts even if its files have been deleted.
+    """
+    times_us = {number: row.time_us for number, row in run.read_adoptions().items()}
+    for manifest in run.manifests:
+        times_us.setdefault(manifest["version"], to_microseconds(manifest["time_s"]))
+    return {
+        number: time_us
+        for number, time_us in times_us.items()
+        if rewind is None
+        or (
+            time_us < rewind.time_us
+            and (rewind.version_count is None or number < rewind.version_count)
+        )
+    }
+
+
+def count_seen_versions(run: Run) -> int:
+    """Return the number of versions that the job has committed, whether or not it has their files."""
+    numbers = [int(path.stem) for path in run.list_manifest_paths()]
+    rewind = read_rewind(run.path)
+    # A fork has the whole log of its source's reader until its replay has caught up.
+    if (run.path / RUN_FILE).exists() and not (rewind and rewind.fork_source):
+        with contextlib.suppress(InputError):  # The verdict and a replay report a damaged log.
+            numbers += run.read_adoptions()
+    return max(numbers, default=-1) + 1
 
 
 def create_undo_rewind(run_directory: Path) -> Rewind:
     """Return the rewind that discards every version that the job's next attempt will add."""
-    times_us = read_kept_commit_times_us(Run(run_directory), read_rewind(run_directory)).values()
-    return Rewind(max(times_us, default=-1) + 1, len(times_us))
+    times_us = read_kept_commit_times_us(Run(run_directory), read_rewind(run_directory))
+    return Rewind(max(times_us.values(), default=-1) + 1, max(times_us, default=-1) + 1)

@@ -8,7 +8,12 @@ from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.continuation.defaults import read_recorded_inputs
-from orbitsplit.experiment.continuation.rewind import Rewind, find_stop, read_rewind
+from orbitsplit.experiment.continuation.rewind import (
+    Rewind,
+    count_seen_versions,
+    find_stop,
+    read_rewind,
+)
 from orbitsplit.experiment.inputs import LIMIT_KEYS, flatten_table, is_report_key
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.records import layout
@@ -88,7 +93,7 @@ def is_label_key(key: str, inputs: Mapping[str, str]) -> bool:
 
 def _count_versions(run: Run) -> int:
     """Count those in the copy of a worker's checkpoint too, since the job continues from that."""
-    version_count = len(run.list_manifest_paths())
+    version_count = count_seen_versions(run)
     if not (run.path / layout.CHECKPOINT_COPY_DIRECTORY).exists():
         return version_count
     from orbitsplit.experiment.continuation.checkpoint_copy import (

@@ -134,7 +134,8 @@ class CheckpointStore:
             read_blob_file(self.files, digest)
             intact_digests.add(digest)
         run = Run(self._directory)
-        return len(run.list_manifest_paths()) >= checkpoint.version_count and all(
+        numbers = {int(path.stem) for path in run.list_manifest_paths()}
+        return numbers.issuperset(range(checkpoint.version_count)) and all(
             run.find_record_path(name).stat().st_size >= byte_count
             for name, byte_count in checkpoint.log_byte_counts.items()
         )

@@ -265,10 +265,12 @@ class JobCoordinator:
 
     def publish_version(self, published: VersionPublished) -> str | None:
         if replay := self._replay:
-            number = published.version.info.number
+            number, digest = published.version.info.number, published.version.info.digest
             if number >= replay.version_count:
                 self._finish_replay(self._simulation)
-            elif self._results.has_conflicting_version(published.version):
+            elif self.has_conflicting_version(published.version) or replay.has_other_digest(
+                number, digest
+            ):
                 replay.report_divergence(f"version {number}")
         stop_reason = self._results.publish_version(published)
         self._status_interval_s = STATUS_INTERVAL_S
