@@ -7,6 +7,8 @@ from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
 from tests.protocol.test_commit_rules import list_manifests
 from tests.seeded import contact_plans
 
+from orbitsplit.experiment.preview.job import preview_scenario
+
 FAST_KBIT_S = 64
 
 
@@ -110,3 +112,24 @@ def test_a_burst_beyond_the_staleness_limit_excludes_no_relay(tmp_path):
     settings = BUFFER | {"round.buffer_size": 2}
     trial = run_job(create_ring_scenario(tmp_path, relay_count=16, overrides=settings), 400)
     assert measure_longest_wait(trial, range(16)) <= 24
+
+
+def create_slow_training_scenario(directory):
+    """The last relay trains for about 4W, and five rounds of the timer last W."""
+    regions = create_regions(fast=3, slow=1)
+    regions[1]["sensor_kbit_s"] = 0.045
+    settings = {"fleet.regions": regions, "round.duration_s": 24}
+    return create_ring_scenario(directory, relay_count=4, overrides=settings)
+
+
+@pytest.mark.xfail(strict=True, reason="a reservation assumes the median training")
+def test_a_relay_whose_training_is_always_abandoned_is_included(tmp_path):
+    trial = run_job(create_slow_training_scenario(tmp_path), 20 * WINDOW_S)
+    assert trial.world.branch_counts["stale_training_abandoned"]
+    assert sum(entry.relay == 3 for manifest in list_manifests(trial) for entry in manifest) >= 2
+
+
+@pytest.mark.xfail(strict=True, reason="plan assumes the median training")
+def test_plan_names_a_relay_whose_training_outlasts_the_staleness_limit(tmp_path):
+    waits = preview_scenario(create_slow_training_scenario(tmp_path))["waits"]
+    assert waits["relays_over_staleness_limit"] == ["relay-3"]
