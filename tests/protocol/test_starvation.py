@@ -122,14 +122,12 @@ def create_slow_training_scenario(directory):
     return create_ring_scenario(directory, relay_count=4, overrides=settings)
 
 
-@pytest.mark.xfail(strict=True, reason="a reservation assumes the median training")
 def test_a_relay_whose_training_is_always_abandoned_is_included(tmp_path):
     trial = run_job(create_slow_training_scenario(tmp_path), 20 * WINDOW_S)
     assert trial.world.branch_counts["stale_training_abandoned"]
     assert sum(entry.relay == 3 for manifest in list_manifests(trial) for entry in manifest) >= 2
 
 
-@pytest.mark.xfail(strict=True, reason="plan assumes the median training")
 def test_plan_names_a_relay_whose_training_outlasts_the_staleness_limit(tmp_path):
     waits = preview_scenario(create_slow_training_scenario(tmp_path))["waits"]
     assert waits["relays_over_staleness_limit"] == ["relay-3"]

@@ -60,7 +60,7 @@ class Relay:
         self._next_version_us = 0  # no version after the adopted one is scheduled before it
         self._training_base: AdoptedVersion | None = None
         self._training_started_us = 0
-        self._training_us = 0  # the duration of its last completed one
+        self._training_us = 0  # of its last one with a result; if that was abandoned, a lower bound
         self._is_training_abandoned = False
         self.abandon_us = NEVER_US  # from then on, it ends a training that has gone stale
         self._held: AdoptedVersion | None = None  # it has no contribution yet
@@ -142,20 +142,22 @@ class Relay:
         if base is None:
             return
         self._training_base, self.abandon_us = None, NEVER_US
-        is_abandoned, self._is_training_abandoned = self._is_training_abandoned, False
+        duration_us = context.now_us - self._training_started_us
+        if self._is_training_abandoned:
+            self._training_us = max(self._training_us, duration_us)
+        elif result:
+            self._training_us = duration_us
         if result is None:
-            self._turns.finish_attempt(is_stale=is_abandoned)
+            self._turns.finish_attempt(is_stale=self._is_training_abandoned)
             self._request_reservation()
             # Sensors that moved and restarted accept only a version that was confirmed since.
             self._nonce_us = context.now_us
             self._held = self._held or base
             # An attempt that found no sensor took almost no time, so the next one waits for a poll.
-            is_empty = context.now_us - self._training_started_us <= context.timing.link_timeout_us
+            is_empty = duration_us <= context.timing.link_timeout_us
             self._schedule_request(self._training_started_us + is_empty * context.timing.poll_us)
         else:
             check_invariant(self.upload is None, "a relay has two outstanding contributions")
-            if not is_abandoned:
-                self._training_us = context.now_us - self._training_started_us
             contribution = create_contribution(self._relay, base, result)
             if not result.is_stored:
                 store_contribution(context, contribution, result.update.payload)
@@ -180,7 +182,9 @@ class Relay:
         context = self._context
         timing = context.environment.get_phase(self._adoptable_version).timing
         training_us = self._training_us or timing.training_us
-        self._reservation = self._turns.create_reservation_request(training_us)
+        self._reservation = self._turns.create_reservation_request(
+            training_us, is_lower_bound=self._is_training_abandoned
+        )
         if self._reservation:
             context.count_branch("reservation_requested")
             self._nonce_us = context.now_us
@@ -377,6 +381,7 @@ class Relay:
         self._gateways, self._held, self._nonce_us = [], None, None
         self._context.cancel_timers(self._send_request)
         self._training_base, self._training_started_us = base, self._context.now_us
+        self._is_training_abandoned = False
         environment = self._context.environment
         fresh_us = environment.scenario.round.max_staleness_versions * environment.timing.round_us
         self.abandon_us = max(base.info.closed_us + fresh_us, self._next_version_us)

@@ -14,6 +14,7 @@ from orbitsplit.contacts.graph import find_components
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.rows import Rows, concatenate_contacts, select_rows
 from orbitsplit.fleet.geodesy import FloatArray
+from orbitsplit.protocol.timing import compute_step_durations
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US, to_seconds
 from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs, compute_loss_factor
@@ -108,6 +109,21 @@ def _compute_relay_loss_factor(world: World, relay: int) -> float:
     return compute_loss_factor(world.scenario, region_name)
 
 
+def _estimate_relay_training_s(world: World, relay: int) -> float:
+    """Return a training's duration with the relay's median sensor, or else with the fleet's."""
+    sensors = world.sensors
+    own = slice(*np.searchsorted(sensors.home_relay, [relay, relay + 1]))
+    if own.start == own.stop:
+        return to_seconds(world.timing.training_us)
+    durations = compute_step_durations(
+        world.scenario,
+        world.learner,
+        float(np.median(sensors.kbit_s[own])),
+        int(np.median(sensors.step_us[own])),
+    )
+    return to_seconds(sum(durations.list_durations(world.scenario.training.steps_per_round)))
+
+
 def forecast_wait_bounds_s(
     contacts: Rows, world: World, horizon_us: int, round_us: int
 ) -> FloatArray:
@@ -130,7 +146,7 @@ def forecast_wait_bounds_s(
         deadlines_s = bound.compute_deadlines_s(
             relay,
             starts_s,
-            to_seconds(world.timing.training_us),
+            _estimate_relay_training_s(world, relay),
             _compute_relay_loss_factor(world, relay),
             lambda times_s, count: times_s + count * to_seconds(round_us),
         )
@@ -167,7 +183,8 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
         )
         cycle_s = submitted_s + to_seconds(costs.quorum_write_us) - start_s
         # The wait for inclusion counts only the model's bytes.
-        trained_s = downlink.compute_end_s(start_s, version_bytes) + training_s
+        trained_s = downlink.compute_end_s(start_s, version_bytes)
+        trained_s += _estimate_relay_training_s(world, relay)
         uploaded_s = uplink.compute_end_s(trained_s, update_bytes)
         # The two directions queue concurrently, so the slower one determines the wait.
         shared_uploaded_s = shared_uplink.compute_end_s(start_s, update_bytes)

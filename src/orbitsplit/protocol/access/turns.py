@@ -90,8 +90,13 @@ class Turns:
             self.last_served_us = now_us
         self._store_state()
 
-    def create_reservation_request(self, training_us: int) -> ReservationRequest | None:
-        """Return None if the next attempt needs none, or if no rounds can be long enough for it."""
+    def create_reservation_request(
+        self, training_us: int, is_lower_bound: bool
+    ) -> ReservationRequest | None:
+        """Return None if the next attempt needs none, or if no rounds can be long enough for it.
+
+        If `training_us` is only a lower bound, the request is for the longest rounds.
+        """
         context, timing = self._context, self._context.timing
         settings = context.environment.scenario.round
         # Under `all`, every round waits for every relay as long as it can.
@@ -101,10 +106,12 @@ class Turns:
             (settings.max_staleness_versions + 1) * timing.max_round_us,
             MAX_RESERVATION_WINDOW_COUNT * timing.pass_window_us,
         )
-        finish_s = _estimate_cycle_end_s(context, training_us, context.now_us + duration_us)
+        horizon_us = context.now_us + duration_us
+        finish_s = _estimate_cycle_end_s(context, training_us, horizon_us)
         if finish_s == np.inf:
             return None
-        return ReservationRequest(self._waiting_since_us, to_microseconds(finish_s))
+        finish_us = horizon_us if is_lower_bound else to_microseconds(finish_s)
+        return ReservationRequest(self._waiting_since_us, finish_us)
 
     def _store_state(self) -> None:
         if self._is_stored and self._restored_us is None:

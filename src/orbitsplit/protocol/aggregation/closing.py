@@ -112,13 +112,15 @@ class CloseSchedule:
             self._late_closes_us = {parent.number: close_us}
 
     def postpone_close(self, parent: VersionInfo, now_us: int, finish_us: int) -> None:
-        """Delay a close that is due, for a reserved upload that ends at `finish_us` or later."""
+        """Delay a close that is due, for a reserved upload that should end at `finish_us`."""
         environment = self._get_phase(parent)
         timing, closed_us = environment.timing, parent.closed_us
         if now_us < closed_us + timing.max_round_us:
             deadline_us = closed_us + 3 * timing.pass_window_us
             forecast = _forecast_closes(environment, closed_us, deadline_us)
-            close_us = max(finish_us, now_us) + timing.tick_us
+            # The upload may come earlier, and the round should then close soon.
+            delay_us = min(max(finish_us - now_us, 0), timing.pass_window_us // 2)
+            close_us = now_us + delay_us + timing.tick_us
             close_us = choose_close(environment, forecast, now_us, close_us, deadline_us)
             self._late_closes_us = {parent.number: close_us}
 

@@ -82,14 +82,9 @@ class CommitRule:
         due = ledger.reservations.list_due(
             ledger.get_latest().number, context.now_us, context.timing
         )
-        if not due or context.now_us >= (timeout_us := self._get_timeout_us()):
+        if not due or context.now_us >= self._get_timeout_us():
             return []
-        # The last round of a reservation does not wait for an upload that must come after it.
-        latest = ledger.get_latest().number
-        relays = [
-            item.relay for item in due if item.last_version > latest or item.finish_us < timeout_us
-        ]
-        return relays[:slot_count]
+        return [item.relay for item in due[:slot_count]]
 
     def _must_wait(self, header: ContributionHeader, reserved_relays: list[int]) -> bool:
         if self.is_round_complete():
