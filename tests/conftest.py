@@ -1,11 +1,14 @@
 """Fixtures for all test packages."""
 
+import os
 from pathlib import Path
 
 import pytest
 from hypothesis import HealthCheck, settings
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
+
+os.environ["ORT_DISABLE_TELEMETRY"] = "1"  # ONNX Runtime would contact its maker.
 
 # By default, Hypothesis fails a test whose examples are slow, which depends on the machine's load.
 settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
