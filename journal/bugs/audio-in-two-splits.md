@@ -14,7 +14,7 @@ Only files of the training and the test split were compared, and only for a warn
 
 ## Fix
 
-A row whose clips overlap those of an earlier split is skipped by name. Separate segments of one file still get a warning, now for every pair of splits.
+A row whose clips overlap those of an earlier split is skipped by name. If no validation row is left, that is an error. Separate segments of one file still get a warning, now for every pair of splits.
 
 ## Test
 

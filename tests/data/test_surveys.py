@@ -222,3 +222,13 @@ def test_audio_is_in_only_one_split(tmp_path, first, second):
     (skip,) = report.skipped
     assert skip.file == f"owl-{first}.wav from 2 to 4 s" and f"the {first} split" in skip.reason
     assert f"wren-{first}.wav" in report.warnings[0]
+
+
+def test_validation_split_of_training_audio_is_refused(tmp_path):
+    rows = ["file,species,start_s,end_s,split", "0.wav,owl,1,2,validation"]
+    for index, (species, split) in enumerate(itertools.product(("owl", "wren"), ("train", "test"))):
+        write_recording(tmp_path / f"{index}.wav", [(0, 2, species)], index, 2)
+        rows.append(f"{index}.wav,{species},0,2,{split}")
+    (tmp_path / "index.csv").write_text("\n".join(rows))
+    with pytest.raises(InputError, match=r"validation split was skipped\n  0\.wav"):
+        import_audio(tmp_path / "index.csv", tmp_path / "a.npz")

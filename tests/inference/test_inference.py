@@ -118,7 +118,7 @@ def test_streamed_clips_equal_imported_ones(tmp_path, monkeypatch, block_sample_
     images, starts_s = map(
         np.concatenate, zip(*FrameReader(path, settings).read_clips(3), strict=True)
     )
-    assert len(images) == len(expected.images) + (duration_s > 9)
+    assert len(images) == len(expected.images)
     np.testing.assert_array_equal(images[: len(expected.images)], expected.images)
     np.testing.assert_array_equal(starts_s[: len(expected.images)], expected.starts_s)
     assert starts_s[-1] + 1 > duration_s - 0.07

@@ -15,8 +15,6 @@ from orbitsplit import InputError, evaluate_run, export_run, import_audio, predi
 from orbitsplit.data import decoding
 from orbitsplit.data.clip_settings import ClipSettings
 
-pytestmark = pytest.mark.xfail(strict=True, reason="Other conditions are not detected.")
-
 MODEL = """
 import torch
 from torch import nn

@@ -119,13 +119,15 @@ def import_audio(
     )
     loaded = [decoded for members in splits.values() for decoded in members]
     class_names = sorted({decoded.recording.species for decoded in loaded})
+    lines = [f"\n  {file}: {reason}" for file, reason in skipped[:_LISTED_SKIP_COUNT]]
     if len(class_names) < 2 or "train" not in splits:
-        lines = [f"\n  {file}: {reason}" for file, reason in skipped[:_LISTED_SKIP_COUNT]]
         raise InputError(
             f"{source}: at least 2 species with training and test recordings are required, but found "
             f"{class_names} in the splits {sorted(splits)}; {len(skipped)} of {len(recordings)} "
             f"recordings were skipped{''.join(lines)}"
         )
+    if "validation" not in splits and any(row.split == "validation" for row in recordings):
+        raise InputError(f"{source}: every row of the validation split was skipped{''.join(lines)}")
     arrays, sensors = {"class_names": np.array(class_names)}, {}
     for split, members in splits.items():
         split_arrays, sensors[split] = _collect_arrays(members, class_names)

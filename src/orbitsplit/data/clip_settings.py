@@ -21,6 +21,9 @@ class ClipSettings:
     max_frequency_hz: float = 16000.0
     max_clips_per_recording: int = 200
 
+    def get_clip_shape(self) -> tuple[int, int, int]:
+        return 1, self.band_count, self.frame_count
+
     def __post_init__(self) -> None:
         for key, low, high in (
             ("clip_duration_s", 0.01, 600),

@@ -53,6 +53,7 @@ class Dataset:
     mean: float = 0.0  # with which the images were standardised
     standard_deviation: float = 1.0
     origin: ClipOrigin | None = None
+    moments: tuple[float, float] | None = None  # the stored training values' mean and deviation
 
     @property
     def is_multilabel(self) -> bool:
@@ -105,7 +106,7 @@ def read_split(
         )
         split = _convert_split(arrays, name)
         names = _get_class_names(arrays, [split.labels]) if "class_names" in arrays else None
-        return split, names, _parse_origin(arrays)
+        return split, names, _parse_origin(arrays, split.images)
     except InputError as error:
         raise InputError(f"{source}: {error}") from error
 
@@ -162,6 +163,7 @@ def _build_dataset(arrays: Arrays, standardize: bool) -> Dataset:
         raise InputError(f"every value of train_images is {mean:g}; nothing can be learned")
     for name in names[1:]:
         check_scale(name, splits[name].images, mean, deviation)
+    moments, origin = (mean, deviation), _parse_origin(arrays, train.images)
     if not standardize:
         mean, deviation = 0.0, 1.0
 
@@ -176,20 +178,23 @@ def _build_dataset(arrays: Arrays, standardize: bool) -> Dataset:
                 f"deviation {deviation:g}"
             )
     validation = splits.get("validation")
-    return Dataset(*train, *test, class_names, validation, mean, deviation, _parse_origin(arrays))
+    return Dataset(*train, *test, class_names, validation, mean, deviation, origin, moments)
 
 
 def _convert_split(arrays: Arrays, name: str) -> Split:
     return Split(_convert_images(arrays, name), _convert_labels(arrays, name))
 
 
-def _parse_origin(arrays: Arrays) -> ClipOrigin | None:
+def _parse_origin(arrays: Arrays, images: NDArray[np.float32]) -> ClipOrigin | None:
+    """Return None also if `images` no longer have the shape and the scale of imported clips."""
     if ORIGIN_ARRAY not in arrays:
         return None
     try:
-        return msgspec.json.decode(str(arrays[ORIGIN_ARRAY]), type=ClipOrigin)
+        origin = msgspec.json.decode(str(arrays[ORIGIN_ARRAY]), type=ClipOrigin)
     except msgspec.DecodeError as error:
         raise InputError(f"{ORIGIN_ARRAY} is not as import-audio writes it: {error}") from error
+    is_unedited = images.shape[1:] == origin.settings.get_clip_shape()
+    return origin if is_unedited and images.min() >= 0 and images.max() == 255 else None
 
 
 def _convert_images(arrays: Arrays, split: str) -> NDArray[np.float32]:

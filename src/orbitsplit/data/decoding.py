@@ -66,6 +66,13 @@ def _get_frame_format(frame: av.AudioFrame) -> tuple[str, str, int]:
 
 
 def _decode_frames(path: Path, timeline: Timeline) -> Iterator[av.AudioFrame]:
+    try:
+        yield from _decode_file(path, timeline)
+    except OSError as error:
+        raise InputError(f"cannot be read: {error.strerror}") from error
+
+
+def _decode_file(path: Path, timeline: Timeline) -> Iterator[av.AudioFrame]:
     header = read_wav_header(path)
     # The whitelist keeps a playlist from opening network addresses.
     options = {"protocol_whitelist": "file"}

@@ -14,9 +14,19 @@ class Preprocessing:
     standard_deviation: float
     is_multilabel: bool
     spectrogram: ClipOrigin | None
+    training_moments: tuple[float, float] | None = None  # Runs before format 4 lack them.
+
+    def get_training_moments(self) -> tuple[float, float] | None:
+        """Return the mean and the standard deviation of the stored training clips, if known."""
+        moments = (self.mean, self.standard_deviation)
+        return self.training_moments or (None if moments == (0, 1) else moments)
 
 
 def describe_preprocessing(dataset: Dataset) -> Preprocessing:
     return Preprocessing(
-        dataset.mean, dataset.standard_deviation, dataset.is_multilabel, dataset.origin
+        dataset.mean,
+        dataset.standard_deviation,
+        dataset.is_multilabel,
+        dataset.origin,
+        dataset.moments,
     )

@@ -71,11 +71,16 @@ def predict_audio(
     if not (run.info.get("preprocessing") or {}).get("spectrogram"):
         raise InputError(
             f"{run.path} has no spectrogram settings, so its clips cannot be made from audio; "
-            "train on a data set from this release's import-audio"
+            "train on a data set from this release's import-audio, with its clips unedited"
         )
     classifier = load_classifier(run, version, factory)
     origin, report = classifier.preprocessing.spectrogram, PredictionReport(classifier.version)
     assert origin is not None
+    if classifier.input_shape != origin.settings.get_clip_shape():
+        raise InputError(
+            f"{run.path} takes clips of shape {classifier.input_shape}, but its spectrogram "
+            f"settings give {origin.settings.get_clip_shape()}; train on unedited clips"
+        )
     if run.info["model"].get("has_probability_output"):
         report.warnings.append(
             "the model ends in Softmax or Sigmoid, but its outputs are taken as logits, so the "
@@ -92,7 +97,7 @@ def predict_audio(
         for finished_count, path in enumerate(paths, 1):
             try:
                 with writer.discard_on_error():
-                    reader = FrameReader(path, origin.settings)
+                    reader = _open_recording(path, origin, report)
                     writer.write_file(
                         path, reader, _detect_species(path, reader, classifier, origin, min_score)
                     )
@@ -116,11 +121,29 @@ def _list_files(audio_paths: Path | str | Iterable[Path | str]) -> list[Path]:
             paths += [file for file in files if file.suffix.lower() not in TEXT_SUFFIXES]
         elif not path.exists():
             raise InputError(f"{path}: no such file or directory")
-        elif not os.access(path, os.R_OK):
-            raise InputError(f"{path}: permission denied")
         else:
             paths.append(path)
     return list(dict.fromkeys(paths))
+
+
+def _open_recording(path: Path, origin: ClipOrigin, report: PredictionReport) -> FrameReader:
+    """The clips get the frequencies that the training recordings had, and no others."""
+    reader = FrameReader(path, origin.settings)
+    rate_hz, full_rate_hz = reader.sample_rate_hz, 2 * origin.settings.max_frequency_hz
+    if origin.sample_rates_hz:
+        lowest_hz, highest_hz = origin.sample_rates_hz
+        if rate_hz < min(lowest_hz, full_rate_hz):
+            raise InputError(
+                f"its sample rate of {rate_hz} Hz lacks frequencies on which the model was "
+                f"trained; it needs {min(lowest_hz, full_rate_hz):g} Hz"
+            )
+        reader.filters[reader.frequencies_hz > highest_hz / 2] = 0
+    elif rate_hz < full_rate_hz:
+        report.warnings.append(
+            f"{path}: its sample rate is {rate_hz} Hz, and the run stores none. If the training "
+            "recordings had a higher one, its detections are wrong; import and train again"
+        )
+    return reader
 
 
 def _detect_species(

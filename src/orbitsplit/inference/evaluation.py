@@ -39,9 +39,7 @@ def evaluate_run(
         source = Path(settings.path) if settings.path else settings.synthetic
     (images, labels), names, origin = read_split(source, split)
     try:
-        _check_clips(
-            classifier, split, images, origin, run.settings["data"].get("standardize", True)
-        )
+        _check_clips(classifier, split, images, origin)
         flags = _convert_labels(labels, names, classifier.class_names)
     except InputError as error:
         raise InputError(f"{source}: {error}") from error
@@ -70,7 +68,6 @@ def _check_clips(
     split: str,
     images: NDArray[np.float32],
     origin: ClipOrigin | None,
-    is_standardized: bool,
 ) -> None:
     preprocessing = classifier.preprocessing
     if images.shape[1:] != classifier.input_shape:
@@ -85,8 +82,8 @@ def _check_clips(
                     f"it was imported with {key} = {getattr(origin.settings, key):g}, but the "
                     f"run's data set with {expected:g}; import it with the same settings"
                 )
-    elif is_standardized:
-        check_scale(split, images, preprocessing.mean, preprocessing.standard_deviation)
+    elif moments := preprocessing.get_training_moments():
+        check_scale(split, images, *moments)
 
 
 def _convert_labels(

@@ -18,8 +18,10 @@ from torch import nn
 
 from orbitsplit.data.spectrogram import DYNAMIC_RANGE_DB
 from orbitsplit.errors import InputError, format_user_error
+from orbitsplit.inference.export_check import check_export, select_clips
 from orbitsplit.inference.loading import Classifier, load_classifier
 from orbitsplit.inference.outputs import stage_output
+from orbitsplit.learning.process_settings import isolate_caller
 from orbitsplit.records.run import load_run
 
 EXPORT_FORMAT_VERSION = 1
@@ -59,16 +61,23 @@ def export_run(
     standardization = _Standardization(preprocessing.mean, preprocessing.standard_deviation)
     front = nn.Sequential(standardization, *children[: classifier.cut])
     back = nn.Sequential(*children[classifier.cut :], _Scores(preprocessing.is_multilabel))
-    clips = torch.full((_EXAMPLE_CLIP_COUNT, *classifier.input_shape), preprocessing.mean)
-    with torch.no_grad():
-        activations = front(clips).contiguous()
-    with stage_output(output_directory, is_directory=True) as directory:
+    clips = select_clips(run, classifier)
+    with (
+        stage_output(output_directory, is_directory=True) as directory,
+        isolate_caller(
+            classifier.settings
+        ),  # It also excludes other threads, as the exporter needs.
+    ):
+        with torch.no_grad():
+            activations = front(clips).contiguous()
         for name, module, inputs, tensor_names in (
             ("model", nn.Sequential(front, back), clips, ("clips", "scores", "logits")),
             ("front", front, clips, ("clips", "activations")),
             ("back", back, activations, ("activations", "scores", "logits")),
         ):
-            _write_onnx(directory / f"{name}.onnx", module, inputs, *tensor_names)
+            path = directory / f"{name}.onnx"
+            _write_onnx(path, module, inputs[:_EXAMPLE_CLIP_COUNT].clone(), *tensor_names)
+            check_export(path, module, inputs)
         description = _describe_classifier(classifier) | {
             "digest": run.read_manifest(classifier.version)["digest"],
             "activation_shape": activations.shape[1:],
@@ -92,7 +101,8 @@ def _describe_classifier(classifier: Classifier) -> dict[str, object]:
         "score_function": "sigmoid" if preprocessing.is_multilabel else "softmax",
         "no_call_class": origin and origin.no_call_class,
         "spectrogram": origin
-        and msgspec.to_builtins(origin.settings) | {"dynamic_range_db": DYNAMIC_RANGE_DB},
+        and msgspec.to_builtins(origin.settings)
+        | {"dynamic_range_db": DYNAMIC_RANGE_DB, "sample_rates_hz": origin.sample_rates_hz},
     }
 
 
@@ -108,6 +118,7 @@ def _write_onnx(
         opset_version=OPSET_VERSION,
         dynamic_shapes=shapes,
         dynamo=True,
+        optimize=False,  # The optimiser takes constants up to 1e-8 for zero.
         verbose=False,
     )
     try:
@@ -123,6 +134,7 @@ def _write_onnx(
         raise InputError(f"PyTorch cannot export {path.name}: {cause}") from error
     if program is None or not _has_dynamic_batch(program):
         raise InputError(f"PyTorch cannot export {path.name} for a variable number of clips")
+    common.RemoveUnusedNodesPass()(program.model)
     # The nodes' metadata holds stack traces with the paths of this machine.
     common.ClearMetadataAndDocStringPass()(program.model)
     program.save(path)
