@@ -64,7 +64,6 @@ def test_absent_versions_count_against_a_lowered_limit(sources, tmp_path):
         resume_run(directory, {"stop.max_versions": 5})
 
 
-@pytest.mark.xfail(strict=True, reason="each attempt empties metrics.csv")
 def test_replay_keeps_the_metrics_until_it_has_caught_up(tmp_path):
     directory = run_job(SCENARIO_PATH, tmp_path / "run", process_limit=1, report=False).path
     (directory / "summary.json").unlink()

@@ -76,6 +76,7 @@ from orbitsplit.records.layout import (
 )
 from orbitsplit.records.log import LogWriter, read_rows
 from orbitsplit.records.ownership import remove_own_entries
+from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.checkpoint import restore_simulation
@@ -169,7 +170,14 @@ class JobCoordinator:
         self._prefetcher = PlanPrefetcher(world.plan)
         # On many machines, a version can take less time than its evaluation on one core.
         evaluator_count = max(count_cores() // 2, 1) if spans_machines else 1
-        self._results = Results(world, run_directory, self.show_progress, evaluator_count)
+        kept_count = (
+            start.replay.version_count
+            if start.replay
+            else len(Run(run_directory).list_manifest_paths())
+        )
+        self._results = Results(
+            world, run_directory, self.show_progress, evaluator_count, kept_count
+        )
         if checkpoint:
             self._results.load_versions(checkpoint.version_count, checkpoint.evaluations)
         elif start.divergence:

@@ -1,6 +1,5 @@
 """A job's results: its versions, their metrics, and whether the target is met."""
 
-import csv
 import json
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -14,6 +13,7 @@ from orbitsplit.backends.recovery import format_manifest, install_frozen_part, w
 from orbitsplit.data.targets import find_exempt_labels
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.job.evaluator import Evaluator
+from orbitsplit.experiment.job.metrics_file import MetricsFile
 from orbitsplit.experiment.job.stop_rule import StopRule
 from orbitsplit.experiment.measures import count_uploaded_bytes
 from orbitsplit.experiment.tensorboard import open_metric_writer
@@ -26,7 +26,6 @@ from orbitsplit.records.events import ReaderAdopted
 from orbitsplit.records.files import format_version_stem, write_atomically
 from orbitsplit.records.layout import (
     AUDIT_DIRECTORY,
-    METRICS_FILE,
     PAYLOAD_DIGEST_DIRECTORY,
     PAYLOAD_DIRECTORY,
     READER_LOG,
@@ -46,6 +45,7 @@ class Results:
         run_directory: Path,
         handle_idle: Callable[[], None],
         evaluator_count: int = 1,
+        kept_version_count: int = 0,
     ) -> None:
         self._world = world
         self._directory = run_directory
@@ -67,7 +67,7 @@ class Results:
         self.evaluator = Evaluator(
             world, run_directory / VERSION_DIRECTORY, self._write_metrics, evaluator_count
         )
-        (run_directory / METRICS_FILE).write_bytes(b"")
+        self._metrics_file = MetricsFile(run_directory, kept_version_count)
 
     def load_versions(self, count: int | None, evaluations: Sequence[Evaluation]) -> None:
         """Continue after the first `count` saved versions, of which some have `evaluations`."""
@@ -221,9 +221,6 @@ class Results:
             phase = scenario.list_phases()[scenario.find_phase_index(number - 1)]
             row["fork_version"] = phase.before_fork[-1].version if phase.before_fork else None
             row["server_optimizer"] = phase.strategy.factory or phase.strategy.optimizer
-        with (self._directory / METRICS_FILE).open("a", newline="") as stream:
-            csv.writer(stream).writerows(
-                [row.keys(), row.values()] if number == 0 else [row.values()]
-            )
+        self._metrics_file.append_row(number, row)
         if self._metric_writer and not is_drain:
             self._metric_writer.write(row)

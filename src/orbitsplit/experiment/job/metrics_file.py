@@ -1,0 +1,28 @@
+"""`metrics.csv`, whose rows a continued job writes again from version 0."""
+
+import csv
+from collections.abc import Mapping
+from pathlib import Path
+
+from orbitsplit.records.layout import METRICS_FILE
+
+
+class MetricsFile:
+    """The former file stays until the new one has caught up, so the final version never falls."""
+
+    def __init__(self, run_directory: Path, kept_version_count: int) -> None:
+        """`kept_version_count` is the number of stored versions that the job does not discard."""
+        self._path = self._written_path = run_directory / METRICS_FILE
+        line_count = self._path.read_bytes().count(b"\n") if self._path.is_file() else 0
+        self._former_row_count = min(line_count - 1, kept_version_count)
+        if self._former_row_count > 0:
+            self._written_path = run_directory / f".{METRICS_FILE}.tmp"
+        self._written_path.write_bytes(b"")
+
+    def append_row(self, number: int, row: Mapping[str, object]) -> None:
+        with self._written_path.open("a", newline="") as stream:
+            csv.writer(stream).writerows(
+                [row.keys(), row.values()] if number == 0 else [row.values()]
+            )
+        if number + 1 == self._former_row_count:
+            self._written_path = self._written_path.replace(self._path)
