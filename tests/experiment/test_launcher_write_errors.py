@@ -10,7 +10,7 @@ from tests.experiment.test_scheduler import run_scripted_job
 
 from orbitsplit import load_run
 from orbitsplit.experiment import output_directory
-from orbitsplit.experiment.executor import Task
+from orbitsplit.experiment.executor import Task, TaskResult
 
 
 def raise_no_space(*arguments):
@@ -65,3 +65,20 @@ def test_full_disk_of_the_launcher_is_not_the_loss_of_a_worker(tmp_path, monkeyp
     job._run_attempt(attempt)
     assert job.result.outcome == "failed"
     assert "No space left" in job.result.reason
+
+
+@pytest.mark.xfail(strict=True, reason="the refusing worker's directory replaces the copy")
+def test_refusal_by_a_worker_leaves_the_checkpoints_copy(tmp_path):
+    pytest.importorskip("distributed")
+    from orbitsplit.experiment.cluster import remote_job, tasks
+
+    (tmp_path / "checkpoints/copy").mkdir(parents=True)
+    task = Task(
+        kind="job", directory=str(tmp_path), cache_directory=str(tmp_path), hang_timeout_s=1
+    )
+    attempt = remote_job.Attempt("worker")
+    request = tasks.JobRequest(task, False, "session", "", None)
+    job = remote_job.RemoteJob(request, None, {attempt.progress.attempt_id: attempt}, None)
+    job._call_worker = lambda *_: TaskResult(task=task, outcome="invalid_input")
+    job._run_attempt(attempt)
+    assert (job.result.outcome, job.archive_directory) == ("invalid_input", None)
