@@ -67,7 +67,6 @@ def test_full_disk_of_the_launcher_is_not_the_loss_of_a_worker(tmp_path, monkeyp
     assert "No space left" in job.result.reason
 
 
-@pytest.mark.xfail(strict=True, reason="the refusing worker's directory replaces the copy")
 def test_refusal_by_a_worker_leaves_the_checkpoints_copy(tmp_path):
     pytest.importorskip("distributed")
     from orbitsplit.experiment.cluster import remote_job, tasks

@@ -107,7 +107,11 @@ class RemoteJob:
             if result.outcome == "lost":
                 self.end_attempt(attempt, self._create_failure("lost", result.reason))
             else:
-                self._finish_job(attempt, msgspec.structs.replace(result, task=self.task), archive)
+                # A worker that refuses a job has at most unpacked the copy, which must stay.
+                has_copy = (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()
+                is_ignored = has_copy and result.outcome == "invalid_input"
+                result = msgspec.structs.replace(result, task=self.task)
+                self._finish_job(attempt, result, None if is_ignored else archive)
         finally:
             del self._all_attempts[attempt.progress.attempt_id]
             if archive != self.archive_directory:
