@@ -10,7 +10,6 @@ from orbitsplit.records.events import FaultFired
 from orbitsplit.units import SECOND_US
 
 
-@pytest.mark.xfail(strict=True, reason="the ground boots after the longest possible training")
 @pytest.mark.parametrize("victim", ["relay", "replicas"])
 def test_relay_restarts_within_a_pass_window_whatever_the_step_timeout(tmp_path, victim):
     overrides = {"round.step_timeout_s": 3600, "training.sensor_step_s": 80}
@@ -22,7 +21,6 @@ def test_relay_restarts_within_a_pass_window_whatever_the_step_timeout(tmp_path,
     assert len(trial.versions) > version_count + 1
 
 
-@pytest.mark.xfail(strict=True, reason="the ground boots after the longest possible training")
 def test_no_cell_has_run_ahead_to_the_restart_of_its_relay(tmp_path):
     overrides = {"round.step_timeout_s": 3600, "training.sensor_step_s": 150}
     trial, simulation = start_trial(create_ring_scenario(tmp_path, 12, 1, overrides=overrides))

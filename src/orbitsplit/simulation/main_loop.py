@@ -8,6 +8,7 @@ from orbitsplit.errors import JobError, MachinesLostError
 from orbitsplit.protocol import observations as o
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE
 from orbitsplit.protocol.stored import Reader, StoredVersion
+from orbitsplit.protocol.timing import Timing
 from orbitsplit.records import events
 from orbitsplit.records.events import FaultFired, Row
 from orbitsplit.simulation import control
@@ -155,7 +156,7 @@ class Simulation:
     def reserve_time(self) -> None:
         """Reserve and prepare the time up to the next periodic check."""
         timing = self._timing
-        ahead_us = round_up(self._check_us + timing.max_training_us, timing.slot_us)
+        ahead_us = round_up(self._check_us + _get_lookahead_us(timing), timing.slot_us)
         self.observer.reserve_time(ahead_us + 2 * timing.slot_us)
         self.world.prepare_until(self.now_us)
 
@@ -175,6 +176,7 @@ class Simulation:
         horizon_us = min(
             self.faults.get_next_ground_us(),
             self.supervisor.get_next_ground_us(),
+            now_us + self._timing.pass_window_us,  # An unplanned crash lasts as long as this.
             # A cold start follows a crash by the failure timeout, and restarts the ground too.
             self._cold_start_us,
             max(self.faults.get_next_crash_us(), now_us) + self._timing.failure_timeout_us,
@@ -306,7 +308,7 @@ class Simulation:
     def _get_ground_boot_us(self, time_us: int) -> int:
         """Return a time after `time_us` that no cell has run ahead to."""
         timing = self.world.get_phase(self.progress.version).timing
-        return round_up(time_us + timing.max_training_us, self._timing.slot_us)
+        return round_up(time_us + _get_lookahead_us(timing), self._timing.slot_us)
 
     def _schedule_cold_start_if_quorum_lost(self) -> None:
         if self._cold_start_us == NEVER_US and self._is_quorum_lost():
@@ -371,3 +373,8 @@ class Simulation:
     def _schedule_check(self) -> None:
         self._check_us = round_up(self.now_us + self._timing.round_us // 2, self._timing.slot_us)
         self.reserve_time()
+
+
+def _get_lookahead_us(timing: Timing) -> int:
+    """Return how far a cell can be ahead of the clock: to its round's end, or to the horizon."""
+    return min(timing.max_training_us, timing.pass_window_us)
