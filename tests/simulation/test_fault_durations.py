@@ -39,7 +39,6 @@ def create_outage_scenario(directory, **fault):
     return create_ring_scenario(directory, 12, 1, overrides=overrides)
 
 
-@pytest.mark.xfail(strict=True, reason="only a fault's first occurrence restarts the timeout")
 def test_job_survives_each_occurrence_of_a_long_outage(tmp_path):
     scenario = create_outage_scenario(tmp_path, at_s=200, duration_s=1000, every_s=1400)
     trial, simulation = start_trial(scenario)
@@ -53,7 +52,6 @@ def test_job_under_an_outage_that_repeats_without_a_break_times_out(tmp_path):
         run_windows(start_trial(scenario)[1], 36)
 
 
-@pytest.mark.xfail(strict=True, reason="only a fault that fires restarts the timeout")
 def test_resume_during_a_long_outage_waits_for_its_end(tmp_path):
     trial = create_trial(create_outage_scenario(tmp_path, at_s=0, duration_s=2000), 0)
     trial.events.append(FaultFired(0, 0, "link_outage", [12], "intact", 2000 * SECOND_US, 0.0))

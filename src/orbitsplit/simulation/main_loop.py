@@ -30,6 +30,9 @@ from orbitsplit.units import NEVER_US, round_up, to_microseconds
 
 UNPLANNED = -1
 MAX_DEATHS_PER_HOST = 25  # between two commits
+# Of one fault between two commits. Later ones do not restart stop.max_commit_gap_s, or a job under
+# a frequent fault would never time out.
+MAX_AWAITED_OCCURRENCE_COUNT = 8
 LOGGED_OBSERVATIONS = (
     events.HandoffStarted,
     events.HandoffArrived,
@@ -82,7 +85,7 @@ class Simulation:
         self._check_us = 0
         self._cold_start_us = NEVER_US
         self._fault_end_us = 0  # stalls are counted from here
-        self._seen_faults: set[int] = set()
+        self._occurrence_counts: dict[int, int] = {}  # by fault index, since the last commit
         self._depleted_sensors: set[int] = set()
         self._death_counts: dict[int, int] = {}
 
@@ -98,6 +101,7 @@ class Simulation:
         self.faults.skip_fired(fired, start_us)
         active = [row for row in fired if row.end_us > start_us or row.kind == "move"]
         for row in active:
+            self._await_fault_end(row)
             if row.kind in ("crash", "pause"):
                 self.supervisor.hold_nodes(row.nodes, row.end_us)
             else:
@@ -216,15 +220,20 @@ class Simulation:
         for row in self.faults.pop_due(now_us):
             self.observer.record_event(row)
             self._apply_fault(row)
-            if row.end_us != NEVER_US and row.fault_index not in self._seen_faults:
-                self._seen_faults.add(row.fault_index)
-                self._fault_end_us = max(self._fault_end_us, row.end_us)
+            count = self._occurrence_counts.get(row.fault_index, 0)
+            if count < MAX_AWAITED_OCCURRENCE_COUNT:
+                self._occurrence_counts[row.fault_index] = count + 1
+                self._await_fault_end(row)
         if now_us >= self.supervisor.get_next_us():
             self.supervisor.end_due_faults(now_us)
         if now_us >= self._cold_start_us:
             self._cold_start_us = NEVER_US
             if self.progress.started is None or self._is_quorum_lost():
                 self._restart_fleet()
+
+    def _await_fault_end(self, row: FaultFired) -> None:
+        if row.end_us != NEVER_US:
+            self._fault_end_us = max(self._fault_end_us, row.end_us)
 
     def _apply_fault(self, row: FaultFired) -> None:
         if row.kind == "crash":
@@ -258,6 +267,8 @@ class Simulation:
             self._schedule_cold_start_if_quorum_lost()
         elif isinstance(observation, o.VersionPublished):
             self._death_counts.clear()
+            if self.progress.version > previous_version:
+                self._occurrence_counts.clear()
             self.faults.enter_version(self.progress.version, self.now_us)
             if reason := self.observer.publish_version(observation):
                 self.request_stop(reason)
