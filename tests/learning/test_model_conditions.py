@@ -414,7 +414,6 @@ def test_every_matrix_product_has_flops(create_layer_learner, layer, expected):
     assert actual == first_layer_flops + expected
 
 
-@pytest.mark.xfail(strict=True, reason="the codec assumes channels-last activations")
 def test_activation_codec_gets_the_axes_of_pytorch(create_learner, write_factory):
     codec = write_factory(
         """

@@ -123,6 +123,7 @@ def split_builtin_model(children: list[Child], tensors: Tensors, cut: int) -> Sp
         child_count=len(children),
         has_channels_last_input=children[0].kind == "block",
         batch_norm_momenta={},
+        has_channels_last_activations=children[cut].kind == "block",
     )
 
 

@@ -267,6 +267,7 @@ class SplitModel:
     child_count: int
     has_channels_last_input: bool
     batch_norm_momenta: dict[str, float | None]  # by the prefix of the layer's tensors
+    has_channels_last_activations: bool = True  # if those at the cut are images
     has_probability_output: bool = False
     division: Division | None = None
     tied_names: Sequence[Sequence[str]] = ()  # the names of each tensor that has several

@@ -80,11 +80,14 @@ def _decode_tensor(instance: PluginInstance, data: Buffer, shape: Shape) -> Floa
 class PluginActivationCodec:
     """One node's `ActivationCodec` in one round. The user's code sees PyTorch's order of axes."""
 
-    def __init__(self, factory: Factory, seed: int, shape: Shape, byte_count: int) -> None:
-        """`shape` is that of one sensor's batch."""
+    def __init__(
+        self, factory: Factory, seed: int, shape: Shape, byte_count: int, is_channels_last: bool
+    ) -> None:
+        """`shape` is that of one sensor's batch. `is_channels_last` applies only to images."""
         self._instance = PluginInstance(factory, f"activations/{seed}")
         self._shape, self._byte_count = shape, byte_count
-        self._memory_axes = (0, 2, 3, 1) if len(shape) == 4 else tuple(range(len(shape)))
+        is_permuted = is_channels_last and len(shape) == 4
+        self._memory_axes = (0, 2, 3, 1) if is_permuted else tuple(range(len(shape)))
 
     def encode_values(self, values: FloatArray) -> Buffer:
         tensor = values.reshape([self._shape[axis] for axis in self._memory_axes])

@@ -32,6 +32,7 @@ class PluginSetup:
         self.methods = algorithm.methods if algorithm else frozenset()
         self._codec_factory = find_factory(settings, "training.activation_codec_")
         self._activation_shape = (settings.batch_size, *model.activation_shape)
+        self._is_channels_last = model.has_channels_last_activations
         self.activation_byte_count = (
             count_encoded_bytes(self._codec_factory, [self._activation_shape])[0]
             if self._codec_factory
@@ -47,7 +48,11 @@ class PluginSetup:
         if self._codec_factory is None or self.activation_byte_count is None:
             return None
         return PluginActivationCodec(
-            self._codec_factory, seed, self._activation_shape, self.activation_byte_count
+            self._codec_factory,
+            seed,
+            self._activation_shape,
+            self.activation_byte_count,
+            self._is_channels_last,
         )
 
 
