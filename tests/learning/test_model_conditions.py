@@ -165,7 +165,6 @@ def compute_loss(learner, version):
     return functional.cross_entropy(logits, torch.tensor(dataset.test_labels)).item()
 
 
-@pytest.mark.xfail(strict=True, reason="PyTorch's operator gets a channels-last gradient")
 @pytest.mark.parametrize(
     "layer",
     [
@@ -180,7 +179,6 @@ def test_instance_norm_of_one_clip(create_layer_learner, train_version, layer):
     assert learner.setup.model.division.uses_kernel_mode
 
 
-@pytest.mark.xfail(strict=True, reason="a TorchScript function gets channels-last images")
 def test_late_torchscript_function_gets_the_default_layout(create_layer_learner, train_version):
     layer = "gate(lambda _, x: scripted_view(x))"
     learner = create_layer_learner(layer, overrides={"training.steps_per_round": 23})

@@ -5,15 +5,17 @@ result cannot depend on the memory layout. Otherwise the pass is abandoned, and 
 it in plain PyTorch. See journal/operator-substitution.md.
 """
 
+import contextlib
 import functools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.autograd.function import BackwardCFunction
+from torch.autograd.graph import saved_tensors_hooks
 from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 
@@ -25,6 +27,7 @@ from orbitsplit.learning.models.layer_stages import (
     Shape,
     Statistics,
 )
+from orbitsplit.learning.models.torch_dispatch import EagerDispatchMode
 from orbitsplit.learning.models.torch_layers import (
     Layer,
     convert_to_pair,
@@ -58,6 +61,18 @@ _LAYOUT_INDEPENDENT_NAMES = frozenset(
     dropout dropout1d dropout2d
     """.split()  # noqa: SIM905
 )
+# PyTorch infers these operators' layout from the strides, which an axis of length 1 leaves
+# ambiguous. The normalizations insert such an axis themselves, and can then misread a gradient.
+_NORMALIZATION_NAMES = ("batch_norm", "group_norm", "instance_norm")
+_IMAGE_OPERATOR_PREFIXES = (
+    "conv",
+    "max_pool",
+    "avg_pool",
+    "adaptive",
+    "interpolate",
+    "pad",
+    "pixel",
+)
 # The layout decides whether these return a copy, which shows only if either tensor is then modified.
 _RESHAPING_NAMES = frozenset({"view", "view_as", "reshape", "reshape_as", "flatten", "contiguous"})
 _IN_PLACE_OPERATORS = frozenset(
@@ -69,13 +84,36 @@ class UnsupportedCall(BaseException):
     """Abandons a pass. A user's `except Exception` does not catch it."""
 
 
+def copy_to_default_layout(tensor: Tensor) -> Tensor:
+    """With an axis of length 1, `contiguous` would keep strides that select other operators."""
+    return tensor.clone(memory_format=torch.contiguous_format)
+
+
+class _OpaqueCallMode(EagerDispatchMode):  # type: ignore[no-untyped-call]
+    """Sees the operators that bypass a `KernelMode`: those of TorchScript and of C++ extensions."""
+
+    has_call = False
+
+    def __torch_dispatch__(
+        self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        self.has_call = True
+        raise UnsupportedCall(function)
+
+
 class KernelMode(TorchFunctionMode):
-    """Intercepts the calls of one forward pass. `pack_tensor` must be its `saved_tensors_hooks`."""
+    """Intercepts the calls of one forward pass."""
 
     def __init__(self) -> None:
         self._is_abandoned = False
         self._saved_count = 0
         self._reshaped_tensors: list[Tensor] = []
+        self._opaque_call_mode = _OpaqueCallMode()  # type: ignore[no-untyped-call]
+
+    @contextlib.contextmanager
+    def intercept_calls(self) -> Iterator[None]:
+        with saved_tensors_hooks(self._pack_tensor, Tensor.detach), self._opaque_call_mode, self:
+            yield
 
     def __torch_function__(
         self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
@@ -83,18 +121,19 @@ class KernelMode(TorchFunctionMode):
         try:
             if set(types) - {Tensor, nn.Parameter} or torch.is_autocast_enabled("cpu"):
                 raise UnsupportedCall
-            return self._call_function(function, arguments, keywords or {})
+            with torch._C._DisableTorchDispatch():
+                return self._call_function(function, arguments, keywords or {})
         except (Exception, UnsupportedCall) as error:
             self._is_abandoned = True
             raise UnsupportedCall(function) from error
 
-    def pack_tensor(self, tensor: Tensor) -> Tensor:
+    def _pack_tensor(self, tensor: Tensor) -> Tensor:
         self._saved_count += 1
         return tensor.detach()
 
     def check_pass(self, output: Tensor) -> None:
         """Raise `UnsupportedCall` if one was swallowed, or the backward pass has a user's code."""
-        if self._is_abandoned:
+        if self._is_abandoned or self._opaque_call_mode.has_call:
             raise UnsupportedCall
         pending, visited = [output.grad_fn], set()
         while pending:
@@ -134,6 +173,13 @@ class KernelMode(TorchFunctionMode):
                 and (output := run_kernel(*arguments, **keywords)) is not None
             ):
                 return output
+        if name in _NORMALIZATION_NAMES or (
+            name.startswith(_IMAGE_OPERATOR_PREFIXES) and 1 in arguments[0].shape
+        ):
+            output = function(copy_to_default_layout(arguments[0]), *arguments[1:], **keywords)
+            if output.requires_grad:
+                output.register_hook(copy_to_default_layout)
+            return output
         return function(*arguments, **keywords)
 
     def _reshape_tensor(self, name: str, function: Any, arguments: Any, keywords: Any) -> Tensor:

@@ -15,7 +15,11 @@ from orbitsplit.errors import JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.stages import Batch, concatenate_batch
 from orbitsplit.learning.models.torch_layers import Layer
-from orbitsplit.learning.models.torch_operators import KernelMode, UnsupportedCall
+from orbitsplit.learning.models.torch_operators import (
+    KernelMode,
+    UnsupportedCall,
+    copy_to_default_layout,
+)
 from orbitsplit.learning.seeding import save_generators, seed_generators
 
 
@@ -129,6 +133,8 @@ class TorchStage:
     def _propagate_gradient(self, context: _Context, gradient: Batch) -> None:
         if context.root is not None:
             output_gradient = _convert_to_torch(gradient, self._output_shape)
+            if context.attributes is not None:
+                output_gradient = copy_to_default_layout(output_gradient)
             try:
                 propagate_gradient(context.root, output_gradient)
             except Exception as error:
@@ -182,7 +188,7 @@ class TorchStage:
             )
             mode, values = KernelMode(), inputs.clone()
             with contextlib.suppress(JobError, UnsupportedCall):
-                with saved_tensors_hooks(mode.pack_tensor, torch.Tensor.detach), mode:
+                with mode.intercept_calls():
                     output = self._call_layers(values)
                 output = self._check_output(output, len(inputs))
                 mode.check_pass(output)
@@ -192,8 +198,7 @@ class TorchStage:
                 tensors[name][...] = value
             self._bind_tensors(tensors, self._model.training)
             restore_generators()
-        # With one channel, `contiguous` would keep strides that select channels-last operators.
-        values = inputs.clone(memory_format=torch.contiguous_format)
+        values = copy_to_default_layout(inputs)
         with saved_tensors_hooks(torch.Tensor.detach, torch.Tensor.detach):
             return self._check_output(self._call_layers(values), len(inputs)), False
 
