@@ -3,11 +3,14 @@
 import itertools
 
 import pytest
-from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
+from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial, run_job
 from tests.protocol.test_commit_rules import list_manifests
 from tests.seeded import contact_plans
 
 from orbitsplit.experiment.preview.job import preview_scenario
+from orbitsplit.protocol.aggregation.aggregator import Aggregator
+from orbitsplit.protocol.aggregation.ledger import Ledger
+from orbitsplit.units import SECOND_US
 
 FAST_KBIT_S = 64
 
@@ -131,3 +134,40 @@ def test_a_relay_whose_training_is_always_abandoned_is_included(tmp_path):
 def test_plan_names_a_relay_whose_training_outlasts_the_staleness_limit(tmp_path):
     waits = preview_scenario(create_slow_training_scenario(tmp_path))["waits"]
     assert waits["relays_over_staleness_limit"] == ["relay-3"]
+
+
+@pytest.mark.xfail(strict=True, reason="an upload that arrives during a commit precedes the queue")
+def test_the_buffer_takes_contributions_in_order_of_arrival(tmp_path, monkeypatch):
+    """Writes take longer than a relay's cycle, so uploads arrive while others are queued."""
+    arrived, applied = [], []
+    handle_submission, apply_submission = Aggregator.handle_submission, Ledger.apply_submission
+
+    def record_arrival(aggregator, gateway, submission):
+        if submission.payload is not None:
+            arrived.append(submission.header)
+        handle_submission(aggregator, gateway, submission)
+
+    def record_application(ledger, submission):
+        if submission.payload is not None:
+            applied.append(submission.header)
+        return apply_submission(ledger, submission)
+
+    monkeypatch.setattr(Aggregator, "handle_submission", record_arrival)
+    monkeypatch.setattr(Ledger, "apply_submission", record_application)
+    settings = {
+        "round.commit_rule": "buffer",
+        "round.buffer_size": 1,
+        "round.max_staleness_versions": 20,
+        "training.sensor_step_s": 0.1,
+        "training.relay_step_s": 0.1,
+    }
+    scenario = create_ring_scenario(
+        tmp_path, relay_count=5, crosslink_kbit_s=20, overrides=settings
+    )
+    trial = create_trial(scenario, 1)
+    with trial._directory:
+        trial._start_simulation(0)
+        while trial._simulation.now_us < 0.6 * WINDOW_S * SECOND_US:  # before the first handoff
+            trial._simulation.run_slot()
+    assert len(applied) > 5
+    assert applied == list(dict.fromkeys(arrived))[: len(applied)]
