@@ -136,7 +136,6 @@ def test_plan_names_a_relay_whose_training_outlasts_the_staleness_limit(tmp_path
     assert waits["relays_over_staleness_limit"] == ["relay-3"]
 
 
-@pytest.mark.xfail(strict=True, reason="an upload that arrives during a commit precedes the queue")
 def test_the_buffer_takes_contributions_in_order_of_arrival(tmp_path, monkeypatch):
     """Writes take longer than a relay's cycle, so uploads arrive while others are queued."""
     arrived, applied = [], []

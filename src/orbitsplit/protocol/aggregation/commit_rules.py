@@ -51,7 +51,12 @@ class CommitRule:
             if submission.payload is not None and submission != queued[1]:
                 self._queue[header] = (gateway, submission)
             return True
-        if submission.payload is None or not self._must_wait(header, self._list_reserved_relays()):
+        if submission.payload is None:
+            return False
+        reserved = self._list_reserved_relays()
+        # A round opens during its parent's write, before the queue is applied to it.
+        is_next = header.relay in reserved or self._find_next_header(reserved) is None
+        if is_next and not self._must_wait(header, reserved):
             return False
         self._queue[header] = (gateway, submission)
         return True
@@ -60,13 +65,17 @@ class CommitRule:
         """Remove the oldest queued submission that the open round can take, with its gateway."""
         if self.is_round_complete() or not self._queue:
             return None
-        reserved = self._list_reserved_relays()
-        header = next((item for item in self._queue if not self._must_wait(item, reserved)), None)
+        header = self._find_next_header(self._list_reserved_relays())
         return None if header is None else self._queue.pop(header)
 
     def get_release_us(self) -> int:
         """Return when the queue gets the open round's reserved slots, if it waits for them."""
         return self._get_timeout_us() if self._queue and self._list_reserved_relays() else NEVER_US
+
+    def _find_next_header(self, reserved_relays: list[int]) -> ContributionHeader | None:
+        return next(
+            (item for item in self._queue if not self._must_wait(item, reserved_relays)), None
+        )
 
     def _get_timeout_us(self) -> int:
         close_us = self._schedule.get_earliest_close_us(self._ledger.get_latest())
