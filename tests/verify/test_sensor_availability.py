@@ -16,8 +16,8 @@ def late(create_builder):
 @pytest.mark.parametrize(
     ("period_s", "wake_s", "awake_s", "rules"),
     [
-        pytest.param(3600, 0, 3596, [1], marks=pytest.mark.xfail(strict=True, reason="trusted")),
-        pytest.param(3600, 800, 100, [1], marks=pytest.mark.xfail(strict=True, reason="trusted")),
+        (3600, 0, 3596, [1]),
+        (3600, 800, 100, [1]),
         (3600, 1180, 2860, []),  # asleep from 440 s to 1,180 s
         (100, 0, 30, []),  # never awake for a whole training
     ],
@@ -32,7 +32,6 @@ def test_an_empty_attempt_counts_only_while_the_sensors_sleep(
     assert list_violated_rules(late) == rules
 
 
-@pytest.mark.xfail(strict=True, reason="only a sensor that has sent a step refutes an attempt")
 def test_a_sensor_that_was_never_invited_refutes_an_empty_attempt(late):
     late.facts |= {"sensor_count": 5, "relay_sensor_counts": [5, 0]}
     add_empty_attempts(late, range(441, 1190, 20))
@@ -47,7 +46,7 @@ def test_a_sensor_that_was_never_invited_refutes_an_empty_attempt(late):
 @pytest.mark.parametrize(
     ("is_depleted", "rules"),
     [
-        pytest.param(True, [], marks=pytest.mark.xfail(strict=True, reason="judged separately")),
+        (True, []),
         (False, [1]),
     ],
 )

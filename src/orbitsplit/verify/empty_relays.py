@@ -2,6 +2,7 @@
 
 import itertools
 from collections import defaultdict
+from collections.abc import Iterator
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -17,7 +18,7 @@ from orbitsplit.records.events import (
     StepSent,
     TrainingStarted,
 )
-from orbitsplit.units import NEVER_US
+from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.intervals import (
     Interval,
@@ -41,20 +42,28 @@ def list_empty_periods(records: RunRecords) -> list[list[Interval]]:
     """By relay, from each attempt without a sensor until the next attempt, or a sensor's presence.
 
     A depleted sensor counts as absent, and a period begins with the depletion that has caused it.
-    No row says when a sensor sleeps. Where sensors can, an attempt stands for W despite a sensor.
+    So does a sleeping one. Before format 4, `run.json` does not say when sensors sleep: where they
+    can, an attempt then stands for W despite a sensor.
     """
     periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
     attempts = _omit_depleted_invitees(records)
     relays = {row.relay for row in attempts if row.sensor_count == 0}
     if not relays:
         return periods
-    settings, stays = records.scenario.sensors, _list_stays(records)
-    relay_periods: defaultdict[int, list[Interval]] = defaultdict(list)
-    for stay in stays:
-        relay_periods[stay.relay].append(stay.period)
-    presences = {relay: merge_intervals(relay_periods[relay]) for relay in relays}
+    stays: defaultdict[int, list[_Stay]] = defaultdict(list)
+    for stay in _list_stays(records) + _list_unused_stays(records):
+        stays[stay.relay].append(stay)
+    presences = {relay: merge_intervals(stay.period for stay in stays[relay]) for relay in relays}
+    awake_periods = {
+        relay: merge_intervals(
+            period for stay in stays[relay] for period in _iterate_awake_periods(records, stay)
+        )
+        for relay in relays
+    }
+    settings = records.scenario.sensors
     can_sleep = settings.awake_fraction < 1 or settings.path is not None
-    sleep_us = records.pass_window_us if can_sleep else 0
+    is_sleep_unknown = can_sleep and records.facts.sensor_duty_cycles_us is None
+    sleep_us = records.pass_window_us if is_sleep_unknown else 0
     depletions_us = _find_depletion_times_us(records)
     rows: list[TrainingStarted | SensorMoved] = [*attempts]
     rows += [
@@ -68,7 +77,7 @@ def list_empty_periods(records: RunRecords) -> list[list[Interval]]:
         if isinstance(row, TrainingStarted) and row.sensor_count == 0:
             end_us = min(
                 next_rows_us.get(row.relay, records.end_us),
-                find_time_inside(presences[row.relay], row.time_us + sleep_us),
+                find_time_inside(awake_periods[row.relay], row.time_us + sleep_us),
             )
             if row.time_us < end_us:
                 ends_us = [last for first, last in presences[row.relay] if first <= row.time_us]
@@ -77,6 +86,19 @@ def list_empty_periods(records: RunRecords) -> list[list[Interval]]:
                 periods[row.relay].append((start_us, end_us))
         next_rows_us[row.relay] = row.time_us
     return periods
+
+
+def _iterate_awake_periods(records: RunRecords, stay: _Stay) -> Iterator[Interval]:
+    """Yield the parts of `stay` in which its sensor is awake, if that lasts for a training."""
+    cycles_us, (first_us, last_us) = records.facts.sensor_duty_cycles_us, stay.period
+    period_us, wake_us, awake_us = cycles_us[stay.sensor] if cycles_us else (0, 0, 0)
+    if awake_us >= period_us:
+        yield stay.period
+    elif awake_us >= to_microseconds(records.facts.training_duration_s):
+        last_wake_us = first_us - (first_us - wake_us) % period_us
+        for start_us in range(last_wake_us, min(last_us, records.end_us), period_us):
+            if first_us < start_us + awake_us:
+                yield max(start_us, first_us), min(start_us + awake_us, last_us)
 
 
 def _find_depletion_times_us(records: RunRecords) -> dict[int, int]:
@@ -114,7 +136,7 @@ def _omit_depleted_invitees(records: RunRecords) -> list[TrainingStarted]:
 
 
 def list_silent_periods(records: RunRecords) -> list[list[Interval]]:
-    """By relay, when each of its sensors was silent, or certainly attached to another relay.
+    """By relay, when each of its sensors was silent, depleted, or certainly at another relay.
 
     Its sensors are those that any row places at it, or else all. At least one must be silent.
     A sensor that no relay has used counts too, so a relay gains nothing by ignoring it.
@@ -126,6 +148,9 @@ def list_silent_periods(records: RunRecords) -> list[list[Interval]]:
         for node in fault.nodes:
             if node >= first_sensor:
                 outages[node - first_sensor].append((fault.time_us, fault.end_us))
+    if outages:  # Otherwise `list_empty_periods` has every period that depletions cause.
+        for sensor, time_us in _find_depletion_times_us(records).items():
+            outages[sensor].append((time_us, NEVER_US))
     relay_sensors: list[set[int]] = [set() for _ in range(names.relay_count)]
     sensor_stays: defaultdict[int, list[_Stay]] = defaultdict(list)
     for row in records.get_table(GradientsSent) if outages else ():

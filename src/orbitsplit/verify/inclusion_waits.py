@@ -18,6 +18,7 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.units import SECOND_US, to_microseconds, to_seconds
 from orbitsplit.verify.cycle import compute_loss_factor
 from orbitsplit.verify.deadlines import measure_cycle_costs
+from orbitsplit.verify.empty_relays import list_empty_periods
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
 from orbitsplit.verify.ground_links import GroundLinks
 from orbitsplit.verify.inclusion_bound import (
@@ -102,9 +103,8 @@ class _WaitChecker:
         for refusal in records.get_rows(events.ContributionRefused):
             if refusal.reason != "stale":
                 starts_us[refusal.relay].append(refusal.time_us)
-        for started in records.get_rows(events.TrainingStarted):
-            if started.sensor_count == 0:
-                starts_us[started.relay].append(started.time_us)
+        for relay, periods in enumerate(list_empty_periods(records)):
+            starts_us[relay] += itertools.chain.from_iterable(periods)
         for row in records.get_rows(events.TrainingFinished):
             if not row.clip_count and not self._is_abandoned(row):
                 starts_us[row.relay].append(row.time_us)

@@ -52,6 +52,8 @@ class RunFacts(msgspec.Struct):
     region_names: list[str] = []
     relay_sensor_counts: list[int] = []  # at the start, when sensors are numbered by relay
     sensors_without_clips: list[int] = []
+    # By sensor: period, wake time and time awake. Empty if none sleeps; None before format 4.
+    sensor_duty_cycles_us: list[tuple[int, int, int]] | None = None
     format_1_stop_time_s: float | None = None  # only in a continued run of format 1
 
 
