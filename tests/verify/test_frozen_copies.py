@@ -27,5 +27,5 @@ def test_two_copies_of_the_frozen_part_violate_p3(damaged_run):
 
 def test_corrupt_copies_of_the_frozen_part_are_replaced(damaged_run):
     directory, content = damaged_run
-    install_frozen_part(directory, content, compares_content=True)
+    install_frozen_part(directory, content)
     assert [path.read_bytes() for path in directory.glob("nodes/*/frozen.bin")] == [content] * 5

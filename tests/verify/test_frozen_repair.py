@@ -1,13 +1,11 @@
 """The copies of the frozen parameters during a job."""
 
-import pytest
 from tests.experiment.interruptions import SCENARIO_PATH
 from tests.experiment.test_frozen_backbone import model_path, run  # noqa: F401
 
 from orbitsplit import run_job
 
 
-@pytest.mark.xfail(strict=True, reason="a crashed satellite counts as a holder of frozen.bin")
 def test_live_satellites_get_the_copies_of_crashed_ones(run, model_path, tmp_path):  # noqa: F811
     victims = {path.parent.name for path in sorted(run.path.glob("nodes/*/frozen.bin"))[:2]}
     overrides = {

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path
 
 import msgspec
@@ -91,23 +91,28 @@ def write_version(directory: Path, version: StoredVersion, frozen_part: Buffer =
 
 
 def install_frozen_part(
-    run_directory: Path, frozen_part: Buffer, compares_content: bool = False
+    run_directory: Path, frozen_part: Buffer, down_names: Container[str] = ()
 ) -> None:
-    """Keep `REPLICA_COUNT` copies of the frozen parameters in the satellites' directories.
+    """Keep `REPLICA_COUNT` intact copies of the frozen parameters in the satellites' directories.
 
     Every node has them, as it has the model's code, but a copy for each would fill the disk.
-    With `compares_content`, a corrupt copy is replaced like an absent one.
+    The satellites `down_names` get one only if too few others are left.
     """
     if not frozen_part:
         return
     directories = (run_directory / NODE_DIRECTORY).glob("satellite-*")
     paths = sorted(
         (directory / FROZEN_PART_FILE for directory in directories),
-        key=lambda path: (not find_disk_file(path.parent), not path.exists(), path),
+        key=lambda path: (
+            path.parent.name in down_names,
+            not find_disk_file(path.parent),
+            not path.exists(),
+            path,
+        ),
     )
     for path in paths[:REPLICA_COUNT]:
         with contextlib.suppress(FileNotFoundError):  # A crash is erasing that directory.
-            if not path.exists() or (compares_content and path.read_bytes() != frozen_part):
+            if not path.exists() or path.read_bytes() != frozen_part:
                 write_atomically(path, bytes(frozen_part), sync=True)
     for path in paths[REPLICA_COUNT:]:
         path.unlink(missing_ok=True)

@@ -152,6 +152,7 @@ class JobCoordinator:
         self._hosts_cpu_s = 0.0  # of processes that are not children of this one
         self._started_s, self._started_cpu_s = started
         self._status_s = 0.0
+        self._frozen_repair_us = 0
         self._status_interval_s = STATUS_INTERVAL_S
         self._state = "starting"
         self._backend: Backend | None = None
@@ -234,6 +235,8 @@ class JobCoordinator:
             self._results.finish_evaluations()
         except (JobError, OSError) as error:
             failure = failure or str(error)
+        supervisor = self._simulation.supervisor if self._simulation else None
+        self._results.repair_frozen_part(supervisor.down_until_us if supervisor else ())
         self._results.close()
         self._event_log.close()
         remove_own_entries(self._directory, SNAPSHOT_DIRECTORY)
@@ -382,6 +385,9 @@ class JobCoordinator:
             self._hosts_cpu_s = sum(backend.cpu_times_s.values())
 
     def _finish_slot(self, simulation: Simulation) -> None:
+        if simulation.now_us >= self._frozen_repair_us:
+            self._frozen_repair_us = simulation.now_us + self._world.timing.pass_window_us
+            self._results.repair_frozen_part(simulation.supervisor.down_until_us)
         if self._replay is None:
             self._checkpointer.save_if_due(simulation, self._has_unplanned_faults)
         elif self._replay.has_caught_up(simulation.now_us, len(self._results.versions)):

@@ -1,7 +1,7 @@
 """A job's results: its versions, their metrics, and whether the target is met."""
 
 import json
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -89,7 +89,8 @@ class Results:
                 f"version {info.number} was published before version {len(self.versions)}"
             )
         if info.number == len(self.versions):
-            install_frozen_part(self._directory, self._frozen_part)
+            if info.number == 0:
+                self.repair_frozen_part(())
             if not self._has_intact_files(published):
                 self._write_files(published)
             digest = compute_digest(published.version.file)
@@ -125,6 +126,12 @@ class Results:
         if not id_path.exists():
             write_atomically(id_path, content, sync=True)
 
+    def repair_frozen_part(self, down_nodes: Iterable[int]) -> None:
+        """Replace the copies that are lost or corrupt, or whose satellites are in `down_nodes`."""
+        if self._frozen_part:
+            down_names = set(map(self._world.names.format, down_nodes))
+            install_frozen_part(self._directory, self._frozen_part, down_names)
+
     def count_uploaded_bytes(self) -> list[int]:
         """Return the bytes that sensors and relays had uploaded at each commit. No node is running."""
         times_s = [version["time_s"] for version in self.versions]
@@ -134,7 +141,6 @@ class Results:
         self.evaluator.wait_for_version(len(self.versions), self._handle_idle)
 
     def close(self) -> None:
-        install_frozen_part(self._directory, self._frozen_part, compares_content=True)
         self.evaluator.close()
         self._reader_log.close()
         if self._metric_writer:
