@@ -22,7 +22,7 @@ def damaged_run(run, tmp_path):  # noqa: F811
 
 def test_two_copies_of_the_frozen_part_violate_p3(damaged_run):
     [violation] = verify_run(damaged_run[0]).get_check("P3").violations
-    assert "frozen.bin is intact on 2 satellites' disks" in violation
+    assert "frozen.bin is intact on 2 live satellites' disks" in violation
 
 
 def test_corrupt_copies_of_the_frozen_part_are_replaced(damaged_run):

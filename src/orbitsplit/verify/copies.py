@@ -72,7 +72,7 @@ def check_copies(records: RunRecords, check: Check) -> None:
     if repairing_versions:
         check.notes.append(f"repair after a recent crash is open for versions {repairing_versions}")
     if records.is_finished:
-        _check_frozen_part(records, check)
+        _check_frozen_part(records, crashed, check)
     check_repairs(records, check, violated_versions)
     if not check.passed and list_third_losses(records.faults.list_losses(), repair_us):
         check.notes.append("three satellites were lost within 3W, which is beyond the promise")
@@ -108,7 +108,7 @@ def _find_holders(
     ]
 
 
-def _check_frozen_part(records: RunRecords, check: Check) -> None:
+def _check_frozen_part(records: RunRecords, crashed: Collection[int], check: Check) -> None:
     """A partial version needs the frozen parameters too, which are stored beside the disks."""
     if (manifest := records.manifests.get(0)) is None:
         return
@@ -119,7 +119,11 @@ def _check_frozen_part(records: RunRecords, check: Check) -> None:
                 break
     if not is_partial_version(file):
         return
-    paths = [directory / FROZEN_PART_FILE for directory in directories]
+    paths = [
+        directory / FROZEN_PART_FILE
+        for satellite, directory in enumerate(directories)
+        if satellite not in crashed
+    ]
     copy_count = sum(
         compute_hex_digest(complete_version(file, path.read_bytes())) == manifest.digest
         for path in paths
@@ -127,7 +131,7 @@ def _check_frozen_part(records: RunRecords, check: Check) -> None:
     )
     if copy_count < REQUIRED_COPY_COUNT:
         check.add_violation(
-            f"{FROZEN_PART_FILE} is intact on {copy_count} satellites' disks, "
+            f"{FROZEN_PART_FILE} is intact on {copy_count} live satellites' disks, "
             f"expected at least {REQUIRED_COPY_COUNT}"
         )
 
