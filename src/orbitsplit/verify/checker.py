@@ -7,7 +7,6 @@ from multiprocessing import get_context
 from pathlib import Path
 
 from orbitsplit.errors import InputError
-from orbitsplit.learning.seeding import save_generators
 from orbitsplit.records.layout import RUN_FILE, VERSION_DIRECTORY
 from orbitsplit.records.run import is_sweep_directory, list_job_directories, load_run
 from orbitsplit.system_limits import count_workers, read_memory_allowance
@@ -64,9 +63,7 @@ def verify_run(path: str | os.PathLike[str], exact: bool = False) -> Verdict:
             check.notes.append("does not apply to training.scheme = 'central', which has no fleet")
     else:
         steps = StepChecker(records)
-        restore_generators = save_generators()  # The user's strategy and algorithm seed them.
         check_merges(records, checks["P2"], exact)
-        restore_generators()
         check_copies(records, checks["P3"])
         check_progress(records, checks["P4"])
         check_outcomes(records, checks["P5"])
