@@ -32,6 +32,7 @@ ARGUMENT_FILES = {
 }
 RANDOM_MODELS = {
     "top level": format_model("GAIN = float(torch.rand(())) + np.random.rand()"),
+    "random layer": format_model(gain="0", factor="torch.rand(inputs.shape)"),
     "import in the factory": format_model(gain="__import__('noise').GAIN"),
     "import in forward": format_model(gain="0", factor="__import__('noise').GAIN"),
 }

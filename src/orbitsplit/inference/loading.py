@@ -19,6 +19,7 @@ from orbitsplit.learning.process_settings import (
     isolate_caller,
     read_process_settings,
 )
+from orbitsplit.learning.seeding import seed_generators
 from orbitsplit.records.layout import RUN_FILE, SCENARIO_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
@@ -55,13 +56,18 @@ class Classifier:
     def compute_logits(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
         """Return N x classes for `clips` as a data set stores them."""
         outputs = []
-        for start in range(0, len(clips), BATCH_SIZE):
-            images = torch.from_numpy(self.standardize_clips(clips[start : start + BATCH_SIZE]))
+        # As in a job's evaluation, a last clip joins the previous batch.
+        for batch in np.split(clips, range(BATCH_SIZE, len(clips) - 1, BATCH_SIZE)):
+            images = torch.from_numpy(self.standardize_clips(batch))
             # A model's `squeeze()` would remove the axis of a single clip.
-            inputs = images if len(images) > 1 else torch.cat([images, images])
+            values = images if len(images) > 1 else torch.cat([images, images])
             # With more threads, OpenMP spins after each operator (journal/command-speed.md).
             with isolate_caller(self.settings), torch.no_grad():
-                outputs.append(self.model(inputs)[: len(images)])
+                for index, child in enumerate(self.model):
+                    if index in (0, self.cut):  # A layer may be random in evaluation mode too.
+                        seed_generators(0)
+                    values = child(values)
+            outputs.append(values[: len(images)])
         return torch.cat(outputs).numpy()
 
 
