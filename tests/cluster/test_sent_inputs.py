@@ -8,8 +8,6 @@ from tests.experiment.studies import format_strategy, run_study, write_files, wr
 from orbitsplit import InputError, load_run, load_scenario
 from orbitsplit.experiment.inputs import describe_inputs
 
-pytestmark = pytest.mark.xfail(strict=True, reason="only named files travel, and unchecked")
-
 HEADER = """
     import importlib, os, sys
     from . import constants

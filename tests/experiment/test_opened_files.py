@@ -26,8 +26,6 @@ from orbitsplit.experiment.output_directory import initialize_run_directory
 from orbitsplit.experiment.scheduler import run_tasks
 from orbitsplit.verify import verify_run
 
-pytestmark = pytest.mark.xfail(strict=True, reason="only the launcher checks, and only named files")
-
 EXTENSION = {"resume": True, "overrides": {"stop.max_versions": 3}}
 READ_GAIN = "float(Path(__file__).with_name('gain.txt').read_text())"
 OPTIONAL_IMPORT = "try:\n    from {} import GAIN\nexcept ImportError:\n    GAIN = 1"

@@ -17,6 +17,10 @@ SILENCE_TIMEOUT_FACTOR = 10
 MIN_SILENCE_TIMEOUT_S = 600.0
 
 
+def compute_silence_timeout_s(hang_timeout_s: float) -> float:
+    return max(SILENCE_TIMEOUT_FACTOR * hang_timeout_s, MIN_SILENCE_TIMEOUT_S)
+
+
 class Watchdog:
     """Watches `root_pid` and all of its descendants."""
 
@@ -52,7 +56,7 @@ class Watchdog:
             for pid, since_s in self._stopped_since_s.items()
             if clock_s - since_s >= timeout_s
         }
-        silence_timeout_s = max(SILENCE_TIMEOUT_FACTOR * timeout_s, MIN_SILENCE_TIMEOUT_S)
+        silence_timeout_s = compute_silence_timeout_s(timeout_s)
         previous, self._progress = self._progress, {}
         for pid, value in (progress or {}).items():
             last_value, since_s = previous.get(pid, (value, clock_s))

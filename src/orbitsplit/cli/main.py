@@ -304,7 +304,6 @@ def main() -> None:
         # In UTF-8, a path is printed as its own bytes. Another encoding may lack a name's letters.
         is_utf8 = sys.stdout.encoding.lower() == "utf-8"
         sys.stdout.reconfigure(errors="surrogateescape" if is_utf8 else "backslashreplace")
-    sys.path.append(os.getcwd())  # For "module:function" factories; last, so it shadows nothing.
     try:
         app(prog_name="orbitsplit")
     except InputError as error:

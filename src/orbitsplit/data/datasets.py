@@ -22,6 +22,7 @@ from orbitsplit.data.npz_reader import (
 from orbitsplit.data.synthetic import generate_calls
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.file_digests import hash_input, read_file_stamp
 from orbitsplit.scenario.sections.data import MAX_CLASS_COUNT, SyntheticCalls
 from orbitsplit.tables.names import normalize_name
 from orbitsplit.threads import map_in_threads
@@ -84,12 +85,10 @@ def load_dataset(scenario: Scenario) -> Dataset:
         return _load_synthetic(scenario.data.synthetic, scenario.data.standardize)
     path = Path(scenario.data.path)
     try:
-        status = path.stat()
+        identity = read_file_stamp(path), hash_input(path)
     except OSError as error:
         raise InputError(f"data.path = {str(path)!r}: {error.strerror}") from error
-    return _load_archive(
-        path, (status.st_ino, status.st_size, status.st_ctime_ns), scenario.data.standardize
-    )
+    return _load_archive(path, identity, scenario.data.standardize)
 
 
 def read_split(
@@ -128,8 +127,8 @@ def _load_synthetic(settings: SyntheticCalls, standardize: bool) -> Dataset:
 
 
 @lru_cache(maxsize=2)
-def _load_archive(path: Path, file_identity: tuple[int, ...], standardize: bool) -> Dataset:
-    """`file_identity` is part of the cache key only."""
+def _load_archive(path: Path, file_identity: object, standardize: bool) -> Dataset:
+    """`file_identity` is part of the cache key only. Its stamp rules out a change during the read."""
     try:
         arrays = read_arrays(path, REQUIRED_ARRAYS, (*VALIDATION_ARRAYS, *DESCRIPTIVE_ARRAYS))
         return _build_dataset(arrays, standardize)

@@ -5,7 +5,17 @@ from typing import Literal, Protocol
 import msgspec
 
 TaskKind = Literal[
-    "contacts", "inputs", "check", "plan", "job", "verify", "figures", "report", "unpack", "pool"
+    "contacts",
+    "inputs",
+    "trace",
+    "check",
+    "plan",
+    "job",
+    "verify",
+    "figures",
+    "report",
+    "unpack",
+    "pool",
 ]
 TaskOutcome = Literal["completed", "invalid_input", "failed", "lost"]
 
@@ -37,10 +47,13 @@ class Inspection(msgspec.Struct, frozen=True):
 class Task(msgspec.Struct, frozen=True, kw_only=True):
     """Work for one disposable process. Inputs and outputs are files, so messages stay small.
 
+    A task that builds a world checks the scenario's files against the inputs.json beside it.
+
     | Kind | Reads in `directory` | Output |
     |---|---|---|
     | `contacts` | scenario.toml | the start of the contact plan, in `cache_directory` |
     | `inputs` | scenario.toml | none: later tasks find the data set loaded |
+    | `trace` | scenario.toml | opened-files.jsonl |
     | `check` | scenario.toml | `TaskResult.size`, `.disk_byte_count` and `.inspection` |
     | `plan` | scenario.toml | plan.json |
     | `job` | scenario.toml | the run directory, with a live status.json |

@@ -254,7 +254,6 @@ def main() -> NoReturn:
     server = ForkServer(
         socket.socket(fileno=descriptor), msgspec.json.decode(sys.argv[3], type=Resources)
     )
-    sys.path.append(os.getcwd())  # For "module:function" factories; last, so it shadows nothing.
     # From here on it outlives a killed launcher for long enough to remove the sockets.
     signal.signal(signal.SIGTERM, lambda *_: _interrupt_server())
     signal.signal(signal.SIGCONT, lambda *_: _check_launcher(launcher_pid))

@@ -1,23 +1,32 @@
 """Identifies a job's settings, input files and user code by their content."""
 
-import functools
+import contextlib
 import json
 import math
 import tomllib
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import tomli_w
 
 from orbitsplit.errors import InputError
-from orbitsplit.records.files import hash_file
 from orbitsplit.scenario import (
     Scenario,
     list_factories,
     list_input_files,
     list_source_files,
 )
+from orbitsplit.scenario.file_digests import (
+    FileStamp,
+    hash_if_readable,
+    hash_input,
+    read_file_stamp,
+)
+from orbitsplit.scenario.imports import get_main_path
+from orbitsplit.scenario.input_guard import get_module_digests, is_new_import
+from orbitsplit.scenario.opened_files import VERSION_KEY, WRITTEN, is_opened_key, list_opened_files
+from orbitsplit.scenario.relocation import iterate_copies
 from orbitsplit.scenario.table_cache import cache_by_table
 
 MAX_LISTED_DIFFERENCE_COUNT = 5
@@ -25,49 +34,61 @@ TARGET_KEYS = ("stop.target_macro_recall", "stop.target_value", "stop.min_class_
 LIMIT_KEYS = ("stop.max_versions", "stop.max_time_s", "stop.max_commit_gap_s", *TARGET_KEYS)
 
 
-class FileStamp(NamedTuple):
-    """It differs after any write to the file, even one that restores the content."""
-
-    path: Path
-    inode: int
-    byte_count: int
-    modification_time_ns: int
-    change_time_ns: int
-
-
-def read_file_stamp(path: Path) -> FileStamp:
-    stat = path.stat()
-    return FileStamp(path, stat.st_ino, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns)
-
-
-def read_input_stamps(scenario: Scenario) -> dict[str, FileStamp]:
-    """Return the stamp of each input file by its key, and of each module by `key:import path`."""
+def describe_inputs(scenario: Scenario) -> dict[str, str]:
+    """Return every setting by its dotted key, and the SHA-256 of every named file and module."""
     try:
         files = list_input_files(scenario)
         for key, source in list_factories(scenario).items():
-            main_path = files[key].resolve() if key in files else None
+            main_path = get_main_path(source)
             for name, path in list_source_files(source).items():
                 if path != main_path:
                     files[f"{key}:{name}"] = path
-        return {name: read_file_stamp(path) for name, path in files.items()}
+        digests = {f"sha256({name})": hash_input(path) for name, path in files.items()}
     except OSError as error:
         raise InputError(f"cannot read the input {error.filename}: {error.strerror}") from error
+    return describe_settings(scenario) | digests
 
 
-def describe_inputs(scenario: Scenario) -> dict[str, str]:
-    """Return every setting by its dotted key, and the SHA-256 of every input file and module."""
-    return describe_settings(scenario) | {
-        f"sha256({name})": _hash_input(stamp) for name, stamp in read_input_stamps(scenario).items()
-    }
+def add_opened_files(
+    current: Mapping[str, str], recorded: Mapping[str, str], run_directory: Path
+) -> dict[str, str]:
+    """Return `current` with the opened files that only `recorded` has, as they are now."""
+    inputs = {key: recorded[key] for key in recorded.keys() & {VERSION_KEY}}
+    known_files = {file._replace(path=file.name) for file in list_opened_files(current)}
+    for file in list_opened_files(recorded):
+        if file.factory_key not in current or file._replace(path=file.name) in known_files:
+            continue
+        factory_path = Path(json.loads(current[file.factory_key]).rpartition(":")[0])
+        directories = [factory_path.parent, run_directory]
+        path = next(iterate_copies(Path(file.path), file.digest, directories), Path(file.path))
+        if digest := WRITTEN if file.digest == WRITTEN else hash_if_readable(path):
+            inputs[file._replace(path=str(path)).key] = digest
+    return dict(current) | {key: inputs[key] for key in inputs if key not in current}
+
+
+def list_factory_data(scenario: Scenario, inputs: Mapping[str, str]) -> set[Path]:
+    """Return the files that a factory may keep open or mapped, so that no check covers its reads."""
+    paths = {path for key, path in list_input_files(scenario).items() if "arguments." in key}
+    paths |= {Path(file.path) for file in list_opened_files(inputs) if file.digest != WRITTEN}
+    return {path for path in paths if path.suffix != ".py"}
+
+
+def read_input_stamps(scenario: Scenario, inputs: Mapping[str, str]) -> dict[Path, FileStamp]:
+    """Return what a write to each file changes, but a new hard link or mode does not."""
+    stamps = {}
+    for path in {*list_input_files(scenario).values(), *list_factory_data(scenario, inputs)}:
+        with contextlib.suppress(OSError):
+            stamps[path] = read_file_stamp(path)._replace(change_time_ns=0)
+    return stamps
 
 
 def format_differences(recorded: Mapping[str, str], current: Mapping[str, str]) -> str:
-    """Return what differs between two results of `describe_inputs`, or an empty string.
+    """Return what differs between two jobs' inputs, or an empty string.
 
-    A file's path does not count. Nor does a new module, which no unchanged module imports.
+    A file's path does not count. Nor does a new module of a package, until it is imported.
     """
     differences = []
-    for key in sorted({*recorded, *current}):
+    for key in sorted(key for key in {*recorded, *current} if not is_opened_key(key)):
         file_key, _, module = key.removeprefix("sha256(").removesuffix(")").partition(":")
         if _remove_path(recorded, file_key) != _remove_path(current, file_key):
             if file_key == key:
@@ -75,10 +96,34 @@ def format_differences(recorded: Mapping[str, str], current: Mapping[str, str]) 
                     f"{key} was {recorded.get(key, 'absent')} "
                     f"and is now {current.get(key, 'absent')}"
                 )
-        elif file_key != key and key in recorded and recorded[key] != current.get(key):
+        elif file_key != key and recorded.get(key) != current.get(key):
             file = f"the module {module}" if module else "the file"
-            differences.append(f"{file} of {file_key} = {current.get(file_key)} has changed")
+            if key in recorded:
+                differences.append(f"{file} of {file_key} = {current.get(file_key)} has changed")
+            elif module and is_new_import(module, get_module_digests(recorded, file_key), recorded):
+                differences.append(f"{file} of {file_key} = {current.get(file_key)} is new")
+    if VERSION_KEY in recorded and VERSION_KEY in current:
+        differences += _list_opened_differences(recorded, current)
     return "; ".join(differences[:MAX_LISTED_DIFFERENCE_COUNT])
+
+
+def _list_opened_differences(recorded: Mapping[str, str], current: Mapping[str, str]) -> list[str]:
+    """A file that was moved is known by its name and content."""
+    files = list_opened_files(recorded), list_opened_files(current)
+    contents = [{file._replace(path=file.name) for file in side} for side in files]
+    differences: dict[str, str] = {}
+    for side, other, other_contents, change in (
+        (files[0], current, contents[1], "is absent or has changed"),
+        (files[1], recorded, contents[0], "is new or has changed"),
+    ):
+        for file in side:
+            content = file._replace(path=file.name)
+            is_written = any(content._replace(digest=WRITTEN) in item for item in contents)
+            is_same = content in other_contents and other.get(file.key, file.digest) == file.digest
+            if not (is_written or is_same):
+                text = f"the file {file.path}, which {file.factory_key} reads, {change}"
+                differences.setdefault(file.key, text)
+    return list(differences.values())
 
 
 def is_report_key(key: str, inputs: Mapping[str, str]) -> bool:
@@ -88,8 +133,14 @@ def is_report_key(key: str, inputs: Mapping[str, str]) -> bool:
 
 def describe_training(inputs: Mapping[str, str]) -> dict[str, str]:
     """Return `inputs` without the files' paths, and without what only reports use."""
+    files = [file for file in list_opened_files(inputs) if file.digest != WRITTEN]
     return {
-        key: _remove_path(inputs, key) or "" for key in inputs if not is_report_key(key, inputs)
+        key: _remove_path(inputs, key) or ""
+        for key in inputs
+        if not (is_report_key(key, inputs) or is_opened_key(key))
+    } | {
+        file._replace(path=f"{index}/{file.name}").key: file.digest
+        for index, file in enumerate(files)
     }
 
 
@@ -167,12 +218,3 @@ def flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str
                 yield from flatten_table(element, f"{prefix}{key}[{index}].")
         else:
             yield f"{prefix}{key}", json.dumps(value, default=str)
-
-
-@functools.lru_cache(maxsize=4096)
-def _hash_input(stamp: FileStamp) -> str:
-    """Hash a file once for all jobs of a sweep."""
-    try:
-        return hash_file(stamp.path)
-    except OSError as error:
-        raise InputError(f"cannot read the input {stamp.path}: {error.strerror}") from error

@@ -1,5 +1,6 @@
 """Identifies a sweep's jobs by their resolved settings, so that none is trained twice."""
 
+import itertools
 import shutil
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -11,6 +12,7 @@ from orbitsplit.experiment.scheduler import ScheduledJob
 from orbitsplit.records.files import sync_directory, sync_tree
 from orbitsplit.records.layout import JOB_DIRECTORY
 from orbitsplit.records.run import list_job_directories
+from orbitsplit.scenario.opened_files import KEY_PREFIX
 
 Identity = frozenset[tuple[str, str]]
 
@@ -28,7 +30,9 @@ def locate_stored_jobs(jobs: Sequence[ScheduledJob], sweep_directory: Path) -> N
         for directory in list_job_directories(sweep_directory)
         if directory.name not in names and (inputs := read_stored_job(directory).inputs)
     }
-    for ignored_prefixes in ((), ("runtime.", *LIMIT_KEYS)) if unclaimed else ():
+    # A stored job may have opened more files than a trace shows, or have no record of them.
+    passes = itertools.product(((), (KEY_PREFIX,)), ((), ("runtime.", *LIMIT_KEYS)))
+    for ignored_prefixes in (first + second for first, second in passes if unclaimed):
         directories: dict[Identity, list[Path]] = {}
         for directory, inputs in unclaimed.items():
             directories.setdefault(_identify_job(inputs, ignored_prefixes), []).append(directory)
@@ -52,7 +56,12 @@ def find_duplicates(jobs: Sequence[ScheduledJob]) -> dict[str, ScheduledJob]:
 
 
 def copy_job(original: ScheduledJob, duplicate: ScheduledJob, staging_directory: Path) -> None:
-    """Create the directory of `duplicate` atomically. Nothing is shared, so either can continue."""
+    """Create the directory of `duplicate` atomically. Nothing is shared, so either can continue.
+
+    If the original has opened further files, the duplicate's may differ, so it is left to be trained.
+    """
+    if _identify_job(original.inputs, ()) != _identify_job(duplicate.inputs, ()):
+        return
     staged = staging_directory / f"copy-{duplicate.name}"
     try:
         shutil.copytree(original.directory, staged)

@@ -31,6 +31,7 @@ from orbitsplit.experiment.scheduler import (
     require_completion,
     run_tasks,
 )
+from orbitsplit.experiment.tracing import trace_jobs
 from orbitsplit.records.layout import (
     PLAN_FILE,
     RUN_FILE,
@@ -103,8 +104,9 @@ def run_job(
     ):
         require_unlocked_sweep(directory)
         job = ScheduledJob(directory.name, scenario, directory)
+        trace_jobs(executor, [job], output.cache_directory, cluster is not None)
         if source:
-            initialize_fork(directory, scenario, *source)
+            initialize_fork(directory, scenario, job.inputs, *source)
         scheduler = Scheduler(
             executor,
             [job],

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import json
 import tempfile
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
@@ -36,9 +37,10 @@ from orbitsplit.experiment.continuation.stored_job import (
 from orbitsplit.experiment.continuation.transaction import apply_continuation
 from orbitsplit.experiment.executor import Executor, Inspection, JobSize, Task, TaskKind, TaskResult
 from orbitsplit.experiment.inputs import (
-    FileStamp,
+    add_opened_files,
     describe_inputs,
     format_differences,
+    list_factory_data,
     read_input_stamps,
 )
 from orbitsplit.experiment.job_order import JobOrder
@@ -52,6 +54,7 @@ from orbitsplit.experiment.output_directory import (
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records.layout import (
     CHECKPOINT_COPY_DIRECTORY,
+    INPUTS_FILE,
     RUN_FILE,
     SUMMARY_FILE,
     VERDICT_FILE,
@@ -59,6 +62,9 @@ from orbitsplit.records.layout import (
 from orbitsplit.records.ownership import remove_entries
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario, list_factories
+from orbitsplit.scenario.file_digests import FileStamp
+from orbitsplit.scenario.input_guard import CHANGE_MESSAGE
+from orbitsplit.scenario.opened_files import read_opened_log
 
 if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
@@ -93,7 +99,7 @@ class ScheduledJob:
     is_refused: bool = False  # Its process found the input invalid before anything was trained.
     start_progress: tuple[int, str] = (0, "")
     inputs: dict[str, str] = field(init=False)  # The one version that every attempt must read.
-    input_stamps: dict[str, FileStamp] = field(default_factory=dict)  # At the attempt's start.
+    input_stamps: dict[Path, FileStamp] = field(default_factory=dict)  # At the attempt's start.
 
     def __post_init__(self) -> None:
         self.inputs = describe_inputs(self.scenario)
@@ -104,6 +110,14 @@ class ScheduledJob:
 
 
 ProgressCallback = Callable[[Sequence[ScheduledJob]], None]
+
+
+def create_task_directory(cache_directory: Path, kind: TaskKind, job: ScheduledJob) -> Path:
+    """Return a new directory with the job's scenario and the record of its inputs."""
+    directory = Path(tempfile.mkdtemp(prefix=f"{kind}-", dir=cache_directory))
+    write_scenario(directory, job.scenario, sync=False)
+    (directory / INPUTS_FILE).write_text(json.dumps(job.inputs))
+    return directory
 
 
 def run_tasks(executor: Executor, tasks: Iterable[Task]) -> dict[Task, TaskResult]:
@@ -172,6 +186,7 @@ class Scheduler:
                 raise InputError(f"{job.directory} is in use by another launcher")
             finish_installation(job.directory)
             job.stored = read_stored_job(job.directory)
+            job.inputs = add_opened_files(job.inputs, job.stored.inputs or {}, job.directory)
             self._decide_continuation(job)
             if job.stored.summary and job.continuation.action in ("keep", "relabel"):
                 self._accept_summary(job, job.stored.summary)
@@ -243,9 +258,7 @@ class Scheduler:
 
     def create_scenario_task(self, kind: TaskKind, job: ScheduledJob) -> Task:
         """Return a task that reads only the job's scenario, from a new directory in the cache."""
-        directory = Path(tempfile.mkdtemp(prefix=f"{kind}-", dir=self.cache_directory))
-        write_scenario(directory, job.scenario, sync=False)
-        return self.create_task(kind, directory, job)
+        return self.create_task(kind, create_task_directory(self.cache_directory, kind, job), job)
 
     def create_task(self, kind: TaskKind, directory: Path, job: ScheduledJob) -> Task:
         is_job = kind == "job"
@@ -307,7 +320,7 @@ class Scheduler:
         # The hosts inherit one data set.
         values = (
             (size.satellite_count, size.relay_count, size.version_byte_count, size.uses_pytorch),
-            (data.path, data.synthetic, data.standardize),
+            (job.inputs.get("sha256(data.path)"), data.synthetic, data.standardize),
             (scenario.model.factory, scenario.model.arguments, scenario.runtime.shared_memory),
         )
         return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()
@@ -386,14 +399,20 @@ class Scheduler:
         else:
             restart_reason = None
         has_progressed = _measure_progress(job) > job.start_progress
+        job.inputs |= read_opened_log(job.directory)
         if job.undo_rewind:
             start_stamps = job.input_stamps
             if reason := _check_inputs(job):
                 summary, restart_reason = _create_failure_summary(reason), None
-            elif any(job.input_stamps.get(name) != stamp for name, stamp in start_stamps.items()):
+            rewritten_paths = {
+                path
+                for path, stamp in start_stamps.items()
+                if job.input_stamps.get(path, stamp) != stamp
+            }
+            if not reason and (rewritten_paths or CHANGE_MESSAGE in str(summary.get("reason"))):
                 restart_reason = "an input file was rewritten while the job ran"
                 (job.directory / SUMMARY_FILE).unlink(missing_ok=True)
-            if job.input_stamps != start_stamps or reason:  # It may have read the other input.
+            if rewritten_paths & list_factory_data(job.scenario, job.inputs):
                 remove_entries(job.directory, [CHECKPOINT_COPY_DIRECTORY])
                 write_rewind(job.directory, job.undo_rewind)
                 has_progressed = False
@@ -465,8 +484,9 @@ def _measure_progress(job: ScheduledJob) -> tuple[int, str]:
 def _check_inputs(job: ScheduledJob) -> str | None:
     """Update `job.input_stamps`. Return a reason if the inputs are no longer `job.inputs`."""
     try:
-        job.input_stamps = read_input_stamps(job.scenario)
-        differences = format_differences(job.inputs, describe_inputs(job.scenario))
+        job.input_stamps = read_input_stamps(job.scenario, job.inputs)
+        current = add_opened_files(describe_inputs(job.scenario), job.inputs, job.directory)
+        differences = format_differences(job.inputs, current)
     except InputError as error:
         differences = str(error)
     if not differences:

@@ -30,6 +30,7 @@ from orbitsplit.experiment.output_directory import (
 )
 from orbitsplit.experiment.result_table import ResultTable, format_rows
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
+from orbitsplit.experiment.tracing import trace_jobs
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
 from orbitsplit.records.run import check_format_version
@@ -119,6 +120,7 @@ def run_sweep(
             open_output_directory(directory, _has_sweep_record, "; it is not a sweep")
         )
         cache_directory = output.cache_directory
+        trace_jobs(executor, jobs, cache_directory, cluster is not None)
         locate_stored_jobs(jobs, directory)
         originals = find_duplicates(jobs)
         record.jobs = {job.name: JobRecord(job.settings, job.inputs) for job in jobs}

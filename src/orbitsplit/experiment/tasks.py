@@ -3,6 +3,8 @@
 import contextlib
 import gc
 import importlib
+import os
+import sys
 from pathlib import Path
 
 import msgspec
@@ -40,8 +42,10 @@ from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
 from orbitsplit.records.layout import PLAN_FILE, SCENARIO_FILE
 from orbitsplit.scenario import Scenario, load_scenario
+from orbitsplit.scenario.job_guard import guard_task
+from orbitsplit.scenario.mirror import enter_mirror
 from orbitsplit.simulation.placement import place_nodes
-from orbitsplit.simulation.world import World
+from orbitsplit.simulation.world import World, build_world
 
 MAX_REASON_LENGTH = 4000
 FIGURE_LIST_FILE = "figures.json"
@@ -53,7 +57,7 @@ def preload_inputs(task: Task) -> None:
     """Load the data set, and PyTorch if the model needs it, so that forked tasks share them."""
     for name in PRELOADED_MODULES.get(task.kind, ()):
         importlib.import_module(name)
-    if task.kind not in ("inputs", "check", "job", "pool"):
+    if task.kind not in ("inputs", "trace", "check", "job", "pool"):
         return
     with contextlib.suppress(Exception):  # The task itself raises the error again.
         scenario = _load_task_scenario(task)
@@ -74,8 +78,9 @@ def preload_report() -> None:
 
 def run_hosts(task: Task, host_count: int, directory: Path) -> None:
     """Run the standing hosts of `task`, and of every other job with its `hosts_key`."""
-    with contextlib.suppress(InputError, JobError):  # On processes of its own, the job reports it.
-        world = build_hosts_world(_load_task_scenario(task), Path(task.cache_directory))
+    # On processes of its own, the job reports it.
+    with contextlib.suppress(InputError, JobError, RestartError):
+        world = build_hosts_world(_load_guarded_scenario(task), Path(task.cache_directory))
         if not runs_user_code(world):
             run_standing_hosts(world, place_nodes(world, host_count), directory)
 
@@ -113,8 +118,10 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         case "contacts":
             scenario = _load_task_scenario(task)
             build_contact_plan(scenario, build_relays(scenario), Path(task.cache_directory))
+        case "trace":
+            _trace_factories(task)
         case "check":
-            world = build_isolated_world(_load_task_scenario(task), Path(task.cache_directory))
+            world = build_isolated_world(_load_guarded_scenario(task), Path(task.cache_directory))
             check_training_duration(world)
             size = msgspec.structs.replace(
                 measure_job_size(world), runs_user_code=runs_user_code(world)
@@ -132,6 +139,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
             _execute_job_task(task, machine, hosts_directory)
         case "verify":
             gc.disable()  # The rows live until the end, and scanning them takes a fifth of the time.
+            enter_mirror(directory)
             save_verdict(directory)
         case "pool":
             _serve_pool_task(task, machine)
@@ -167,12 +175,27 @@ def _load_task_scenario(task: Task) -> Scenario:
     return load_scenario(Path(task.directory) / SCENARIO_FILE)
 
 
+def _load_guarded_scenario(task: Task, is_tracing: bool = False) -> Scenario:
+    """From now on, this process and its children read only the task's recorded inputs."""
+    scenario = _load_task_scenario(task)
+    guard_task(scenario, Path(task.directory), is_tracing)
+    return scenario
+
+
+def _trace_factories(task: Task) -> None:
+    """The job repeats whatever the user's code prints or raises here."""
+    with open(os.devnull, "w") as sink:
+        for stream in (sys.stdout, sys.stderr):
+            os.dup2(sink.fileno(), stream.fileno())
+    build_world(_load_guarded_scenario(task, is_tracing=True), Path(task.cache_directory))
+
+
 def _read_pool_access(task: Task) -> PoolAccess:
     return msgspec.msgpack.decode(task.encoded_pool_access, type=PoolAccess)
 
 
 def _serve_pool_task(task: Task, machine: Resources) -> None:
-    world = build_isolated_world(_load_task_scenario(task), Path(task.cache_directory))
+    world = build_isolated_world(_load_guarded_scenario(task), Path(task.cache_directory))
     host_count = fit_process_count(measure_job_size(world), task.process_limit, machine)
     size = choose_pool_size(machine.core_count, host_count, world.names.relay_count)
     serve_pool(world, size, _read_pool_access(task), Path(task.directory, POOL_ADDRESS_NAME))
@@ -188,7 +211,7 @@ def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | No
     if task.resume:
         restore_checkpoint_copy(Path(task.directory))
     execute_job(
-        _load_task_scenario(task),
+        _load_guarded_scenario(task),
         Path(task.directory),
         choose_process_limit=choose_process_limit,
         resume=task.resume,

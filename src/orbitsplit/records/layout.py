@@ -7,6 +7,8 @@ Tensor = TypeVar("Tensor")
 
 SCENARIO_FILE = "scenario.toml"
 INPUTS_FILE = "inputs.json"
+OPENED_FILE_LOG = "opened-files.jsonl"  # the inputs that a job has found after its start
+MIRROR_FILE = ".mirror.json"  # on a cluster's worker
 RUN_FILE = "run.json"
 STATUS_FILE = "status.json"
 SUMMARY_FILE = "summary.json"

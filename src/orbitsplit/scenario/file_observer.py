@@ -12,6 +12,7 @@ from types import FrameType
 from typing import Any
 
 from orbitsplit.errors import is_user_file
+from orbitsplit.scenario.mirror import redirect_path
 from orbitsplit.scenario.module_copies import ModuleCopies, get_active_copies, get_frame_copies
 from orbitsplit.scenario.sources import Sources
 
@@ -68,10 +69,12 @@ def suspend_observing() -> Iterator[None]:
 
 
 def _call_native_reader(function: Callable[..., Any], /, *values: Any, **keywords: Any) -> Any:
-    path = values[0] if values else keywords.get("filename", keywords.get("f"))
+    name = next((name for name in ("filename", "f") if name in keywords), None)
+    path, *others = (keywords.pop(name), *values) if name else values
     if isinstance(path, str | os.PathLike):
+        path = redirect_path(os.fsdecode(path))
         _handle_event("open", (path, "r", os.O_RDONLY))
-    return function(*values, **keywords)
+    return function(path, *others, **keywords)
 
 
 def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:

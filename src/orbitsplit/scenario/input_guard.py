@@ -19,6 +19,7 @@ _SYSTEM_DIRECTORIES = (
     *("/proc", "/sys", "/dev", "/etc", "/usr", "/lib", "~/.cache", "~/.config"),
     *(sys.prefix, sys.base_prefix, sysconfig.get_path("stdlib"), str(Path(__file__).parents[1])),
 )
+CHANGE_MESSAGE = "is absent or has changed since the job's start"
 _guards: list["InputGuard"] = []
 
 
@@ -153,10 +154,7 @@ class InputGuard(FileObserver):
 
 def find_module_difference(key: str, sources: Sources, inputs: Mapping[str, str]) -> str:
     """Return how the modules of the factory at `key` differ from `inputs`, or an empty string."""
-    prefix, main_path = f"sha256({key}:", sources.main_path
-    recorded = {
-        name[len(prefix) : -1]: digest for name, digest in inputs.items() if name.startswith(prefix)
-    }
+    recorded, main_path = get_module_digests(inputs, key), sources.main_path
     if main_path and (digest := inputs.get(f"sha256({key})")):
         recorded[main_path.name] = digest
     for name, digest in sources.digests.items():
@@ -172,6 +170,12 @@ def find_module_difference(key: str, sources: Sources, inputs: Mapping[str, str]
     )
 
 
+def get_module_digests(inputs: Mapping[str, str], key: str) -> dict[str, str]:
+    """Return those of the factory at `key` by their import paths, except that of its own file."""
+    prefix = f"sha256({key}:"
+    return {name[len(prefix) : -1]: inputs[name] for name in inputs if name.startswith(prefix)}
+
+
 def is_new_import(name: str, recorded_names: Iterable[str], inputs: Mapping[str, str]) -> bool:
     """Return whether an `import` statement now finds the module `name`, but found none for `inputs`.
 
@@ -184,9 +188,7 @@ def is_new_import(name: str, recorded_names: Iterable[str], inputs: Mapping[str,
 
 
 def format_change(key: str, path: Path) -> str:
-    return (
-        f"the input of {key} at {path} is absent or has changed since the job's start; restore it"
-    )
+    return f"the input of {key} at {path} {CHANGE_MESSAGE}; restore it"
 
 
 def format_new_input(key: str, path: Path) -> str:

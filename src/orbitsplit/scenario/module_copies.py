@@ -18,6 +18,7 @@ from types import FrameType, ModuleType
 from typing import Any
 
 from orbitsplit.scenario.imports import Location, find_top_level_module
+from orbitsplit.scenario.mirror import redirect_path
 from orbitsplit.scenario.sources import Sources
 
 _OWNER_NAME = "__module_copies__"  # in the copies' builtins
@@ -140,7 +141,7 @@ class ModuleCopies:
 
     def _get_search_path(self) -> list[str]:
         entries = map(os.path.abspath, self._proxies["sys"].path)
-        return list(map(self.sources.observer.redirect_path, entries))
+        return list(map(redirect_path, entries))
 
     def _owns_module(self, name: str) -> bool:
         top_name = name.removeprefix(self._prefix).partition(".")[0]

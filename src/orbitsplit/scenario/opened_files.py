@@ -13,14 +13,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.records.files import sync_directory
-from orbitsplit.records.layout import INPUTS_FILE, RUN_FILE
+from orbitsplit.records.layout import INPUTS_FILE, OPENED_FILE_LOG, RUN_FILE
 
-OPENED_FILE_LOG = "opened-files.jsonl"
 # The inputs of a job without factories, or of a release that observed no files, lack this key.
 VERSION_KEY = "opened_files_version"
 FORMAT_VERSION = 1
 WRITTEN = "written"  # by the code itself, like a cache or a log, so it is no input
-_KEY_PREFIX = "opened("
+KEY_PREFIX = "opened("
 
 
 class OpenedFile(NamedTuple):
@@ -30,7 +29,7 @@ class OpenedFile(NamedTuple):
 
     @property
     def key(self) -> str:
-        return f"{_KEY_PREFIX}{self.factory_key}:{self.path})"
+        return f"{KEY_PREFIX}{self.factory_key}:{self.path})"
 
     @property
     def name(self) -> str:
@@ -39,14 +38,14 @@ class OpenedFile(NamedTuple):
 
 
 def is_opened_key(key: str) -> bool:
-    return key.startswith(_KEY_PREFIX) or key == VERSION_KEY
+    return key.startswith(KEY_PREFIX) or key == VERSION_KEY
 
 
 def list_opened_files(inputs: Mapping[str, str]) -> list[OpenedFile]:
     parts = (
-        (key[len(_KEY_PREFIX) : -1].partition(":"), digest)
+        (key[len(KEY_PREFIX) : -1].partition(":"), digest)
         for key, digest in inputs.items()
-        if key.startswith(_KEY_PREFIX)
+        if key.startswith(KEY_PREFIX)
     )
     return sorted(OpenedFile(factory_key, path, digest) for (factory_key, _, path), digest in parts)
 

@@ -29,10 +29,6 @@ class FileObserver:
     def handle_import(self, sources: "Sources", path: Path, digest: str) -> None:
         """Called before a module with that SHA-256 is first executed."""
 
-    def redirect_path(self, path: str) -> str:
-        """Return where this machine has the launcher's `path`."""
-        return path
-
 
 class Sources:
     """Each file is read once and compiled from those bytes, so cached bytecode is never used."""

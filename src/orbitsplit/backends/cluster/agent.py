@@ -30,6 +30,7 @@ from orbitsplit.backends.workers.pool import PoolSettings, WorkerPool
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.records.layout import NODE_DIRECTORY
 from orbitsplit.scenario import load_scenario
+from orbitsplit.scenario.job_guard import guard_task
 from orbitsplit.simulation.placement import create_placement
 from orbitsplit.system_limits import count_cores
 
@@ -52,9 +53,9 @@ class Agent:
         for name in ("cache", NODE_DIRECTORY, INHERITED_NAME):
             (directory / name).mkdir()
         self._inherit_attempts()
-        self._world = build_isolated_world(
-            load_scenario(Path(settings.scenario_path)), directory / "cache"
-        )
+        scenario = load_scenario(Path(settings.scenario_path))
+        guard_task(scenario, Path(settings.scenario_path).parent)
+        self._world = build_isolated_world(scenario, directory / "cache")
         self._world.prepare_until(0)
         self._children = ChildTable()
         self._watchdog = Watchdog(os.getpid())

@@ -8,12 +8,12 @@ from typing import Any
 import distributed
 import msgspec
 
-from orbitsplit.experiment.cluster.inputs import relocate_inputs
+from orbitsplit.experiment.cluster.inputs import RelocatedInputs, read_input, relocate_inputs
 from orbitsplit.experiment.cluster.workers import LATE_TIMEOUT_S, WorkerTable
 from orbitsplit.experiment.executor import Task
-from orbitsplit.experiment.inputs import FileStamp, read_input_stamps
 from orbitsplit.records.layout import SCENARIO_FILE
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.opened_files import read_input_digests
 
 TRANSFER_TIMEOUT_S = 600.0
 MIN_LOSS_TIMEOUT_S = 2 * LATE_TIMEOUT_S
@@ -29,7 +29,8 @@ class WorkerCalls:
         self._client = client
         self._workers = workers
         self.poll_interval_s = SWEEP_POLL_INTERVAL_S  # between the calls of `should_wait`
-        self._scattered: dict[tuple[str, FileStamp], Any] = {}
+        self._scattered: dict[tuple[str, str], Any] = {}  # by worker and SHA-256
+        self._relocated: dict[tuple[bytes, str], RelocatedInputs] = {}
         self._scatter_locks: dict[str, threading.Lock] = {}
 
     def is_lost(self, worker: str, task: Task) -> bool:
@@ -42,19 +43,25 @@ class WorkerCalls:
         return self._client.scatter([content], workers=[worker], hash=False)[0]
 
     def send_inputs(self, worker: str, task: Task) -> tuple[str, dict[str, Any]]:
-        """Return the scenario with relative paths, and its files as data on `worker`."""
-        # The launcher has validated and written it, and `load_scenario` takes three times as long.
-        scenario = msgspec.toml.decode(
-            Path(task.directory, SCENARIO_FILE).read_bytes(), type=Scenario
-        )
-        read_input_stamps(scenario)  # It raises InputError for a deleted file.
-        text, stamps = relocate_inputs(scenario)
+        """Return the scenario with relative paths, and its files as data on `worker`.
+
+        Raise InputError if the content that the job has recorded for a file is no longer available.
+        """
+        directory = Path(task.directory)
+        text, inputs = (directory / SCENARIO_FILE).read_bytes(), read_input_digests(directory)
+        key = (text, repr(sorted(inputs.items())))
+        if key not in self._relocated:  # Later attempts then need none of the modules on disk.
+            # The launcher has validated it, and `load_scenario` takes three times as long.
+            self._relocated[key] = relocate_inputs(msgspec.toml.decode(text, type=Scenario), inputs)
+        scenario_text, files, descriptions = self._relocated[key]
         with self._scatter_locks.setdefault(worker, threading.Lock()):
-            for stamp in stamps.values():
-                if getattr(self._scattered.get((worker, stamp)), "status", None) != "finished":
-                    content = stamp.path.read_bytes()
-                    self._scattered[worker, stamp] = self.send_bytes(worker, content)
-        return text, {name: self._scattered[worker, stamp] for name, stamp in stamps.items()}
+            for file in files.values():
+                future = self._scattered.get((worker, file.digest))
+                if getattr(future, "status", None) != "finished":
+                    content = read_input(file, Path(task.cache_directory))
+                    self._scattered[worker, file.digest] = self.send_bytes(worker, content)
+        futures = {name: self._scattered[worker, file.digest] for name, file in files.items()}
+        return scenario_text, futures | descriptions
 
     def call_function(
         self, worker: str, should_wait: Callable[[], bool], function: Any, *arguments: object

@@ -173,7 +173,11 @@ def run_remote_job(
         if result.outcome == "completed" and request.verify:
             verify_task = msgspec.structs.replace(task, kind="verify", hosts_key="")
             _run_task(session, verify_task, lambda: None)
-        names = set(os.listdir(directory)) - {SCENARIO_FILE} if result.outcome != "lost" else ()
+        names = (
+            set(os.listdir(directory)) - {SCENARIO_FILE, *inputs}
+            if result.outcome != "lost"
+            else ()
+        )
         first_part, *other_parts = divide_files(directory, names, MAX_PART_BYTE_COUNT)
         content = _move_to_archive(directory, first_part)
     finally:

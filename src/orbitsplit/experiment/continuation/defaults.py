@@ -18,6 +18,7 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.keys import Key, SettingError, format_key, format_value, walk_values
 from orbitsplit.scenario.migration import apply_format_1_defaults, remove_default_move_limit
+from orbitsplit.scenario.opened_files import is_opened_key, read_opened_log
 from orbitsplit.scenario.schema import convert_to_toml
 from orbitsplit.scenario.sections.sensors import UNLIMITED_DISTANCE_KM
 
@@ -75,7 +76,7 @@ def apply_former_defaults(
 
 def read_recorded_inputs(directory: Path) -> dict[str, str]:
     """Return the inputs of the job in `directory`, as this release describes them."""
-    recorded = read_json(directory / INPUTS_FILE, dict[str, str])
+    recorded = read_json(directory / INPUTS_FILE, dict[str, str]) | read_opened_log(directory)
     defaults = read_former_defaults(directory)
     with contextlib.suppress(InputError, SettingError):
         scenario = convert_scenario(_revert_edits(Run(directory).settings, recorded))
@@ -83,7 +84,11 @@ def read_recorded_inputs(directory: Path) -> dict[str, str]:
             scenario = remove_default_move_limit(scenario)
         if not defaults.has_format_1:
             return describe_settings(scenario) | recorded
-        digests = {key: value for key, value in recorded.items() if key.startswith("sha256(")}
+        digests = {
+            key: value
+            for key, value in recorded.items()
+            if key.startswith("sha256(") or is_opened_key(key)
+        }
         return describe_settings(apply_format_1_defaults(scenario)) | digests
     return recorded
 

@@ -7,6 +7,7 @@ replays the source's history, from one of its checkpoints if it can, and must re
 import contextlib
 import math
 import shutil
+from collections.abc import Mapping
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,13 +16,14 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.continuation.defaults import read_recorded_inputs
 from orbitsplit.experiment.continuation.rewind import Rewind, write_rewind
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
-from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
+from orbitsplit.experiment.inputs import add_opened_files, describe_inputs, require_same_inputs
 from orbitsplit.experiment.output_directory import initialize_run_directory
 from orbitsplit.records import layout
 from orbitsplit.records.files import format_version_stem, sync_tree
 from orbitsplit.records.run import Run, load_run
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.conversion import convert_scenario
+from orbitsplit.scenario.files import resolve_files
 from orbitsplit.scenario.forks import FORKED_TABLES
 from orbitsplit.scenario.keys import SettingError
 from orbitsplit.scenario.schema import BeforeFork
@@ -40,9 +42,11 @@ def create_fork_scenario(scenario: Scenario, source_path: Path, version: int) ->
     if original.energy.deplete_batteries or scenario.energy.deplete_batteries:
         del tables["energy"]
     tables["round"] = replace(scenario.round, handoff=original.round.handoff)
+    recorded = read_recorded_inputs(source.path)
+    current = describe_inputs(replace(scenario, **tables, before_fork=original.before_fork))
     require_same_inputs(
-        read_recorded_inputs(source.path),
-        describe_inputs(replace(scenario, **tables, before_fork=original.before_fork)),
+        recorded,
+        add_opened_files(current, recorded, source.path),
         f"--fork {source.path}",
         "A fork can change [training], [strategy], [[faults]], [admission], round.handoff, "
         "[stop], [record], [runtime] and, without deplete_batteries, [energy], but no file that "
@@ -75,7 +79,9 @@ def inherit_forks(scenario: Scenario, run_directory: Path) -> Scenario:
     return scenario
 
 
-def initialize_fork(directory: Path, scenario: Scenario, source_path: Path, version: int) -> None:
+def initialize_fork(
+    directory: Path, scenario: Scenario, inputs: Mapping[str, str], source_path: Path, version: int
+) -> None:
     """Make `directory` look like the source, had it been interrupted at `version`.
 
     It does nothing if a job has begun there. It repeats a copy that a kill interrupted.
@@ -83,7 +89,7 @@ def initialize_fork(directory: Path, scenario: Scenario, source_path: Path, vers
     if read_stored_job(directory).has_begun or (directory / layout.METRICS_FILE).exists():
         return
     source = Run(source_path)
-    initialize_run_directory(directory, scenario, describe_inputs(scenario))
+    initialize_run_directory(directory, scenario, inputs)
     names = []
     for number in range(version + 1):
         stem = format_version_stem(number)
@@ -120,7 +126,7 @@ def _check_version(source: Run, version: int, scenario: Scenario) -> None:
 
 def _read_scenario(run: Run) -> Scenario:
     try:
-        return convert_scenario(run.settings)
+        return convert_scenario(resolve_files((), run.settings, run.path.absolute()))
     except SettingError as error:
         raise InputError(f"{run.path / layout.SCENARIO_FILE}: {error}") from None
 

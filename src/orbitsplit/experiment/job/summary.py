@@ -1,7 +1,6 @@
 """A job's `run.json` and `summary.json`."""
 
 import contextlib
-import hashlib
 import importlib.metadata
 import itertools
 import platform
@@ -21,7 +20,9 @@ from orbitsplit.records import events
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.scenario import list_input_files
+from orbitsplit.scenario.file_digests import hash_input
 from orbitsplit.scenario.forks import list_forks
+from orbitsplit.scenario.input_guard import get_guard
 from orbitsplit.scenario.schema import convert_to_toml
 from orbitsplit.simulation.control import pack_nodes
 from orbitsplit.simulation.world import World
@@ -36,10 +37,12 @@ def describe_provenance(world: World) -> dict[str, Any]:
     for package in RECORDED_PACKAGES:
         with contextlib.suppress(importlib.metadata.PackageNotFoundError):
             packages[package] = importlib.metadata.version(package)
-    hashes = {}
-    for key, path in list_input_files(world.scenario).items():
-        with path.open("rb") as stream:
-            hashes[key] = hashlib.file_digest(stream, "sha256").hexdigest()
+    guard = get_guard()  # A file may have changed since the world was built from it.
+    recorded = guard.inputs if guard else {}
+    hashes = {
+        key: recorded.get(f"sha256({key})") or hash_input(path)
+        for key, path in list_input_files(world.scenario).items()
+    }
     return {
         "python": platform.python_version(),
         "packages": packages,

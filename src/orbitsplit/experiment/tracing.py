@@ -1,0 +1,59 @@
+"""Adds to jobs' inputs the files that their factories read, before any of them is compared or sent."""
+
+import os
+from collections.abc import Sequence
+from pathlib import Path
+
+from orbitsplit.backends.watchdog import compute_silence_timeout_s
+from orbitsplit.experiment.executor import Executor, Task
+from orbitsplit.experiment.scheduler import ScheduledJob, create_task_directory, run_tasks
+from orbitsplit.scenario import list_factories
+from orbitsplit.scenario.opened_files import (
+    FORMAT_VERSION,
+    VERSION_KEY,
+    WRITTEN,
+    list_opened_files,
+    read_opened_log,
+)
+
+# With a factory's own settings, these decide what it is called with.
+_TRACED_PREFIXES = ("data.path", "data.synthetic.", "training.scheme")
+
+
+def trace_jobs(
+    executor: Executor, jobs: Sequence[ScheduledJob], cache_directory: Path, has_cluster: bool
+) -> None:
+    """Build one world for each distinct set of factories, and observe them.
+
+    An error or a timeout leaves the list incomplete. The job then logs the other files itself, but
+    a worker would lack them, so with `has_cluster` a factory gets as long as it does in a job.
+    """
+    groups: dict[object, list[ScheduledJob]] = {}
+    for job in jobs:
+        if list_factories(job.scenario):
+            settings = frozenset(
+                (key, value)
+                for key, value in job.inputs.items()
+                if "factory" in key or "arguments." in key or key.startswith(_TRACED_PREFIXES)
+            )
+            groups.setdefault(settings, []).append(job)
+    tasks = {}
+    for group in groups.values():
+        timeout_s = group[0].scenario.runtime.hang_timeout_s
+        task = Task(
+            kind="trace",
+            directory=str(create_task_directory(cache_directory, "trace", group[0])),
+            cache_directory=str(cache_directory),
+            hang_timeout_s=compute_silence_timeout_s(timeout_s) if has_cluster else timeout_s,
+            is_preemptible=True,
+        )
+        tasks[task] = group
+    run_tasks(executor, tasks)
+    for task, group in tasks.items():
+        files = {
+            file.key: file.digest
+            for file in list_opened_files(read_opened_log(Path(task.directory)))
+            if file.digest != WRITTEN or os.path.exists(file.path)  # not a temporary file
+        }
+        for job in group:
+            job.inputs |= files | {VERSION_KEY: str(FORMAT_VERSION)}
