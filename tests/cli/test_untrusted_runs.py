@@ -47,7 +47,6 @@ def executes_code(sweep_directory, directory, *arguments):
     return (directory / "marker").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="The report verifies the run with its own code.")
 @pytest.mark.parametrize("path", [".", "jobs/seed-1"])
 def test_report_executes_no_code_and_says_what_it_omits(sweep_directory, tmp_path, path):
     assert not executes_code(sweep_directory, tmp_path, "report", path)

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.experiment.saved_verdict import load_or_compute_verdict
 from orbitsplit.experiment.takeovers import list_takeovers
 from orbitsplit.records import events
 from orbitsplit.records.names import parse_contribution_id
@@ -18,7 +18,6 @@ from orbitsplit.records.row_tables import RowStore
 from orbitsplit.records.run import Run
 from orbitsplit.scenario.forks import list_forks
 from orbitsplit.units import WATT_HOUR_J, to_microseconds, to_seconds
-from orbitsplit.verify import verify_run
 from orbitsplit.verify.measures import compute_inclusion_waits
 from orbitsplit.verify.quantities import estimate_energy
 
@@ -47,7 +46,7 @@ def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict
         measures["forks"] = forks
     if run.settings["training"]["scheme"] == "central":
         return measures
-    checks = (verdict or load_saved_verdict(run.path) or verify_run(run.path).to_dict())["checks"]
+    checks = (verdict or load_or_compute_verdict(run.path))["checks"]
     checked = defaultdict(dict, {check["promise"]: check["measures"] for check in checks})
     rows = RowStore(run.read_history())
     stop_s = run.read_stop_time_s() or get_end_time_s(run)

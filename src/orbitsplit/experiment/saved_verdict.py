@@ -69,6 +69,13 @@ def load_saved_verdict(run_directory: Path) -> dict[str, Any] | None:
     return verdict if is_current else None
 
 
+def load_or_compute_verdict(run_directory: Path) -> dict[str, Any]:
+    """Return the saved verdict if it is current, or else one that executes none of the run's code."""
+    from orbitsplit.verify import verify_run
+
+    return load_saved_verdict(run_directory) or verify_run(run_directory, runs_code=False).to_dict()
+
+
 def compute_evidence_digest(run_directory: Path) -> str:
     """Return one SHA-256 of the checker's source and of the names and bytes of the run's records."""
     digest = hashlib.sha256()

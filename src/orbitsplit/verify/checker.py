@@ -48,10 +48,13 @@ def verify_path(path: str | os.PathLike[str], exact: bool = False) -> Verdict | 
     )
 
 
-def verify_run(path: str | os.PathLike[str], exact: bool = False) -> Verdict:
+def verify_run(
+    path: str | os.PathLike[str], exact: bool = False, *, runs_code: bool = True
+) -> Verdict:
     """Judge one job. Raise InputError if `path` is not a readable run directory.
 
     With `exact`, large matrices are recomputed too, which takes as long as it did in the job.
+    Without `runs_code`, no file that the run names is executed, and P2 omits what needs one.
     """
     records = RunRecords(load_run(path))
     checks = {promise: Check(promise, title) for promise, title in TITLES.items()}
@@ -63,7 +66,7 @@ def verify_run(path: str | os.PathLike[str], exact: bool = False) -> Verdict:
             check.notes.append("does not apply to training.scheme = 'central', which has no fleet")
     else:
         steps = StepChecker(records)
-        check_merges(records, checks["P2"], exact)
+        check_merges(records, checks["P2"], exact, runs_code)
         check_copies(records, checks["P3"])
         check_progress(records, checks["P4"])
         check_outcomes(records, checks["P5"])

@@ -50,7 +50,7 @@ _MERGE_KEY = re.compile(
 )
 
 
-def check_merges(records: RunRecords, check: Check, is_exact: bool) -> None:
+def check_merges(records: RunRecords, check: Check, is_exact: bool, runs_code: bool) -> None:
     """With `is_exact`, recompute every byte, however long the strategy takes."""
     manifests = [manifest for number, manifest in records.manifests.items() if number > 0]
     versions_by_id: dict[str, int] = {}
@@ -62,7 +62,9 @@ def check_merges(records: RunRecords, check: Check, is_exact: bool) -> None:
     is_exact |= bool(records.scenario.before_fork)  # An audit strategy replaces only the last.
     is_exact |= bool(records.scenario.training.algorithm_factory)  # It audits no broadcast.
     strategy = None if is_exact else build_audit_strategy(records.scenario.strategy)
-    audited_count, recomputed_count = _audit_with_recorded_code(records, check, manifests, strategy)
+    audited_count, recomputed_count = _audit_with_recorded_code(
+        records, check, manifests, strategy, runs_code
+    )
     check.notes.append(
         f"{acknowledged_count:,} acknowledged, {len(versions_by_id):,} merged, "
         f"checksums of {audited_count} versions audited, {recomputed_count} recomputed"
@@ -79,11 +81,18 @@ def check_merges(records: RunRecords, check: Check, is_exact: bool) -> None:
 
 
 def _audit_with_recorded_code(
-    records: RunRecords, check: Check, manifests: list[Manifest], strategy: MergeStrategy | None
+    records: RunRecords,
+    check: Check,
+    manifests: list[Manifest],
+    strategy: MergeStrategy | None,
+    runs_code: bool,
 ) -> tuple[int, int]:
     """What other code or files than the job's would compute is no evidence against the job."""
     if not manifests or not any(map(_MERGE_KEY.match, list_factories(records.scenario))):
         return _audit_merges(records, check, manifests, records.scenario, strategy)
+    if not runs_code:
+        check.omissions.append(f"{_UNMERGED_OMISSION} only `verify` executes the job's plug-ins")
+        return _audit_versions(records, check, None, manifests, is_approximate=False)
     earlier_state = copy.deepcopy(vars(check))
     try:
         with isolate_caller():

@@ -8,10 +8,9 @@ from typing import Any
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.page import MISSING_TEXT, Cell, Table, format_number
-from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.experiment.saved_verdict import load_or_compute_verdict, load_saved_verdict
 from orbitsplit.records.layout import VERDICT_FILE
 from orbitsplit.system_limits import count_workers
-from orbitsplit.verify import verify_run
 
 MAX_SHOWN_COUNT = 3
 MAX_THREAD_COUNT = 4
@@ -22,7 +21,7 @@ Verdict = Mapping[str, Any]  # the result of `Verdict.to_dict`
 def obtain_verdict(run_directory: Path) -> Verdict:
     """Return the verdict that the launcher saved if it is still current, or else verify the run."""
     try:
-        return load_saved_verdict(run_directory) or verify_run(run_directory).to_dict()
+        return load_or_compute_verdict(run_directory)
     except InputError as error:
         return {"passed": False, "checks": [], "error": str(error)}
 
