@@ -19,7 +19,6 @@ def write_sweep(directory, settings):
     return path
 
 
-@pytest.mark.xfail(strict=True, reason="the overrides of a Sweep object bypass its grid")
 @pytest.mark.parametrize("key", [RATE_KEY, f"grid.{RATE_KEY}"])
 def test_override_of_a_loaded_sweep_replaces_the_grid_values(tmp_path, key):
     sweep = orbitsplit.load_sweep(write_sweep(tmp_path, f"grid.{RATE_KEY} = [0.001, 0.1]"))
@@ -31,7 +30,6 @@ def test_override_of_a_loaded_sweep_replaces_the_grid_values(tmp_path, key):
     assert run.settings["training"]["learning_rate"] == 0.02
 
 
-@pytest.mark.xfail(strict=True, reason="the overrides of a Sweep object bypass its variants")
 @pytest.mark.parametrize("job_count", [2, 1])
 def test_override_of_a_key_of_a_loaded_variant_is_refused(tmp_path, job_count):
     path = write_sweep(tmp_path, f"variants.fast.{RATE_KEY} = 0.1\nvariants.reference = {{}}")
@@ -50,7 +48,6 @@ def test_override_keeps_a_selection_of_jobs(tmp_path):
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="a waiting job's former summary is taken for its result")
 @pytest.mark.parametrize("override", ["stop.max_versions=2", "energy.transmit_nj_per_bit=5"])
 def test_job_that_awaits_new_settings_is_pending(tmp_path, monkeypatch, override):
     def interrupt_jobs(*_):

@@ -1,10 +1,19 @@
 """The state of a live, interrupted or ended run or sweep, read from its directory."""
 
+import contextlib
 import os
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.continuation.decision import (
+    Refusal,
+    Request,
+    decide_continuation,
+    is_rerun_required,
+)
+from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.output_directory import (
     is_locked,
     read_json,
@@ -37,6 +46,25 @@ def read_status(path: str | os.PathLike[str]) -> dict[str, Any]:
     return _read_run_status(directory)
 
 
+def is_job_pending(directory: Path, inputs: Mapping[str, str]) -> bool:
+    """Return whether a sweep has yet to apply `inputs`, from its sweep.json, to the job.
+
+    A job's directory changes only at its turn, and has the results of former settings until then.
+    """
+    if not directory.is_dir():
+        return True
+    with contextlib.suppress(InputError):  # The caller reports a damaged job.
+        summary = Run(directory).summary
+        is_current = read_json(directory / INPUTS_FILE, dict[str, str]) == inputs
+        if is_locked(directory) or (is_current and not is_rerun_required(summary or {})):
+            return False
+        request = Request(inputs, is_in_sweep=True, has_cluster=True)
+        decision = decide_continuation(read_stored_job(directory), request)
+        if not isinstance(decision, Refusal):
+            return decision.action != "keep" and (summary is not None or decision.action == "start")
+    return False
+
+
 def _read_run_status(directory: Path) -> dict[str, Any]:
     # The lock is released after the summary is written, so it must be read before the summary.
     is_live = is_locked(directory)
@@ -57,10 +85,10 @@ def _read_run_status(directory: Path) -> dict[str, Any]:
 def _read_sweep_status(directory: Path) -> dict[str, Any]:
     is_live = is_locked(directory)
     jobs = {
-        name: _read_run_status(directory / JOB_DIRECTORY / name)
-        if (directory / JOB_DIRECTORY / name).is_dir()
-        else EMPTY_STATUS | {"state": "pending"}
-        for name in read_json(directory / SWEEP_FILE, dict[str, Any])["jobs"]
+        name: EMPTY_STATUS | {"state": "pending"}
+        if is_job_pending(directory / JOB_DIRECTORY / name, entry["inputs"])
+        else _read_run_status(directory / JOB_DIRECTORY / name)
+        for name, entry in read_json(directory / SWEEP_FILE, dict[str, Any])["jobs"].items()
     }
     if is_live:
         state = "running"

@@ -34,9 +34,9 @@ from orbitsplit.experiment.tracing import trace_jobs
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
 from orbitsplit.records.run import check_format_version
-from orbitsplit.scenario import Overrides, Sweep, apply_overrides, load_sweep
+from orbitsplit.scenario import Overrides, Sweep, load_sweep
 from orbitsplit.scenario.link_budget import check_crosslink_rate
-from orbitsplit.scenario.loading import read_assignments
+from orbitsplit.scenario.sweep import apply_sweep_overrides
 
 if TYPE_CHECKING:
     from orbitsplit.verify import SweepVerdict
@@ -181,16 +181,13 @@ def _load_jobs(
     directory: Path,
     defaults: FormerDefaults,
 ) -> list[ScheduledJob]:
-    if not isinstance(sweep, Sweep):
-        sweep, overrides = load_sweep(Path(sweep), overrides), ()
+    if isinstance(sweep, Sweep):
+        sweep = apply_sweep_overrides(sweep, overrides)
+    else:
+        sweep = load_sweep(Path(sweep), overrides)
     scenarios = [
-        apply_overrides(job.scenario, overrides) if overrides else job.scenario
+        apply_former_defaults(job.scenario, defaults, job.assigned_keys, directory)
         for job in sweep.jobs
-    ]
-    keys = {item.key for item in read_assignments(None, overrides)}
-    scenarios = [
-        apply_former_defaults(scenario, defaults, {*job.assigned_keys, *keys}, directory)
-        for job, scenario in zip(sweep.jobs, scenarios, strict=True)
     ]
     return [
         ScheduledJob(job.name, scenario, directory / JOB_DIRECTORY / job.name, job.settings)

@@ -6,16 +6,24 @@ import math
 import re
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from orbitsplit.errors import InputError
-from orbitsplit.scenario.keys import Key, flatten_tables, format_key, format_value
+from orbitsplit.scenario.keys import (
+    Key,
+    flatten_tables,
+    format_key,
+    format_value,
+    has_prefix,
+    parse_key,
+    walk_values,
+)
 from orbitsplit.scenario.layers import KeyAssignment, create_assignments, expand_bases, read_toml
-from orbitsplit.scenario.loading import build_scenario, create_override_assignments
+from orbitsplit.scenario.loading import apply_overrides, build_scenario, create_override_assignments
 from orbitsplit.scenario.overrides import OVERRIDE_SOURCE, Overrides, parse_overrides
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
 
@@ -40,6 +48,7 @@ class SweepJob:
 class Sweep:
     path: Path
     jobs: list[SweepJob]
+    definition: "_Definition | None" = field(default=None, repr=False, compare=False)
 
 
 @dataclass(frozen=True)
@@ -60,6 +69,17 @@ class _Choice:
     assignments: list[KeyAssignment]
 
 
+@dataclass(frozen=True)
+class _Definition:
+    """A sweep file's content with the overrides so far, and the `jobs` that it expanded to."""
+
+    base_assignments: list[KeyAssignment]
+    variants: list[_Choice]
+    axes: dict[Key, _Axis]
+    fixed_assignments: list[KeyAssignment]
+    jobs: tuple[SweepJob, ...] = ()
+
+
 def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
     """Return the sweep's jobs, all validated, with the last grid key varying fastest.
 
@@ -67,12 +87,50 @@ def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
     """
     path = Path(path)
     table = read_toml(path)
-    variants = _pop_table(path, table, "variants")
+    variants = _list_variant_choices(path, _pop_table(path, table, "variants"))
     axes = {
-        key: _Axis(str(path), path.parent, values)
+        key: _Axis(str(path), path.parent.absolute(), values)
         for key, values in flatten_tables(_pop_table(path, table, "grid"))
     }
-    fixed_assignments = _apply_grid_overrides(axes, overrides)
+    return _expand_sweep(
+        path, _Definition(expand_bases(path, table), variants, axes, []), overrides
+    )
+
+
+def apply_sweep_overrides(sweep: Sweep, overrides: Overrides) -> Sweep:
+    """Return what `load_sweep` would have returned with `overrides` too.
+
+    If the caller has edited `sweep.jobs`, each job keeps its name and its swept values.
+    """
+    if not overrides:
+        return sweep
+    definition = sweep.definition
+    if definition and tuple(sweep.jobs) == definition.jobs:
+        return _expand_sweep(sweep.path, definition, overrides)
+    variants = definition.variants if definition else []
+    return Sweep(sweep.path, [_override_job(job, variants, overrides) for job in sweep.jobs])
+
+
+def _override_job(job: SweepJob, variants: list[_Choice], overrides: Overrides) -> SweepJob:
+    scenario = apply_overrides(job.scenario, overrides)
+    swept_keys = [parse_key(name) for name in job.settings]
+    for variant in variants:
+        if variant.value == job.settings.get(format_key(VARIANT_KEY)):
+            swept_keys += [item.key for item in variant.assignments]
+    before, after = (dict(walk_values(convert_to_toml(item))) for item in (job.scenario, scenario))
+    for key in before | after:
+        if before.get(key) != after.get(key) and any(has_prefix(key, item) for item in swept_keys):
+            raise InputError(
+                f"overrides change {format_key(key)}, which the grid or the variant of job "
+                f"{job.name} sets; pass them to load_sweep before editing its jobs"
+            )
+    keys = {item.key for item in create_override_assignments(overrides)}
+    return replace(job, scenario=scenario, assigned_keys=job.assigned_keys | keys)
+
+
+def _expand_sweep(path: Path, definition: _Definition, overrides: Overrides) -> Sweep:
+    axes, variants = dict(definition.axes), definition.variants
+    fixed_assignments = definition.fixed_assignments + _apply_grid_overrides(axes, overrides)
     for key, axis in axes.items():
         if not isinstance(axis.values, list) or not axis.values:
             raise InputError(
@@ -85,10 +143,9 @@ def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
             f"{path}: [grid] and [variants] define {job_count:,} jobs; "
             f"the limit is {MAX_JOB_COUNT:,}"
         )
-    dimensions = [_list_variant_choices(path, variants)] if variants else []
+    dimensions = [variants] if variants else []
     dimensions += [_list_axis_choices(key, axis) for key, axis in axes.items()]
     _check_collisions(dimensions, fixed_assignments)
-    base_assignments = expand_bases(path, table)
     combinations = list(itertools.product(*dimensions))
     jobs = []
     scenarios: dict[tuple[int, ...], Scenario] = {}  # By the choices of all keys but `seed`.
@@ -97,7 +154,7 @@ def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
         assignments = [item for choice in choices for item in choice.assignments]
         # Shorter keys first, so that an array is replaced before one of its items is set.
         assignments = sorted(assignments + fixed_assignments, key=lambda item: len(item.key))
-        assignments = base_assignments + assignments
+        assignments = definition.base_assignments + assignments
         # No rule relates `seed` to another key, so each of the two parts is validated once.
         other_ids = tuple(id(choice) for choice in choices if choice.key != SEED_KEY)
         seed_id = next((id(choice) for choice in choices if choice.key == SEED_KEY), 0)
@@ -111,7 +168,10 @@ def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
             scenarios[other_ids], seeds[seed_id] = scenario, scenario.seed
         settings = {format_key(choice.key): choice.value for choice in choices}
         jobs.append(SweepJob(name, settings, scenario, frozenset(item.key for item in assignments)))
-    return Sweep(path, jobs)
+    definition = replace(
+        definition, axes=axes, fixed_assignments=fixed_assignments, jobs=tuple(jobs)
+    )
+    return Sweep(path, jobs, definition)
 
 
 def is_sweep_file(path: Path) -> bool:
@@ -131,9 +191,9 @@ def _apply_grid_overrides(axes: dict[Key, _Axis], overrides: Overrides) -> list[
     for table in parse_overrides(overrides):
         for key, value in flatten_tables(table):
             if key[0] == "grid" and len(key) > 1:
-                axes[key[1:]] = _Axis(OVERRIDE_SOURCE, Path(), convert_to_toml(value))
+                axes[key[1:]] = _Axis(OVERRIDE_SOURCE, Path.cwd(), convert_to_toml(value))
             elif key in axes:
-                axes[key] = _Axis(OVERRIDE_SOURCE, Path(), [convert_to_toml(value)])
+                axes[key] = _Axis(OVERRIDE_SOURCE, Path.cwd(), [convert_to_toml(value)])
             else:
                 assignments += create_override_assignments({format_key(key): value})
     return assignments

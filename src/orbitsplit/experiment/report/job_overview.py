@@ -18,6 +18,7 @@ from orbitsplit.experiment.report.species_table import build_species_table
 from orbitsplit.experiment.report.states import format_state
 from orbitsplit.experiment.report.sweep_jobs import JobResult, format_setting
 from orbitsplit.experiment.report.verdicts import Verdict, build_job_verdict_table, format_verdict
+from orbitsplit.experiment.status import is_job_pending
 from orbitsplit.records.layout import JOB_DIRECTORY, REPORT_FILE, SCENARIO_FILE, SWEEP_FILE
 from orbitsplit.records.run import Run
 
@@ -72,7 +73,8 @@ def find_central_recalls(run: Run) -> list[float | None]:
         reference = CentralReference(
             (job["inputs"], add_class_recalls(Run(path).summary or {}, path))
             for name, job in jobs.items()
-            if is_central(job["inputs"]) and (path := run.path.with_name(name)).exists()
+            if is_central(job["inputs"])
+            and not is_job_pending(path := run.path.with_name(name), job["inputs"])
         )
         return reference.get_recalls(jobs[run.path.name]["inputs"])
     return []

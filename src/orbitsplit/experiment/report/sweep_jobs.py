@@ -15,6 +15,7 @@ from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.parallel import map_in_processes
 from orbitsplit.experiment.report.states import COMPLETE_STATES, read_state
 from orbitsplit.experiment.report.targets import Target, read_target
+from orbitsplit.experiment.status import is_job_pending
 from orbitsplit.records.layout import JOB_DIRECTORY, RUN_FILE, SWEEP_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import SEED_KEYS
@@ -148,7 +149,7 @@ def _load_any_job(directory: Path, entry: dict[str, Any]) -> JobResult:
 def _load_job(
     name: str, directory: Path, settings: dict[str, Any], inputs: dict[str, str]
 ) -> JobResult:
-    if not directory.is_dir():
+    if is_job_pending(directory, inputs):
         return JobResult(name, directory, settings, "pending")
     run = Run(directory)
     state, summary = read_state(run)
