@@ -3,11 +3,9 @@
 import shutil
 
 import psutil
-import pytest
 from tests.cluster.loopback import WAIT_TIMEOUT_S, read_json, wait_for_version, wait_until
 
 
-@pytest.mark.xfail(strict=True, reason="the copy has the original's cluster-id")
 def test_copy_reads_the_disks_of_its_original_and_leaves_them(cluster, scenario_path, tmp_path):
     def start_job(name):
         options = ["--resume", "--processes=6", "--set=stop.max_versions=12"]

@@ -102,6 +102,8 @@ class Agent:
                 self._watchdog.kill_hung_processes(self._world.scenario.runtime.hang_timeout_s)
             case frames.ReadDisks():
                 return self._read_disks(request.is_inherited)
+            case frames.ReadSourceDisks():
+                return self._read_source_disks(request.run_ids)
             case frames.ReplaceDisks():
                 unpack_files(directory / NODE_DIRECTORY, request.archive, sync=True)
                 shutil.rmtree(directory / INHERITED_NAME, ignore_errors=True)
@@ -146,6 +148,14 @@ class Agent:
             (path.parent.name, pack_files(path, os.listdir(path)))
             for path in self._directory.glob(pattern)
         ]
+
+    def _read_source_disks(self, run_ids: list[str]) -> list[tuple[str, Archive]]:
+        disks = []
+        for run_id in run_ids:
+            with contextlib.suppress(FileNotFoundError):  # That run is moving or deleting them.
+                for path in self._directory.parents[2].glob(f"{run_id}/**/{NODE_DIRECTORY}"):
+                    disks.append((path.parent.name, pack_files(path, os.listdir(path))))
+        return disks
 
 
 def main() -> None:

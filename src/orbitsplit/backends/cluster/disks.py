@@ -7,12 +7,13 @@ agent leaves that list before its nodes restart elsewhere, which fences its disk
 import json
 import os
 import tempfile
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from orbitsplit.backends.cluster import frames
 from orbitsplit.backends.cluster.agent_pool import AgentPool
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
+from orbitsplit.backends.cluster.run_identity import read_identity
 from orbitsplit.backends.node_disk import erase_disk
 from orbitsplit.backends.recovery import format_manifest
 from orbitsplit.protocol.consensus.record import NO_POSITION, Position
@@ -54,15 +55,17 @@ class ClusterDisks:
         if self._agents_path.exists():
             current_ids = json.loads(self._agents_path.read_bytes())
             self._erase_disks(self._nodes_directory.glob("relay-*"))
-        replies = self._agents.call_all(frames.ReadDisks(True), list[tuple[str, Archive]])
-        for agent_id, archive in (entry for entries in replies.values() for entry in entries):
-            with tempfile.TemporaryDirectory(dir=self._run_directory) as staging:
-                unpack_files(Path(staging), archive, sync=True)
-                for source in list(Path(staging).iterdir()):
-                    if source.name.startswith("satellite-"):
-                        self._merge_satellite_disk(source, agent_id in current_ids)
-                    elif agent_id in current_ids:
-                        _move_files(source, self._nodes_directory / source.name)
+        identity = read_identity(self._run_directory)
+        if identity and identity.source_ids:
+            for agent_id, source in self._iterate_disks(
+                frames.ReadSourceDisks(identity.source_ids)
+            ):
+                if agent_id in current_ids:
+                    self._merge_disk(source, is_current=True)
+                else:  # The original may have continued, so its records are not this run's.
+                    self._add_archive(source)
+        for agent_id, source in self._iterate_disks(frames.ReadDisks(True)):
+            self._merge_disk(source, agent_id in current_ids)
         sync_directory(self._nodes_directory)  # the machines delete their copies next
         self._agents_path.unlink(missing_ok=True)
 
@@ -105,16 +108,29 @@ class ClusterDisks:
         self._agents.call_all(frames.RemoveFiles(), None)
         return True
 
-    def _merge_satellite_disk(self, source: Path, is_current: bool) -> None:
+    def _iterate_disks(self, request: object) -> Iterator[tuple[str, Path]]:
+        """Yield the agent's id and a temporary copy of each disk in the replies to `request`."""
+        replies = self._agents.call_all(request, list[tuple[str, Archive]])
+        for agent_id, archive in (entry for entries in replies.values() for entry in entries):
+            with tempfile.TemporaryDirectory(dir=self._run_directory) as staging:
+                unpack_files(Path(staging), archive, sync=True)
+                for source in list(Path(staging).iterdir()):
+                    yield agent_id, source
+
+    def _merge_disk(self, source: Path, is_current: bool) -> None:
         target = self._nodes_directory / source.name
-        record_root = find_record_root(self._run_directory, NODE_DIRECTORY)
-        if record_root != self._run_directory:  # An interrupted replay's disks are discarded next.
-            self._copy_archive(source, record_root / NODE_DIRECTORY / source.name)
-        if (*_rank_disk(source), is_current) > (*_rank_disk(target), False):
-            self._copy_archive(target, source)
+        if source.name.startswith("satellite-"):
+            self._add_archive(source)
+            if (*_rank_disk(source), is_current) > (*_rank_disk(target), False):
+                self._copy_archive(target, source)
+                _move_files(source, target)
+        elif is_current:
             _move_files(source, target)
-        else:
-            self._copy_archive(source, target)
+
+    def _add_archive(self, source: Path) -> None:
+        """An interrupted replay's disks are discarded next, so its backup gets the versions."""
+        record_root = find_record_root(self._run_directory, NODE_DIRECTORY)
+        self._copy_archive(source, record_root / NODE_DIRECTORY / source.name)
 
     def _copy_archive(self, source: Path, target: Path) -> None:
         """Add the archived versions that the disk in `target` lacks, if they are the job's.

@@ -47,6 +47,12 @@ class ReadDisks(Frame):
     is_inherited: bool
 
 
+class ReadSourceDisks(Frame):
+    """Asks for the disks of other runs, which the agent leaves as they are."""
+
+    run_ids: list[str]
+
+
 class ReplaceDisks(Frame):
     """Also deletes the inherited disks."""
 
@@ -58,7 +64,7 @@ class RemoveFiles(Frame):
 
 
 AgentRequest = (
-    DescribeMachine | StartHosts | KillHosts | AgentProbe | PrepareWorld | ReadDisks
+    DescribeMachine | StartHosts | KillHosts | AgentProbe | PrepareWorld | ReadDisks | ReadSourceDisks
     | ReplaceDisks | RemoveFiles
 )  # fmt: skip
 

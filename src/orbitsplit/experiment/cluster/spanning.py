@@ -16,6 +16,7 @@ import msgspec
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.cluster.pool_list import POOL_LIST_NAME, PoolAccess
+from orbitsplit.backends.cluster.run_identity import claim_run_id
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import can_fit, estimate_job_resources
 from orbitsplit.experiment.cluster import tasks
@@ -141,7 +142,7 @@ class SpanningJob:
         id_path = self._directory / layout.CLUSTER_ID_FILE
         is_complete = (Run(self._directory).summary or {}).get("status") in COMPLETE_STATUSES
         if is_complete and not (self._directory / layout.CLUSTER_AGENTS_FILE).exists():
-            run_id = id_path.read_text()
+            run_id = claim_run_id(self._directory)
             id_path.unlink()  # An extension gets a new one.
             with contextlib.suppress(JobError, OSError):  # A job can outlive the Dask scheduler.
                 self._workers.release_run(run_id)
@@ -157,10 +158,8 @@ class SpanningJob:
         return wire.Credentials(secret, tls)
 
     def _start_agents(self, task: Task) -> Task:
-        id_path, secret = self._directory / layout.CLUSTER_ID_FILE, os.urandom(wire.TOKEN_BYTES)
-        if not id_path.exists():
-            write_atomically(id_path, uuid.uuid4().hex.encode(), sync=True)
-        arguments = (id_path.read_text(), uuid.uuid4().hex, secret)
+        secret = os.urandom(wire.TOKEN_BYTES)
+        arguments = (claim_run_id(self._directory), uuid.uuid4().hex, secret)
 
         def start_agent(worker: str) -> Any:
             return self._calls.call_function(
