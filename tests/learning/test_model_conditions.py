@@ -185,7 +185,6 @@ def test_late_torchscript_function_gets_the_default_layout(create_layer_learner,
     assert_same_state(train_version(learner, [0])[0], train_in_pytorch(learner, [0]))
 
 
-@pytest.mark.xfail(strict=True, reason="the check uses 4 clips")
 @pytest.mark.parametrize(("clip_count", "cut"), [(7, 2), (21, 1)])
 def test_check_uses_the_batch_sizes_of_the_job(create_layer_learner, clip_count, cut):
     layer = (
@@ -196,7 +195,6 @@ def test_check_uses_the_batch_sizes_of_the_job(create_layer_learner, clip_count,
         create_layer_learner(layer, cut, {"training.batch_size": 7})
 
 
-@pytest.mark.xfail(strict=True, reason="the check accepts an error of 3%")
 def test_check_refuses_a_kernel_with_an_error_of_1_percent(create_layer_learner, monkeypatch):
     backward = layer_stages.FlattenStage.backward
     assert create_layer_learner("Tanh()").setup.model.division.uses_kernels
@@ -206,7 +204,6 @@ def test_check_refuses_a_kernel_with_an_error_of_1_percent(create_layer_learner,
     assert not create_layer_learner("Tanh()").setup.model.division.uses_kernels
 
 
-@pytest.mark.xfail(strict=True, reason="kernels assume that each layer follows the model's mode")
 @pytest.mark.parametrize("layer", ["Dropping(), False", "Dropout(0.001), True"])
 def test_layer_with_a_fixed_mode(create_model_learner, train_version, layer):
     learner = create_model_learner(f"create_fixed_mode({layer})")
@@ -217,7 +214,6 @@ def test_layer_with_a_fixed_mode(create_model_learner, train_version, layer):
     np.testing.assert_allclose(model.back.evaluate(activations, tensors), trained, atol=1e-6)
 
 
-@pytest.mark.xfail(strict=True, reason="a pass fills the cache before the weights are loaded")
 def test_cache_of_constants_has_the_initial_weights(create_layer_learner, tmp_path):
     layer = "Custom(cache_constant, cache=None, scale=torch.ones(1))"
     tensors = parse_tensors(create_layer_learner(layer).initial_version)
@@ -227,7 +223,6 @@ def test_cache_of_constants_has_the_initial_weights(create_layer_learner, tmp_pa
     assert learner.evaluate(version).loss == pytest.approx(compute_loss(learner, version), 1e-5)
 
 
-@pytest.mark.xfail(strict=True, reason="the mode changes before the version is bound")
 @pytest.mark.parametrize("cut", [1, 2])
 @pytest.mark.parametrize("layer", ["CachedInEvaluation(2, 2, 1)", "MergedAdapter()"])
 def test_evaluation_mode_starts_on_the_evaluated_version(
@@ -241,7 +236,6 @@ def test_evaluation_mode_starts_on_the_evaluated_version(
     assert train_version(learner, [0])[0] == version
 
 
-@pytest.mark.xfail(strict=True, reason="the splits and the batches share one mutable copy")
 def test_each_split_starts_from_the_version(create_layer_learner):
     learner = create_layer_learner("create_observer()")
     dataset, version = learner.dataset, learner.initial_version
@@ -257,7 +251,6 @@ def test_each_split_starts_from_the_version(create_layer_learner):
         assert evaluation.validation.loss == evaluation.loss
 
 
-@pytest.mark.xfail(strict=True, reason="float64 tensors are rounded to float32")
 @pytest.mark.parametrize("name", ["transient", "time_s"])
 def test_float64_constants_keep_their_precision(create_layer_learner, train_version, name):
     learner = create_layer_learner(f"Custom(modulate, {name}=create_times())")
@@ -269,7 +262,6 @@ def test_float64_constants_keep_their_precision(create_layer_learner, train_vers
         np.testing.assert_array_equal(central["1.0.time_s"], 60 + 0.0123457 * np.arange(10))
 
 
-@pytest.mark.xfail(strict=True, reason="float64 tensors are rounded to float32")
 def test_changing_buffer_that_needs_float64_is_refused(create_layer_learner):
     with pytest.raises(InputError, match=r"1\.0\.time_s.* float32"):
         create_layer_learner("Custom(advance_time, time_s=create_times())")

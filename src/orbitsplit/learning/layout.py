@@ -55,6 +55,12 @@ def format_tensors(tensors: Mapping[str, Array]) -> bytes:
     )
 
 
+@np.errstate(all="ignore")
+def restore_precision(values: FloatArray, original: Array) -> Array:
+    """Return `values` in the type of `original`, and exact where they are its float32 rounding."""
+    return np.where(values == original.astype(np.float32), original, values.astype(original.dtype))
+
+
 def view_bytes(array: Array) -> memoryview:
     """Return the bytes of a C-contiguous `array` without copying them."""
     return array.data.cast("B")

@@ -22,7 +22,7 @@ from orbitsplit.learning.merge.merger import Merger, Update, build_merger
 from orbitsplit.learning.metrics import Evaluation, compute_evaluation
 from orbitsplit.learning.models.building import build_split_model, rebuild_builtin_model
 from orbitsplit.learning.models.portability import pickle_model
-from orbitsplit.learning.models.stages import SplitModel
+from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel
 from orbitsplit.learning.plugins.algorithm import add_prefix, load_algorithm
 from orbitsplit.learning.plugins.instances import PluginError, share_plugin
 from orbitsplit.learning.step_times import compute_step_times
@@ -44,7 +44,6 @@ from orbitsplit.scenario.sections.learning import Strategy
 __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "build_learner"]
 
 BatchMapper = Callable[[Callable[[FloatArray], FloatArray], list[FloatArray]], Iterable[FloatArray]]
-EVALUATION_BATCH_SIZE = 64
 LINK_LABEL_BYTE_COUNT = 2  # that a link carries for one clip's label
 _ROUND_FACTORY_KEYS = (
     "training.algorithm_factory",
@@ -68,7 +67,7 @@ class Learner:
         self._scenario, self.dataset, self.partition = scenario, dataset, partition
         self._relay_count = relay_count
         model = build_split_model(
-            scenario.model, dataset.train_images, dataset.class_count, scenario.seed
+            scenario.model, dataset.train_images, dataset.class_count, scenario.seed, training
         )
         frozen_names = model.division.frozen_names if model.division else ()
         tensors, untrained_names = model.initial_tensors, {*model.buffer_names, *frozen_names}
@@ -278,7 +277,7 @@ class Learner:
     def evaluate(self, version_file: Buffer, map_batches: BatchMapper = map) -> Evaluation:
         """Return the metrics of a version on the whole test set, and on any validation set.
 
-        No batch depends on another, so `map_batches` may compute them in several processes.
+        Each split starts from the version. `map_batches` may compute its batches in any order.
         """
         dataset = self.dataset
         tensors = {
@@ -294,12 +293,28 @@ class Learner:
     ) -> Evaluation:
         front, back = self._model.front, self._model.back
 
-        def compute_logits(batch: FloatArray) -> FloatArray:
-            return back.evaluate(front.evaluate(self._order_images(batch), tensors), tensors)
+        mutable_names = tensors.keys() & {*front.exposed_names, *back.exposed_names}
+
+        def copy_tensors() -> Tensors:
+            return tensors | {name: tensors[name].copy() for name in mutable_names}
+
+        def compute_logits(state: Tensors, batch: FloatArray) -> FloatArray:
+            return back.evaluate(front.evaluate(self._order_images(batch), state), state)
+
+        def compute_independent_logits(batch: FloatArray) -> FloatArray:
+            """Return no row if `batch` changes a tensor, on which the next batch then depends."""
+            logits = compute_logits(state := copy_tensors(), batch)
+            has_change = any(
+                state[name].tobytes() != tensors[name].tobytes() for name in mutable_names
+            )
+            return logits[:0] if has_change else logits
 
         # A last clip joins the previous batch: `squeeze()` and batch statistics fail on one clip.
         starts = range(EVALUATION_BATCH_SIZE, len(images) - 1, EVALUATION_BATCH_SIZE)
-        logits = list(map_batches(compute_logits, np.split(images, starts)))
+        batches = np.split(images, starts)
+        logits = list(map_batches(compute_independent_logits, batches))
+        if not all(map(len, logits)):
+            logits = list(map(functools.partial(compute_logits, copy_tensors()), batches))
         return compute_evaluation(np.concatenate(logits), labels, self.dataset.is_multilabel)
 
     def check_training(self, has_commit: bool = False) -> bytes:

@@ -1,6 +1,7 @@
 """Builds the split model that a scenario describes."""
 
 import dataclasses
+import functools
 from pathlib import Path
 
 import numpy as np
@@ -16,26 +17,33 @@ from orbitsplit.learning.models.architecture import (
 )
 from orbitsplit.learning.models.stages import Division, SplitModel
 from orbitsplit.records.layout import omit_broadcast
-from orbitsplit.scenario.sections.learning import Model
+from orbitsplit.scenario.sections.learning import Model, Training
+
+_DEFAULT_TRAINING = Training()
 
 
 def build_split_model(
-    settings: Model, images: FloatArray, class_count: int, seed: int
+    settings: Model,
+    images: FloatArray,
+    class_count: int,
+    seed: int,
+    training: Training = _DEFAULT_TRAINING,
 ) -> SplitModel:
     """Return both halves and version 0. PyTorch is imported only if a stage needs it.
 
-    A user's model is compared with plain autograd on some of the training `images`.
+    A user's model is compared with plain autograd on some of the training `images`, in batches of
+    the sizes that `training` gives.
     """
-    if settings.factory is None:
-        model = _build_builtin_model(settings, images.shape[1:], class_count, seed)
-    else:
+    path = settings.initial_weights_path
+    load_tensors = None if path is None else functools.partial(_load_initial_tensors, Path(path))
+    if settings.factory is not None:
         from orbitsplit.learning.models.torch_model import split_user_model
 
-        model = split_user_model(settings, images, class_count, seed)
-    if settings.initial_weights_path is None:
-        return model
-    tensors = _load_initial_tensors(Path(settings.initial_weights_path), model)
-    return dataclasses.replace(model, initial_tensors=tensors)
+        return split_user_model(settings, training, images, class_count, seed, load_tensors)
+    model = _build_builtin_model(settings, images.shape[1:], class_count, seed)
+    return (
+        dataclasses.replace(model, initial_tensors=load_tensors(model)) if load_tensors else model
+    )
 
 
 def rebuild_builtin_model(

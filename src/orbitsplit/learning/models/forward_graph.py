@@ -94,11 +94,16 @@ class _Expansion(NamedTuple):
 
 
 def apply_layer(prefix: str, module: nn.Module, inputs: Batch) -> Batch:
-    """Apply a module of `torch.nn`, which is in evaluation mode or has no tensors."""
+    """Apply a module of `torch.nn`."""
     if type(module) is nn.Identity:
         return inputs
-    with torch.no_grad(), torch.random.fork_rng(devices=[]):
-        shape = tuple(module(torch.zeros(_PROBE_CLIP_COUNT, *inputs.shape)).shape)
+    is_training = module.training
+    module.training = False  # so that it updates no statistics
+    try:
+        with torch.no_grad(), torch.random.fork_rng(devices=[]):
+            shape = tuple(module(torch.zeros(_PROBE_CLIP_COUNT, *inputs.shape)).shape)
+    finally:
+        module.training = is_training
     require(shape[0] == _PROBE_CLIP_COUNT and len(inputs.shape) in (1, 3))
     output = inputs.add_node(Layer(prefix, module, inputs.shape, shape[1:]), shape[1:])
     if getattr(module, "inplace", False):
@@ -117,6 +122,8 @@ def _apply_function(module_type: Any, inputs: Batch, *arguments: Any, **keywords
 def _apply_dropout(
     module_type: Any, inputs: Batch, p: float = 0.5, training: Any = True, inplace: bool = False
 ) -> Batch:
+    if training is False:
+        return inputs
     require(training is Symbol.TRAINING)
     return _apply_function(module_type, inputs, p, inplace)
 

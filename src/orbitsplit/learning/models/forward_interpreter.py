@@ -50,7 +50,7 @@ _Scope = dict[str, Any]
 
 
 def derive_graph(layer: Layer) -> list[GraphNode] | None:
-    """Return the graph of `layer`, which is in evaluation mode, or None if there is no proof of one."""
+    """Return the graph of `layer`, as its model's `train` leaves it, or None without a proof."""
     nodes: list[GraphNode] = []
     try:
         require(len(layer.input_shape) in (1, 3) and len(layer.output_shape) in (1, 3))
@@ -102,7 +102,8 @@ class _Interpreter:
         self._check_module(owner)
         declared = inspect.getattr_static(type(owner), name, None)  # which could be a property
         require(is_constant(declared) or type(declared) in (FunctionType, staticmethod))
-        return Symbol.TRAINING if name == "training" else getattr(owner, name)
+        # A module that its model's `train` leaves in evaluation mode is always in it.
+        return Symbol.TRAINING if name == "training" and owner.training else getattr(owner, name)
 
     def _call_value(self, callee: Any, arguments: list[Any], keywords: _Scope) -> Any:
         if isinstance(callee, nn.Module):

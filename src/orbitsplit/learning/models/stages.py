@@ -16,6 +16,7 @@ from orbitsplit.errors import JobError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import FloatArray, Layout, Tensors
 
+EVALUATION_BATCH_SIZE = 64
 # The samples of one array, or of several in order. Shapes are ignored: stages know their own.
 Batch = FloatArray | list[FloatArray]
 
@@ -172,6 +173,10 @@ class Chain:
         self._frozen_stage_count = frozen_stage_count
         self._frozen_tensors: Tensors = {}
         self._frozen_checksums: dict[str, int] = {}  # of those that a user's code can reach
+        # The tensors that a user's code can modify
+        self.exposed_names = [
+            name for stage in stages for name in getattr(stage, "exposed_names", ())
+        ]
         self._is_backward_linear = all(
             getattr(stage, "is_backward_linear", True) for stage in stages
         )
@@ -185,11 +190,8 @@ class Chain:
         """Return a chain whose stages also read `tensors`, which all its sessions share."""
         chain = copy.copy(self)
         chain._frozen_tensors = tensors
-        exposed_names = [
-            name for stage in self.stages for name in getattr(stage, "exposed_names", ())
-        ]
         chain._frozen_checksums = {
-            name: _compute_checksum(tensors[name]) for name in exposed_names if name in tensors
+            name: _compute_checksum(tensors[name]) for name in self.exposed_names if name in tensors
         }
         return chain
 

@@ -1,8 +1,10 @@
 """Builds an `nn.Sequential`, checks it, and divides its halves into stages."""
 
+import functools
 import itertools
+import operator
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -21,13 +23,11 @@ from orbitsplit.learning.models.torch_matching import (
     has_custom_code,
     has_trained_layer,
 )
-from orbitsplit.learning.models.torch_reference import (
-    OPTIMIZED_TOLERANCE,
-    PLAIN_TOLERANCE,
-    Reference,
-)
+from orbitsplit.learning.models.torch_precision import create_converted_module
+from orbitsplit.learning.models.torch_reference import Reference
 from orbitsplit.learning.models.torch_stage import (
     TorchStage,
+    has_custom_mode,
     is_custom,
     is_customized,
 )
@@ -35,7 +35,7 @@ from orbitsplit.learning.models.torch_state import can_reach
 from orbitsplit.learning.process_settings import seed_late_import
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 from orbitsplit.scenario import Factory
-from orbitsplit.scenario.sections.learning import Model
+from orbitsplit.scenario.sections.learning import Model, Training
 
 # A thread pool would not survive a fork, and would make results depend on the core count.
 torch.set_num_threads(1)
@@ -62,17 +62,36 @@ def create_builtin_module(children: Sequence[Child], tensors: Tensors) -> nn.Seq
 
 
 def split_user_model(
-    settings: Model, images: FloatArray, class_count: int, seed: int
+    settings: Model,
+    training: Training,
+    images: FloatArray,
+    class_count: int,
+    seed: int,
+    load_tensors: Callable[[SplitModel], Tensors] | None,
 ) -> SplitModel:
-    """Return the fastest division into stages that trains as the model does in PyTorch."""
+    """Return the fastest division into stages that trains as the model does in PyTorch.
+
+    `load_tensors` returns the initial weights of a model, if they are not the factory's.
+    """
     specification, cut, input_shape = str(settings.factory), settings.cut, images.shape[1:]
-    traced = trace_user_model(settings, input_shape, class_count, seed)
-    plain_model = traced.split(Division(uses_kernels=False, uses_kernel_mode=False))
-    module = create_user_module(settings, input_shape, class_count, seed)
-    reference = Reference(module, cut, plain_model, images, class_count)
+    plain_division = Division(uses_kernels=False, uses_kernel_mode=False)
+
+    def create_module(tensors: Tensors | None) -> nn.Sequential:
+        module = create_user_module(settings, input_shape, class_count, seed)
+        if tensors is not None:
+            _load_state(module, tensors)
+        return module
+
+    traced, tensors = TracedModel(create_module(None), cut, input_shape, class_count), None
+    if load_tensors:  # The first pass may fill a cache, so it must follow the load.
+        tensors = load_tensors(traced.split(plain_division))
+        traced = TracedModel(create_module(tensors), cut, input_shape, class_count)
+    plain_model = traced.split(plain_division)
+    reference = Reference(create_module(tensors), cut, plain_model, training, images, class_count)
     if traced.list_custom_layers():
         reference.check_state(traced.module)
-    if difference := reference.find_difference(plain_model, PLAIN_TOLERANCE):
+        reference.check_precision()
+    if difference := reference.find_difference(plain_model, allows_ties=False):
         raise InputError(
             f"model.factory = {specification!r} with model.cut = {cut} does not train as it does "
             f"in PyTorch when two sensors' steps are interleaved: {difference}. A layer may use "
@@ -86,7 +105,7 @@ def split_user_model(
             division = Division(uses_kernels, uses_kernel_mode, frozen_names)
             try:
                 model = traced.split(division)
-                if reference.find_difference(model, OPTIMIZED_TOLERANCE):
+                if reference.find_difference(model, allows_ties=True):
                     continue
             except Exception:  # The plain division has passed, so the fault is the faster one's.
                 continue
@@ -99,17 +118,27 @@ def split_user_model(
     return traced.split(Division(False, False, frozen_names))
 
 
-def trace_user_model(
-    settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
-) -> "TracedModel":
-    module = create_user_module(settings, input_shape, class_count, seed)
-    return TracedModel(module, settings.cut, input_shape, class_count)
+def _load_state(module: nn.Sequential, tensors: Tensors) -> None:
+    try:
+        module.train()
+        module.load_state_dict({name: torch.tensor(value) for name, value in tensors.items()})
+    except Exception as error:
+        raise InputError(
+            f"model.initial_weights_path: load_state_dict failed: {format_user_error(error)}"
+        ) from error
 
 
 def create_user_module(
     settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
 ) -> nn.Sequential:
     """Return the model of `settings.factory`, initialised from `seed`."""
+    create_module = functools.partial(_call_factory, settings, input_shape, class_count, seed)
+    return create_converted_module(create_module, settings.cut, input_shape)
+
+
+def _call_factory(
+    settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
+) -> nn.Sequential:
     specification = str(settings.factory)
     seed_generators(CONSTRUCTION_SEED)  # for the top level of its file
     factory = Factory("model.factory", specification, settings.arguments, 2, seed)
@@ -135,7 +164,7 @@ def create_user_module(
             f"model.factory = {specification!r} registers a global module hook, but no node runs "
             "the whole model; register it on the children"
         )
-    return model.float()
+    return model
 
 
 def _has_global_hook() -> bool:
@@ -163,7 +192,8 @@ class TracedModel:
         self, model: nn.Sequential, cut: int, input_shape: tuple[int, ...], class_count: int
     ) -> None:
         check_cut(cut, len(model))
-        self.module = model.eval()
+        self.module = model
+        model.train()
         children = [(name, child) for name, child in model._modules.items() if child is not None]
         # A layer may update its tensors even in evaluation mode, but version 0 has seen no clip.
         initial_values = {
@@ -171,6 +201,7 @@ class TracedModel:
             for name, value in _get_state(model).items()
             if not nn.parameter.is_lazy(value)
         }
+        irregular_modules = _enter_evaluation_mode(model)
         self._front_layers, self._front_flops = _trace_layers(children[:cut], input_shape)
         self._activation_shape = self._front_layers[-1].output_shape
         self._back_layers, self._back_flops = _trace_layers(children[cut:], self._activation_shape)
@@ -180,12 +211,13 @@ class TracedModel:
                 f"expected ({class_count},) for {class_count} classes"
             )
         layers = self._front_layers + self._back_layers
+        model.train()
         self._graphs = {
             layer.prefix: graph
             for layer in layers
             if has_custom_code(layer) and (graph := derive_graph(layer))
         }
-        state = _get_state(model.train())
+        state = _get_state(model)
         self._tensors: Tensors = {
             name: initial_values.get(name, value).detach().numpy().copy()
             for name, value in state.items()
@@ -195,6 +227,8 @@ class TracedModel:
             for name, value in state.items()
             if not (isinstance(value, nn.Parameter) and value.requires_grad)
         ]
+        for name in state.keys() - self._buffer_names:  # The optimisers step in float32.
+            self._tensors[name] = self._tensors[name].astype(np.float32, copy=False)
         self.untrained_parameter_names = [
             name
             for name in self._buffer_names
@@ -221,6 +255,11 @@ class TracedModel:
             kernels.is_available()
             and not self._tied_names
             and not _exposes_replaced_layer(layers, self._graphs)
+            and all(
+                irregular_modules.isdisjoint(map(id, layer.module.modules()))
+                for layer in layers
+                if layer.prefix in self._graphs or not has_custom_code(layer)
+            )
         )
 
     def split(self, division: Division) -> SplitModel:
@@ -236,7 +275,7 @@ class TracedModel:
                 lambda run: TorchStage(
                     self.module,
                     run,
-                    set(names),
+                    self._tensors,
                     frozen_names,
                     uses_kernel_mode and run[0].prefix not in plain_prefixes,
                     self._graphs,
@@ -291,6 +330,24 @@ class TracedModel:
             for prefix, module in self.module.named_modules()
             if prefix and is_custom(module)
         ]
+
+
+def _enter_evaluation_mode(model: nn.Module) -> set[int]:
+    """Return the `id` of each module that another keeps in training mode, or reconfigures.
+
+    A child with its own `train` is omitted with its descendants, because no kernel replaces them.
+    """
+    attributes, pending = [], [model]
+    while pending:
+        attributes.append((module := pending.pop(), vars(module) | {"training": False}))
+        pending += itertools.filterfalse(has_custom_mode, module.children())
+    model.eval()
+    return {
+        id(module)
+        for module, expected in attributes
+        if len(vars(module)) != len(expected)
+        or any(map(operator.is_not, vars(module).values(), expected.values()))
+    }
 
 
 def _exposes_replaced_layer(layers: Sequence[Layer], graph_prefixes: Collection[str]) -> bool:

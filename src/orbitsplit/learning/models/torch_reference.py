@@ -5,6 +5,7 @@ opposite order and with different weights. So state that leaks between sensors o
 halves changes the result, whatever holds it.
 """
 
+import functools
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,21 +13,25 @@ import torch
 from torch import nn
 
 from orbitsplit.errors import InputError, JobError, format_user_error
-from orbitsplit.learning.layout import FloatArray, Tensors
-from orbitsplit.learning.models.stages import SplitModel
+from orbitsplit.learning.layout import FloatArray, Tensors, restore_precision
+from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel, concatenate_batch
+from orbitsplit.learning.models.torch_operators import copy_to_default_layout
 from orbitsplit.learning.models.torch_stage import get_gradient
 from orbitsplit.learning.models.torch_state import State, describe_state
 from orbitsplit.learning.seeding import seed_generators
+from orbitsplit.scenario.sections.learning import Training
 
-SENSOR_COUNT = 2
-CLIPS_PER_SENSOR = 4
-# Of a tensor's norm, for the reference's own operators and for faster ones. Their summation order
-# moves a few values across a ReLU's threshold; see journal/user-models.md.
-PLAIN_TOLERANCE = 1e-3
-OPTIMIZED_TOLERANCE = 3e-2
+TOLERANCE = 1e-3  # of a tensor's norm
+# A kernel's rounding moves a few values across a ReLU's threshold or a pooling window's maximum.
+# Such ties are found by a relative change of this size, in both directions, of clips and weights.
+TIE_DISTANCE = 2e-5
+MAX_TIE_TOLERANCE = 3e-2  # of a tensor's norm
 # Of the whole gradient's norm. The gradient of a bias before BatchNorm is rounding noise alone.
 GRADIENT_TOLERANCE = 1e-5
 CONSECUTIVE_STEP_COUNT = 8  # of the search for state
+STATE_EVALUATION_CLIP_COUNT = 4
+MAX_MERGED_CLIP_COUNT = 1024  # It bounds the check's memory, which precedes the job's estimate.
+_EVALUATION_OUTPUT = "the output in evaluation mode"
 
 _Outputs = dict[str, Any]  # arrays, by the description that an error gives
 
@@ -36,6 +41,8 @@ class _Step(NamedTuple):
 
     tensors: Tensors
     images: FloatArray
+    evaluation_images: FloatArray
+    batch_scales: list[float]  # The back steps on a multiple of the activations for each.
     logit_gradient: FloatArray
     front_seed: int
     back_seed: int
@@ -49,18 +56,19 @@ class Reference:
         module: nn.Sequential,
         cut: int,
         model: SplitModel,
+        training: Training,
         images: FloatArray,
         class_count: int,
     ) -> None:
         self._module, self._cut = module, cut
         self._buffer_names = model.buffer_names
-        self._steps = _draw_steps(model, images, class_count)
+        self._batch_size = training.batch_size
+        self._steps = _draw_steps(model, training, images, class_count)
         self._initial_state = describe_state(module)
         try:
-            self._expected = [self._train_module(module, step) for step in self._steps]
-            self._logits = self._evaluate_module(module, self._steps[0])
+            self._expected = self._compute_results(self._steps)
         except Exception as error:
-            raise _describe_failure(error) from error
+            raise self._describe_failure(error) from error
         if not any(_compute_gradient_norm(outputs) != 0 for outputs in self._expected):
             raise InputError("model.factory: no parameter of the model receives a gradient")
 
@@ -70,6 +78,13 @@ class Reference:
         `other` is an instance that has seen different clips and weights.
         """
         step = self._steps[-1]
+        step = step._replace(evaluation_images=step.evaluation_images[:STATE_EVALUATION_CLIP_COUNT])
+        try:  # A cache may grow with the batch, so `other` must have seen each size too.
+            for earlier_step in reversed(self._steps):
+                self._train_module(other, earlier_step)
+            self._evaluate_module(other, self._steps[-1])
+        except Exception as error:
+            raise self._describe_failure(error) from error
         for run_pass in (self._evaluate_module, self._train_module):
             try:
                 states = []
@@ -81,13 +96,38 @@ class Reference:
                     run_pass(self._module, step._replace(tensors={}, front_seed=seed))
                 run_pass(self._module, step)
             except Exception as error:
-                raise _describe_failure(error) from error
+                raise self._describe_failure(error) from error
             if name := self._find_state(states[0], describe_state(self._module), states[1]):
                 raise InputError(
                     f"model.factory: {name} depends on earlier steps or evaluations but is not in "
                     "the state_dict, so it cannot follow the model between nodes; keep it in a "
                     "persistent buffer, and draw random numbers from the global generators"
                 )
+
+    @np.errstate(all="ignore")
+    def check_precision(self) -> None:
+        """Raise `InputError` if a result needs more than float32 of a buffer that a step changes."""
+        step = self._steps[-1]
+        if all(value.dtype == np.float32 for value in step.tensors.values()):
+            return
+        self._train_module(self._module, step)
+        state = {name: value.numpy().copy() for name, value in self._module.state_dict().items()}
+        rounded = {
+            name: restore_precision(state[name].astype(np.float32), step.tensors[name])
+            for name in self._buffer_names
+        }
+        names = [name for name in rounded if rounded[name].tobytes() != state[name].tobytes()]
+        if not names:
+            return
+        expected, actual = (
+            self._train_module(self._module, step._replace(tensors=tensors))
+            for tensors in (state, state | rounded)
+        )
+        if difference := _find_differing_output(actual, expected, {}):
+            raise InputError(
+                f"model.factory: {difference} changes if {', '.join(names)} is rounded to float32, "
+                "which is the precision of a buffer that training updates"
+            )
 
     def _find_state(self, state: State, later_state: State, other_state: State) -> str | None:
         for name, values in later_state.items():
@@ -103,19 +143,61 @@ class Reference:
                     return name
         return None
 
-    def find_difference(self, model: SplitModel, tolerance: float) -> str | None:
+    def find_difference(self, model: SplitModel, allows_ties: bool) -> str | None:
         """Return the first result of `model` that differs from the reference's, if there is one."""
         try:
             results = _train_interleaved(model, self._steps)
         except JobError as error:
             return str(error)
-        for outputs, expected in zip(results, self._expected, strict=True):
-            gradient_norm = _compute_gradient_norm(expected)
-            for name, value in (expected | {"the output in evaluation mode": self._logits}).items():
-                noise = GRADIENT_TOLERANCE * gradient_norm if "gradient of" in name else 0
-                if not _is_close(outputs[name], value, tolerance, noise):
-                    return f"{name} differs"
+        for index, (outputs, expected) in enumerate(zip(results, self._expected, strict=True)):
+            name = _find_differing_output(outputs, expected, {})
+            if name and allows_ties:
+                name = _find_differing_output(outputs, expected, self._tie_errors[index])
+            if name:
+                return f"{name} differs"
         return None
+
+    @functools.cached_property
+    def _tie_errors(self) -> list[dict[str, float]]:
+        """For each step's results, the norm of the change that ties cause in PyTorch itself."""
+        neighbors = [
+            self._compute_results([self._perturb_step(step, distance) for step in self._steps])
+            for distance in (TIE_DISTANCE, -TIE_DISTANCE)
+        ]
+        return [
+            {
+                name: min(
+                    sum(_compute_norm(results[index][name], value) for results in neighbors),
+                    MAX_TIE_TOLERANCE * _compute_norm(value),
+                )
+                for name, value in expected.items()
+            }
+            for index, expected in enumerate(self._expected)
+        ]
+
+    def _perturb_step(self, step: _Step, distance: float) -> _Step:
+        def perturb_array(value: FloatArray) -> FloatArray:
+            noise = np.random.default_rng(0).standard_normal(value.shape, np.float32)
+            return np.asarray(value * (1 + distance * noise), np.float32)
+
+        tensors = {
+            name: value if name in self._buffer_names else perturb_array(value)
+            for name, value in step.tensors.items()
+        }
+        return step._replace(tensors=tensors, images=perturb_array(step.images))
+
+    def _compute_results(self, steps: list[_Step]) -> list[_Outputs]:
+        results = [self._train_module(self._module, step) for step in steps]
+        results[0][_EVALUATION_OUTPUT] = self._evaluate_module(self._module, steps[0])
+        return results
+
+    def _describe_failure(self, error: Exception) -> InputError:
+        if isinstance(error, InputError):
+            return error
+        return InputError(
+            "model.factory: the model cannot be trained in PyTorch with training.batch_size = "
+            f"{self._batch_size}: {format_user_error(error)}"
+        )
 
     def is_constant(self, name: str) -> bool:
         """Return whether no step changed the tensor `name`."""
@@ -125,11 +207,13 @@ class Reference:
         )
 
     def _load_tensors(self, module: nn.Module, step: _Step, is_training: bool) -> None:
+        module.train()  # A layer may keep other values in its tensors for evaluation.
         if step.tensors:
             module.load_state_dict(
                 {name: torch.from_numpy(value) for name, value in step.tensors.items()}
             )
-        module.train().train(is_training)
+        if not is_training:
+            module.eval()
         module.zero_grad()
 
     def _train_module(self, module: nn.Sequential, step: _Step) -> _Outputs:
@@ -141,7 +225,17 @@ class Reference:
             activations.register_hook(  # type: ignore[no-untyped-call]
                 lambda _: seed_generators(step.front_seed + 1)
             )
-        logits = _run_half(module, slice(self._cut, None), activations, step.back_seed)
+        merged = torch.cat([activations * scale for scale in step.batch_scales])
+        try:
+            logits = _run_half(module, slice(self._cut, None), merged, step.back_seed)
+        except Exception as error:
+            if len(step.batch_scales) == 1:
+                raise
+            raise InputError(
+                f"model.factory with model.cut = {self._cut} does not train on the merged batches "
+                f"of {len(step.batch_scales)} sensors with training.batch_size = "
+                f"{self._batch_size}: {format_user_error(error)}"
+            ) from error
         outputs = {"the output": logits.detach().numpy().copy()}
         seed_generators(step.back_seed + 1)
         if logits.requires_grad:
@@ -155,29 +249,36 @@ class Reference:
     @torch.no_grad()
     def _evaluate_module(self, module: nn.Sequential, step: _Step) -> FloatArray:
         self._load_tensors(module, step, is_training=False)
-        activations = _run_half(module, slice(self._cut), torch.tensor(step.images), 0)
-        return _run_half(module, slice(self._cut, None), activations, 0).numpy().copy()
+        activations = _run_half(module, slice(self._cut), torch.tensor(step.evaluation_images), 0)
+        logits = _run_half(module, slice(self._cut, None), activations, 0).numpy().copy()
+        module.train()
+        return logits
 
 
 def _run_half(
     model: nn.Sequential, indices: slice, values: torch.Tensor, seed: int
 ) -> torch.Tensor:
     seed_generators(seed)
-    values = values.clone(memory_format=torch.contiguous_format)
+    clip_count, values = len(values), copy_to_default_layout(values)
     for child in list(model)[indices]:
         values = child(values)
-    return values
+    is_squeezed = clip_count == 1 and (values.ndim < 2 or len(values) != 1)
+    return values[None] if is_squeezed else values
 
 
-def _describe_failure(error: Exception) -> InputError:
-    return InputError(
-        f"model.factory: the model cannot be trained in PyTorch: {format_user_error(error)}"
-    )
+def _list_batch_sizes(training: Training) -> list[tuple[int, int]]:
+    """Return the front's clip count and the back's batch count, of the largest and smallest step."""
+    size = training.batch_size
+    count = max(min(training.sensors_per_round, MAX_MERGED_CLIP_COUNT // size), 1)
+    largest = {"merged": (size, count), "central": (size * count, 1)}.get(training.scheme)
+    return [largest or (size, 1), (size, 1)]
 
 
-def _draw_steps(model: SplitModel, images: FloatArray, class_count: int) -> list[_Step]:
+def _draw_steps(
+    model: SplitModel, training: Training, images: FloatArray, class_count: int
+) -> list[_Step]:
     generator, steps = np.random.default_rng(0), []
-    for sensor in range(SENSOR_COUNT):
+    for sensor, (clip_count, batch_count) in enumerate(_list_batch_sizes(training)):
         tensors = {}
         for name, value in model.initial_tensors.items():
             if name not in model.buffer_names:
@@ -185,10 +286,15 @@ def _draw_steps(model: SplitModel, images: FloatArray, class_count: int) -> list
                 noise = np.random.default_rng(sensor).random(value.shape, np.float32) - 0.5
                 value = value * (1 + noise / 2) if value.any() else noise / 10
             tensors[name] = np.asarray(value)
-        batch = images[generator.integers(len(images), size=CLIPS_PER_SENSOR)]
-        gradient = generator.standard_normal((len(batch), class_count), np.float32)
-        gradient /= len(batch)
-        steps.append(_Step(tensors, batch, gradient, 4 * sensor + 1, 4 * sensor + 3))
+        batches = [
+            images[generator.integers(len(images), size=size)]
+            for size in (clip_count, EVALUATION_BATCH_SIZE)
+        ]
+        scales = np.linspace(1, 0.5, batch_count).tolist()
+        gradient = generator.standard_normal((clip_count * batch_count, class_count), np.float32)
+        gradient /= len(gradient)
+        seeds = 4 * sensor + 1, 4 * sensor + 3
+        steps.append(_Step(tensors, batches[0], batches[1], scales, gradient, *seeds))
     return steps
 
 
@@ -197,8 +303,8 @@ def _train_interleaved(model: SplitModel, steps: list[_Step]) -> list[_Outputs]:
     def copy_tensors(step: _Step) -> Tensors:
         return {name: value.astype(np.float32) for name, value in step.tensors.items()}
 
-    def order_images(step: _Step) -> FloatArray:
-        return step.images.transpose(0, 2, 3, 1).copy()
+    def order_images(images: FloatArray) -> FloatArray:
+        return images.transpose(0, 2, 3, 1).copy()
 
     front, back = model.front, model.back
     states = [copy_tensors(step) for step in steps]
@@ -207,20 +313,23 @@ def _train_interleaved(model: SplitModel, steps: list[_Step]) -> list[_Outputs]:
     passes, gradients = {}, {}
     for sensor in sensors:
         step = steps[sensor]
-        passes[sensor] = front.forward(order_images(step), states[sensor], step.front_seed)
+        passes[sensor] = front.forward(order_images(step.images), states[sensor], step.front_seed)
     for sensor in sensors:
         step = steps[sensor]
-        logits, contexts = back.forward(passes[sensor][0].copy(), states[sensor], step.back_seed)
+        batches = [passes[sensor][0] * scale for scale in step.batch_scales]
+        logits, contexts = back.forward(batches, states[sensor], step.back_seed)
         results[sensor]["the output"] = logits.copy()
-        vector, gradients[sensor] = back.backward(contexts, step.logit_gradient.copy(), True)
+        vector, gradient = back.backward(contexts, step.logit_gradient.copy(), True)
+        parts = concatenate_batch(gradient, [batches[0].size])
+        gradients[sensor] = np.array(step.batch_scales, np.float32) @ parts
         results[sensor] |= _name_arrays("gradient", back.parameter_layout.view_tensors(vector))
     tensors = copy_tensors(steps[0])
-    logits = back.evaluate(front.evaluate(order_images(steps[0]), tensors), tensors)
+    activations = front.evaluate(order_images(steps[0].evaluation_images), tensors)
+    results[0][_EVALUATION_OUTPUT] = back.evaluate(activations, tensors)
     for sensor in sensors:
         vector, _ = front.backward(passes[sensor][1], gradients[sensor], False)
         results[sensor] |= _name_arrays("gradient", front.parameter_layout.view_tensors(vector))
         results[sensor] |= _name_arrays("value", states[sensor])
-        results[sensor]["the output in evaluation mode"] = logits
     return results
 
 
@@ -233,15 +342,31 @@ def _compute_gradient_norm(outputs: _Outputs) -> float:
     return float(np.linalg.norm(norms))
 
 
+def _find_differing_output(
+    outputs: _Outputs, expected: _Outputs, tie_errors: dict[str, float]
+) -> str | None:
+    gradient_noise = np.nan_to_num(GRADIENT_TOLERANCE * _compute_gradient_norm(expected))
+    for name, value in expected.items():
+        noise = tie_errors.get(name, 0) + (gradient_noise if "gradient of" in name else 0)
+        if not is_close(outputs[name], value, TOLERANCE, noise):
+            return name
+    return None
+
+
 @np.errstate(all="ignore")
-def _is_close(
+def _compute_norm(values: FloatArray, origin: FloatArray | int = 0) -> float:
+    """Return that of the finite elements of `values` - `origin`."""
+    difference = np.asarray(values - origin)
+    return float(np.linalg.norm(difference[np.isfinite(difference)]))
+
+
+def is_close(
     actual: FloatArray, expected: FloatArray, relative_tolerance: float, absolute_tolerance: float
 ) -> bool:
+    """Return whether the error's norm is within the tolerances, and the same values are finite."""
     if np.array_equal(actual, expected):
         return True
-    is_finite = np.isfinite(expected)
-    if actual.shape != expected.shape or (np.isfinite(actual) != is_finite).any():
+    if actual.shape != expected.shape or (np.isfinite(actual) != np.isfinite(expected)).any():
         return False
-    error = np.linalg.norm((actual - expected)[is_finite])
-    tolerance = relative_tolerance * np.linalg.norm(expected[is_finite])
-    return bool(error <= tolerance + np.nan_to_num(absolute_tolerance))
+    tolerance = relative_tolerance * _compute_norm(expected) + absolute_tolerance
+    return _compute_norm(actual, expected) <= tolerance

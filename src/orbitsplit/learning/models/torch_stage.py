@@ -14,6 +14,7 @@ from torch.jit import ScriptModule
 from orbitsplit.errors import JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.stages import Batch, concatenate_batch
+from orbitsplit.learning.models.torch_bindings import list_bindings
 from orbitsplit.learning.models.torch_layers import Layer
 from orbitsplit.learning.models.torch_operators import (
     KernelMode,
@@ -21,16 +22,6 @@ from orbitsplit.learning.models.torch_operators import (
     copy_to_default_layout,
 )
 from orbitsplit.learning.seeding import save_generators, seed_generators
-
-
-class _Binding(NamedTuple):
-    """One tensor of the `state_dict`. Tied weights have several names and locations."""
-
-    tensor: torch.Tensor
-    names: list[str]
-    locations: list[tuple[dict[str, Any], str]]
-    requires_grad: bool
-    dtype: torch.dtype
 
 
 class _Context(NamedTuple):
@@ -48,7 +39,8 @@ class TorchStage:
 
     All sessions share the modules. Each pass, forward or backward, first points the modules' own
     parameters and buffers at the session's memory. Their identity is kept, so hooks, aliases and
-    recomputation see what they would see in a model of their own.
+    recomputation see what they would see in a model of their own. Between passes, `model` is in
+    training mode.
 
     If `uses_kernel_mode`, each pass is first tried in a `KernelMode`. Whether that succeeds depends
     on the pass alone, never on an earlier one.
@@ -60,7 +52,7 @@ class TorchStage:
         self,
         model: nn.Module,
         layers: Sequence[Layer],
-        tensor_names: Collection[str],
+        initial_tensors: Tensors,
         frozen_names: Collection[str],
         uses_kernel_mode: bool,
         graph_prefixes: Collection[str] = (),
@@ -77,14 +69,22 @@ class TorchStage:
         self._input_shape, self._output_shape = layers[0].input_shape, layers[-1].output_shape
         self._uses_kernel_mode = uses_kernel_mode and not any(map(_has_opaque_code, modules))
         self.abandoned_pass_count = 0
-        self._bindings = _list_bindings(layers, tensor_names)
+        self._bindings = list_bindings([layer[:2] for layer in layers], initial_tensors)
         has_custom_code = any(
             is_custom(inner)
             for layer in layers
             if layer.prefix not in graph_prefixes
             for inner in layer.module.modules()
         )
-        self.exposed_names = [binding.names[0] for binding in self._bindings if has_custom_code]
+        exposed_bindings = self._bindings if has_custom_code else []
+        self.exposed_names = [name for binding in exposed_bindings for name in binding.names]
+        self._carried_names = [name for name in self.exposed_names if name not in frozen_names]
+        # A user's `train` method may read or modify any tensor, whichever stage calls it.
+        self._evaluation_bindings = (
+            list_bindings([("", model)], initial_tensors)
+            if any(map(has_custom_mode, model.modules()))
+            else exposed_bindings
+        )
         self._mutable_names = [
             binding.names[0]
             for binding in self._bindings
@@ -93,7 +93,7 @@ class TorchStage:
         ]
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
-        values = self._bind_tensors(tensors, is_training=True)
+        values = self._bind_tensors(tensors)
         leaf = _convert_to_torch(inputs, self._input_shape)
         leaf.requires_grad = self.needs_input_gradient
         with torch.enable_grad():
@@ -109,7 +109,7 @@ class TorchStage:
         if context.attributes is None:  # The graph then reads only the tensors that it has saved.
             self._propagate_gradient(context, gradient)
         else:
-            values = self._bind_tensors(context.tensors, is_training=True)
+            values = self._bind_tensors(context.tensors)
             for module, saved in zip(self._inner_modules, context.attributes, strict=True):
                 vars(module).update(saved)
             if self.seeds_backward:
@@ -124,11 +124,25 @@ class TorchStage:
         return _convert_to_numpy(get_gradient(context.leaf)) if needs_input_gradient else None
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        """Return what a model loaded with `tensors` returns, and store what it changes in them."""
+        bindings = self._evaluation_bindings
+        copies = tensors | {name: tensors[name].copy() for each in bindings for name in each.names}
+        views = [binding.bind_tensor(copies) for binding in bindings]
         self._model.train()  # As between a training loop's evaluations, a layer may clear a cache.
-        self._bind_tensors(tensors, is_training=False)
-        with torch.no_grad():
-            values = _convert_to_torch(inputs, self._input_shape)
-            return _convert_to_numpy(self._run_pass(values, tensors, 0)[0])
+        try:
+            self._model.eval()
+            for binding, view in zip(bindings, views, strict=True):
+                binding.store_tensor(copies, view)
+            views = self._bind_tensors(copies)
+            with torch.no_grad():
+                values = _convert_to_torch(inputs, self._input_shape)
+                output = _convert_to_numpy(self._run_pass(values, copies, 0)[0])
+        finally:
+            self._model.train()
+        self._store_tensors(copies, views)
+        for name in self._carried_names:
+            tensors[name][...] = copies[name]
+        return output
 
     def _propagate_gradient(self, context: _Context, gradient: Batch) -> None:
         if context.root is not None:
@@ -142,35 +156,13 @@ class TorchStage:
                     f"the model's backward pass failed: {format_user_error(error)}"
                 ) from error
 
-    def _bind_tensors(self, tensors: Tensors, is_training: bool) -> list[torch.Tensor]:
-        """Return each binding's view of the session's memory."""
-        if self._model.training != is_training:
-            self._model.train(is_training)
-        views = []
-        for tensor, names, locations, _, dtype in self._bindings:
-            views.append(view := torch.from_numpy(tensors[names[0]]))
-            tensor.grad = None
-            tensor.data = view if dtype == torch.float32 else view.to(dtype)
-            for table, key in locations:
-                table[key] = tensor
-        return views
+    def _bind_tensors(self, tensors: Tensors) -> list[torch.Tensor]:
+        return [binding.bind_tensor(tensors) for binding in self._bindings]
 
     def _store_tensors(self, tensors: Tensors, views: list[torch.Tensor]) -> None:
-        """Copy back what a layer has replaced, or updated in a converted or tied tensor."""
         for binding, view in zip(self._bindings, views, strict=True):
-            tensor, names, locations, requires_grad, _ = binding
-            if tensor.requires_grad != requires_grad and isinstance(tensor, nn.Parameter):
-                tensor.requires_grad = requires_grad
-                raise JobError(
-                    f"the model changed requires_grad of {names[0]}, which is not in the "
-                    "state_dict and cannot follow the model between nodes; use detach()"
-                )
-            table, key = locations[0]
-            if len(names) == 1 and table[key].is_set_to(view):
-                continue
-            value = table[key].detach().numpy()
-            for name in names:
-                tensors[name][...] = value  # NumPy skips an assignment of memory to itself.
+            binding.check_requires_grad()
+            binding.store_tensor(tensors, view)
 
     def _run_pass(
         self, inputs: torch.Tensor, tensors: Tensors, seed: int
@@ -196,7 +188,7 @@ class TorchStage:
             self.abandoned_pass_count += 1
             for name, value in initial_values.items():
                 tensors[name][...] = value
-            self._bind_tensors(tensors, self._model.training)
+            self._bind_tensors(tensors)
             restore_generators()
         values = copy_to_default_layout(inputs)
         with saved_tensors_hooks(torch.Tensor.detach, torch.Tensor.detach):
@@ -324,26 +316,16 @@ def _has_opaque_code(module: nn.Module) -> bool:
     return is_customized(module) or isinstance(module, ScriptModule)
 
 
+def has_custom_mode(module: nn.Module) -> bool:
+    """Return whether `module` overrides `train` or `eval`."""
+    return any(
+        name in vars(module) or getattr(type(module), name) is not getattr(nn.Module, name)
+        for name in ("train", "eval")
+    )
+
+
 def _describe_layer(layer: Layer) -> str:
     return f"the model's layer {layer.prefix} ({type(layer.module).__name__})"
-
-
-def _list_bindings(layers: Sequence[Layer], tensor_names: Collection[str]) -> list[_Binding]:
-    bindings: dict[int, _Binding] = {}
-    for layer in layers:
-        for prefix, module in layer.module.named_modules(
-            prefix=layer.prefix, remove_duplicate=False
-        ):
-            tables: tuple[dict[str, Any], ...] = (module._parameters, module._buffers)
-            for table in tables:
-                for key, tensor in table.items():
-                    if (name := f"{prefix}.{key}") in tensor_names:
-                        binding = bindings.setdefault(
-                            id(tensor), _Binding(tensor, [], [], tensor.requires_grad, tensor.dtype)
-                        )
-                        binding.locations.append((table, key))
-                        binding.names.append(name)
-    return list(bindings.values())
 
 
 def _convert_to_torch(batch: Batch, shape: tuple[int, ...]) -> torch.Tensor:

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from orbitsplit.errors import JobError
-from orbitsplit.learning.layout import Tensors
+from orbitsplit.learning.layout import Tensors, restore_precision
 from orbitsplit.learning.learner import Learner
 from orbitsplit.learning.strategies import FedAvg, RoundSummary, build_strategy
 from orbitsplit.learning.training.losses import (
@@ -84,7 +84,8 @@ def iterate_central_versions(
                     front.backward(back.backward(gradient, True), False)
                 server.apply_change()
         for name, view in views.items():
-            tensors[name] = view.astype(tensors[name].dtype)
+            is_float32 = tensors[name].dtype == np.float32
+            tensors[name] = view.copy() if is_float32 else restore_precision(view, tensors[name])
         yield learner.version_format.format_version(tensors)
 
 

@@ -1,0 +1,79 @@
+"""Points the parameters and buffers of shared modules at one session's float32 memory."""
+
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch import nn
+
+from orbitsplit.errors import JobError
+from orbitsplit.learning.layout import Array, Tensors, restore_precision
+
+
+class Binding(NamedTuple):
+    """One tensor of the `state_dict`. Tied weights have several names and locations."""
+
+    tensor: torch.Tensor
+    names: list[str]
+    locations: list[tuple[dict[str, Any], str]]
+    requires_grad: bool
+    dtype: torch.dtype
+    initial_value: Array | None  # only if float32 rounds it
+
+    def bind_tensor(self, tensors: Tensors) -> torch.Tensor:
+        """Return the view of the session's memory."""
+        tensor, array = self.tensor, tensors[self.names[0]]
+        view = torch.from_numpy(array)
+        tensor.grad = None
+        if self.initial_value is not None:
+            tensor.data = torch.from_numpy(restore_precision(array, self.initial_value))
+        else:
+            tensor.data = view if self.dtype == torch.float32 else view.to(self.dtype)
+        for table, key in self.locations:
+            table[key] = tensor
+        return view
+
+    def store_tensor(self, tensors: Tensors, view: torch.Tensor) -> None:
+        """Copy back what a layer has replaced, or updated in a converted or tied tensor."""
+        table, key = self.locations[0]
+        if len(self.names) > 1 or not table[key].is_set_to(view):
+            value = table[key].detach().numpy()
+            for name in self.names:
+                tensors[name][...] = value  # NumPy skips an assignment of memory to itself.
+
+    def check_requires_grad(self) -> None:
+        tensor = self.tensor
+        if tensor.requires_grad != self.requires_grad and isinstance(tensor, nn.Parameter):
+            tensor.requires_grad = self.requires_grad
+            raise JobError(
+                f"the model changed requires_grad of {self.names[0]}, which is not in the "
+                "state_dict and cannot follow the model between nodes; use detach()"
+            )
+
+
+def list_bindings(
+    modules: Iterable[tuple[str, nn.Module]], initial_tensors: Tensors
+) -> list[Binding]:
+    """Return those of the (prefix, module) pairs `modules` and of their descendants."""
+    bindings: dict[int, Binding] = {}
+    for outer_prefix, outer_module in modules:
+        for prefix, module in outer_module.named_modules(None, outer_prefix, False):
+            tables: tuple[dict[str, Any], ...] = (module._parameters, module._buffers)
+            for table in tables:
+                for key, tensor in table.items():
+                    if (name := f"{prefix}.{key}") in initial_tensors:
+                        binding = bindings.setdefault(
+                            id(tensor), _create_binding(tensor, initial_tensors[name])
+                        )
+                        binding.locations.append((table, key))
+                        binding.names.append(name)
+    return list(bindings.values())
+
+
+@np.errstate(all="ignore")
+def _create_binding(tensor: torch.Tensor, value: Array) -> Binding:
+    is_exact = value.dtype == np.float32 or np.array_equal(
+        value, value.astype(np.float32).astype(value.dtype)
+    )
+    return Binding(tensor, [], [], tensor.requires_grad, tensor.dtype, None if is_exact else value)
