@@ -17,6 +17,7 @@ from functools import partial
 from pathlib import Path
 
 from benchmarks.campaigns.harness import PROGRAM, TINY_SCENARIO_PATH, Job
+from tests.seeded.scenarios import draw_commit_rule
 
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import format_scenario, load_scenario
@@ -26,6 +27,8 @@ from orbitsplit.units import to_seconds
 
 COMMAND_TIMEOUT_S = 240
 INPUT_ERROR_STATUS = 2
+# From this seed on, a job has any orbital phase and any commit rule.
+FIRST_PHASE_SEED = 1_000_000_000
 
 
 def draw_overrides(seed):
@@ -44,7 +47,7 @@ def draw_overrides(seed):
         for index in range(choose([1, 2, 2, 3, 4]))
     ]
     satellite_count, plane_count = choose([(24, 4), (30, 3), (40, 5), (40, 5), (48, 6), (66, 6)])
-    return {
+    overrides = {
         "seed": seed,
         "fleet.regions": regions,
         "fleet.sensors_per_relay": 4,
@@ -69,6 +72,11 @@ def draw_overrides(seed):
         "round.max_staleness_versions": choose([0, 1, 4, 4]),
         "stop.max_versions": 10,
     }
+    if seed >= FIRST_PHASE_SEED:
+        overrides["constellation.first_node_longitude_deg"] = generator.randrange(360)
+        if generator.random() < 0.5:
+            overrides |= draw_commit_rule(generator, sum(item["relay_count"] for item in regions))
+    return overrides
 
 
 def draw_slow_crosslink_overrides(seed, crossing_count):

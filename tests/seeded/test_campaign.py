@@ -7,7 +7,7 @@ from tests.seeded.__main__ import REQUIRED_BRANCHES, run_seed
 from tests.seeded.explain import explain_seed
 from tests.seeded.mutations import MUTATIONS, REPOSITORY
 from tests.seeded.promises import ViolationError
-from tests.seeded.scenarios import FIRST_COMMIT_RULE_SEED, get_profile
+from tests.seeded.scenarios import FIRST_COMMIT_RULE_SEED, FIRST_CONTENTION_SEED, get_profile
 from tests.seeded.test_rare_branches import DIRECTED_TRIALS
 from tests.seeded.trial import Trial
 
@@ -49,6 +49,12 @@ def test_seeds_keep_the_promises(profile, batch_index):
 )
 def test_seeds_keep_the_promises_under_buffer_and_all(profile):
     for seed in list_seeds(profile, 0, 6, FIRST_COMMIT_RULE_SEED):
+        assert run_seed(seed)[1] == {}, f"seed {seed}"
+
+
+@pytest.mark.parametrize("profile", ["within_budget", "disks_survive", "scheduled", "fault_free"])
+def test_seeds_keep_the_promises_with_full_budgets(profile):
+    for seed in list_seeds(profile, 0, 4, FIRST_CONTENTION_SEED):
         assert run_seed(seed)[1] == {}, f"seed {seed}"
 
 
