@@ -55,3 +55,12 @@ def test_seed_has_no_violation(cause):
 )
 def test_gateway_that_restarts_late_in_its_pass_delivers_a_version():
     Trial(8089839).run()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ViolationError,
+    reason="a known miss of rule 4: a full downlink is booked with an earlier version",
+)
+def test_full_downlink_delivers_a_new_version():
+    Trial(2_000_000_267).run()
