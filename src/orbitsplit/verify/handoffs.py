@@ -184,8 +184,9 @@ def _check_pass_end(
     links, contacts = records.scenario.links, records.contacts
     if contacts is None or links.contact_failure_fraction or links.contact_early_end_fraction:
         return
-    own = contacts.select_source(term.satellite)
-    own = own.select_rows(own.destination >= records.names.satellite_count)
+    # A pass consists of uplinks, and a plan file's downlinks may have other times.
+    is_uplink = contacts.source >= records.names.satellite_count
+    own = contacts.select_rows(is_uplink & (contacts.destination == term.satellite))
     subject = f"satellite-{term.satellite} reported that it sets at {format_time(term.pass_end_us)}"
     window_us, slot_us = records.pass_window_us, records.slot_us
     if term.anchor_region < 0:
@@ -193,9 +194,7 @@ def _check_pass_end(
             check.add_violation(f"{subject} over no region, but it had contact with a relay then")
         return
     regions = np.array(records.facts.relay_regions)
-    own = own.select_rows(
-        regions[own.destination - records.names.satellite_count] == term.anchor_region
-    )
+    own = own.select_rows(regions[own.source - records.names.satellite_count] == term.anchor_region)
     if term.time_us < term.pass_end_us <= records.end_us and not len(
         own.select_overlapping(term.pass_end_us - slot_us, term.pass_end_us).source
     ):
