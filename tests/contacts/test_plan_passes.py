@@ -5,10 +5,11 @@ from tests.contacts.test_formats import create_overrides, list_rows, parse_text
 from tests.seeded.contact_plans import format_contact, format_ring, write_contact_plan
 
 import orbitsplit
+from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.errors import InputError
+from orbitsplit.scenario import apply_overrides
 from orbitsplit.units import SECOND_US
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the plan is misread")
 END_S = 2400
 
 
@@ -53,7 +54,6 @@ def run_plan(repository_directory, write_plan, tmp_path):
             repository_directory / "tests/scenarios/tiny.toml",
             write_plan(rows) | overrides,
         )
-        overrides["constellation.satellite_count"] = None
         scenario = orbitsplit.load_scenario(path, overrides)
         return orbitsplit.run_job(scenario, tmp_path / "run", process_limit=1, report=False)
 
@@ -121,9 +121,10 @@ def test_last_short_pass_receives_the_handoff(run_plan):
 
 
 @pytest.mark.parametrize(("name", "value"), [("relay_nodes", [1, 0]), ("satellite_count", 10)])
-def test_numbering_of_a_named_plan_is_refused(build_plan, name, value):
+def test_numbering_of_a_named_plan_is_refused(build_world, write_plan, name, value):
+    scenario, relays, _ = build_world(write_plan(RING + format_passes(PASSES)))
     with pytest.raises(InputError, match=f"constellation.{name} .* has no effect"):
-        build_plan(RING + format_passes(PASSES), {f"constellation.{name}": value})
+        build_contact_plan(apply_overrides(scenario, {f"constellation.{name}": value}), relays)
 
 
 def test_satellite_count_that_includes_a_relay_is_refused(build_plan):

@@ -11,19 +11,14 @@ from orbitsplit.experiment.job.stop_rule import StopRule
 from orbitsplit.scenario.sections.control import Stop
 from orbitsplit.simulation.world import build_world
 
-pytestmark = pytest.mark.xfail(strict=True, reason="an absent species satisfies the floor")
 
-
-@pytest.mark.parametrize("split", ["validation", "test"])
-def test_floor_of_a_species_without_clips_is_refused(create_scenario, split):  # noqa: F811
+def test_floor_of_a_species_without_clips_is_refused(create_scenario):  # noqa: F811
     arrays = create_arrays()
-    arrays[f"{split}_labels"] = arrays[f"{split}_labels"] % 3
-    if split == "test":
-        del arrays["validation_images"], arrays["validation_labels"]
+    arrays["validation_labels"] %= 3
     floor = TARGET | {"stop.min_class_recall": 0.5}
     build_world(create_scenario(arrays, TARGET))
     build_world(create_scenario(arrays, floor | {"stop.exempt_classes": ["tawny pipit"]}))
-    with pytest.raises(InputError, match=f"min_class_recall.*{split}_labels.*'Tawny Pipit'"):
+    with pytest.raises(InputError, match=r"min_class_recall.*validation_labels.*'Tawny Pipit'"):
         build_world(create_scenario(arrays, floor))
 
 

@@ -11,8 +11,6 @@ from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the file is misread")
-
 
 def test_sensor_is_preferred_only_while_its_trace_moves_it(repository_directory, tmp_path):
     """Sensors 0 and 1 move every second for 300 s, and sensors 8 and 9 join their relay once."""

@@ -5,8 +5,6 @@ import pytest
 from orbitsplit.errors import InputError
 from orbitsplit.simulation.world import build_world
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the annotation is not checked")
-
 
 @pytest.mark.parametrize(
     "annotation", ["Optional[float]", "Union[None, float]", "None | float", "'Optional[float]'"]

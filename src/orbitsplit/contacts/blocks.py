@@ -37,7 +37,7 @@ from orbitsplit.units import SECOND_US
 BLOCK_US = 3600 * SECOND_US
 RETAINED_BLOCK_COUNT = 6
 # Increase this when the file layout or the computation of contacts changes.
-CACHE_FORMAT_VERSION = 2
+CACHE_FORMAT_VERSION = 3
 _ROW_DTYPES = (CONTACT_DTYPE, CONTACT_DTYPE, REGION_PASS_DTYPE, np.dtype(np.uint8))
 _INDEX_DTYPE = np.dtype("<i8")
 _CONTACT = struct.Struct("<iiqqdq")  # a row of CONTACT_DTYPE

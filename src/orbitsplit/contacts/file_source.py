@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from orbitsplit.contacts.readers import PlanFile, read_plan
-from orbitsplit.contacts.rows import select_rows
+from orbitsplit.contacts.rows import Rows, join_adjacent, select_rows, select_uplinks
 from orbitsplit.contacts.sources import TableSource
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
@@ -45,9 +45,40 @@ def load_table_source(scenario: Scenario, relays: Relays) -> TableSource:
         _logger.warning(
             "%s: %d contacts between two relays are ignored", path, np.count_nonzero(~has_satellite)
         )
+    contacts = select_rows(contacts, has_satellite)
+    if scenario.former_format_version is None:
+        contacts = join_adjacent(contacts, ("kbit_s", "delay_us"))
+        if plan.nodes[0].tier and settings.relay_nodes:
+            raise InputError(
+                f"constellation.relay_nodes = {list(settings.relay_nodes)} has no effect with "
+                f"{path}, which names its relays; remove it"
+            )
+        if not (plan.nodes[0].tier or settings.relay_nodes):
+            _check_first_relay(path, contacts, satellite_count, relays.count)
     plane_count = min(settings.plane_count, satellite_count)
     plane_index = np.arange(satellite_count) * plane_count // satellite_count
-    return TableSource(select_rows(contacts, has_satellite), plane_index)
+    return TableSource(contacts, plane_index)
+
+
+def _check_first_relay(path: Path, contacts: Rows, satellite_count: int, relay_count: int) -> None:
+    """Raise InputError if the last relays are absent, and as many satellites look like relays."""
+    sources, destinations = contacts["source"], contacts["destination"]
+    first_relay = int(np.maximum(sources, destinations).max(initial=0)) + 1 - relay_count
+    uplinks = select_uplinks(contacts, satellite_count)
+    if first_relay >= satellite_count or len(uplinks) == 0:
+        return
+    is_suspect = (sources >= first_relay) & (sources < satellite_count)
+    if (
+        is_suspect.any()
+        and (np.minimum(sources, destinations) < first_relay).all()
+        and (contacts["kbit_s"][is_suspect] <= 2 * uplinks["kbit_s"].max()).all()
+    ):
+        raise InputError(
+            f"{path}: constellation.satellite_count = {satellite_count} leaves the last "
+            f"{satellite_count - first_relay} of {relay_count} relays without a contact, and as "
+            f"many satellites from node {first_relay + 1} on have only a relay's links; set it to "
+            f"{first_relay}, or name the nodes in a CSV plan"
+        )
 
 
 def _map_named_nodes(path: Path, plan: PlanFile, relay_count: int) -> tuple[int, list[int]]:

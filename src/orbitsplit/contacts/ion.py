@@ -21,6 +21,7 @@ from orbitsplit.contacts.parsers import (
 from orbitsplit.errors import InputError
 
 _IGNORED_COMMANDS = frozenset("1behilmqrstvx^?!")
+_ALLOCATOR_UNIT = 2**32
 _ABBREVIATIONS = {"add": "a", "change": "c", "delete": "d"}
 # The start of a registration or of a hypothetical contact. `b contact` writes 0 as a date.
 _UNSCHEDULED_STARTS = ("-1", "0", "1970/01/01-00:00:00")
@@ -108,7 +109,7 @@ class _Database:
         end_s = math.inf if words[3] == "0" else self._parse_time(words[3])
         if start_s >= end_s:
             raise ValueError(f"START = {words[2]} is not before STOP = {words[3]}")
-        pair = parse_node("FROM", words[4]), parse_node("TO", words[5])
+        pair = _parse_pair(words[4], words[5])
         if min(pair) == 0:
             raise ValueError("node number 0 is not valid in ION")
         self.entries[words[1]][pair].append(
@@ -120,7 +121,7 @@ class _Database:
         if words[2] in _UNSCHEDULED_STARTS:
             return []
         start_s = None if words[2] == "*" else self._parse_time(words[2])
-        entries = self.entries[words[1]][parse_node("FROM", words[3]), parse_node("TO", words[4])]
+        entries = self.entries[words[1]][_parse_pair(words[3], words[4])]
         removed = [entry for entry in entries if start_s in (None, entry.start_s)]
         if not removed and start_s is not None:
             raise ValueError(
@@ -139,6 +140,19 @@ class _Database:
                 f"time = {word[:80]!r} must be +SECONDS or yyyy/mm/dd-hh:mm:ss"
             ) from None
         return (time_utc - self.start_utc).total_seconds()
+
+
+def _parse_pair(source: str, destination: str) -> tuple[int, int]:
+    return _parse_node("FROM", source), _parse_node("TO", destination)
+
+
+def _parse_node(name: str, word: str) -> int:
+    """`ALLOCATOR.NODE` stands for the fully qualified node number of RFC 9758."""
+    if match := re.fullmatch(r"([0-9]{1,10})\.([1-9][0-9]{0,9})", word):
+        allocator, node = map(int, match.groups())
+        if max(allocator, node) < _ALLOCATOR_UNIT:
+            return allocator * _ALLOCATOR_UNIT + node
+    return parse_node(name, word)
 
 
 def _parse_integer(name: str, word: str) -> int:

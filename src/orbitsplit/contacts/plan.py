@@ -5,6 +5,7 @@ of the scenario and the arguments, whatever was asked before and whatever is cac
 """
 
 import hashlib
+import itertools
 import struct
 from collections.abc import Collection, Iterator
 from pathlib import Path
@@ -20,12 +21,18 @@ from orbitsplit.contacts.rows import (
     RegionPass,
     Rows,
     concatenate_contacts,
+    join_adjacent,
     merge_overlapping,
     select_overlapping,
     select_rows,
     select_uplinks,
 )
-from orbitsplit.contacts.sources import AlwaysConnectedSource, OrbitSource, TableSource
+from orbitsplit.contacts.sources import (
+    MAX_PASS_WINDOW_US,
+    AlwaysConnectedSource,
+    OrbitSource,
+    TableSource,
+)
 from orbitsplit.contacts.writers import write_plan
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
@@ -36,6 +43,9 @@ __all__ = ["Contact", "ContactPlan", "RegionPass", "build_contact_plan"]
 
 # A longer search would reach blocks that `prepare` has not computed yet.
 CHAIN_SAMPLE_COUNT = 16
+DIAMETER_SAMPLE_COUNT = 64  # of the times at which a plan file's crosslinks change
+# The timeouts have room for the variation of a moving constellation's hop diameter.
+DIAMETER_TOLERANCE = 1.25
 RISE_SEARCH_US = 1200 * SECOND_US
 MAX_WINDOW_BLOCK_COUNT = 24
 MIN_WINDOW_BLOCK_COUNT = 4
@@ -64,10 +74,14 @@ class ContactPlan:
         self._early_end_fraction = early_end_fraction
         self._prepared_block_count = 0
         self._block_index, self._block = 0, blocks.get_block(0)
+        source = blocks.source
+        source = source.source if isinstance(source, AlwaysConnectedSource) else source
+        self._table = source if isinstance(source, TableSource) else None
         self._chains = self._find_chains()
-        self.hop_diameter = graph.compute_hop_diameter(
+        self.initial_hop_diameter = graph.compute_hop_diameter(
             self._select_crosslinks(0), self.satellite_count
         )
+        self.hop_diameter = self._find_hop_diameter()
 
     def get_end_us(self) -> int | None:
         """Return the end of a plan file's last contact, or None if the plan has no end."""
@@ -219,12 +233,33 @@ class ContactPlan:
             self._block_index, self._block = index, self.blocks.get_block(index)
         return self._block
 
+    def _find_hop_diameter(self) -> int:
+        """Return the initial hop diameter, unless a plan file has a much larger one later."""
+        diameter = self.initial_hop_diameter
+        if self._table is None:
+            return diameter
+        contacts, count = self._table.contacts, self.satellite_count
+        rows = select_rows(
+            contacts, np.maximum(contacts["source"], contacts["destination"]) < count
+        )
+        changes_us = np.union1d(rows["start_us"], rows["end_us"])
+        later_diameter = max(
+            (
+                graph.compute_hop_diameter(select_overlapping(rows, time_us, time_us + 1), count)
+                for time_us in changes_us[:: len(changes_us) // DIAMETER_SAMPLE_COUNT + 1]
+            ),
+            default=0,
+        )
+        return later_diameter if later_diameter > DIAMETER_TOLERANCE * diameter else diameter
+
     def _find_chains(self) -> set[frozenset[int]]:
         """Return the chains of the first block, in which a low orbit passes every latitude.
 
         A plan with partitions has none, because satellites that are spread out would be separated.
         """
-        times_us = range(0, BLOCK_US, BLOCK_US // CHAIN_SAMPLE_COUNT)
+        times_us = list(range(0, BLOCK_US, BLOCK_US // CHAIN_SAMPLE_COUNT))
+        if self._table:  # Its crosslinks may open after time 0.
+            times_us = list(itertools.dropwhile(lambda t: not self.is_connected(t), times_us))
         chains = {
             chain
             for time_us in times_us
@@ -246,10 +281,14 @@ def build_contact_plan(
     is_table = scenario.constellation.kind == "contact_plan"
     source = load_table_source(scenario, relays) if is_table else OrbitSource(scenario, relays)
     blocks = BlockStore(source, relays.region_index, cache_directory)
-    durations_us = _list_pass_durations(blocks)
+    # A job of a former format keeps the pass window in its run.json.
+    is_current = scenario.former_format_version is None
+    durations_us = _list_pass_durations(blocks, joins_rows=is_current)
     if len(durations_us) == 0 and not links.always_connected:
         raise InputError(_explain_missing_passes(scenario, relays))
     window_us = round(np.median(durations_us)) if len(durations_us) else FALLBACK_PASS_WINDOW_US
+    if is_current:
+        window_us = min(window_us, MAX_PASS_WINDOW_US)
     if links.always_connected:
         filled_source = AlwaysConnectedSource(source, relays, window_us)
         blocks = BlockStore(filled_source, relays.region_index, cache_directory)
@@ -262,11 +301,12 @@ def build_contact_plan(
     )
 
 
-def _list_pass_durations(blocks: BlockStore) -> list[int]:
-    """Return the durations of a table's uplinks, or of the uplinks in the first hours of orbits."""
+def _list_pass_durations(blocks: BlockStore, joins_rows: bool) -> list[int]:
+    """Return the durations of a table's passes, or of the uplinks in the first hours of orbits."""
     source = blocks.source
     if isinstance(source, TableSource):
-        batches = [select_uplinks(source.contacts, source.satellite_count)]
+        uplinks = select_uplinks(source.contacts, source.satellite_count)
+        batches = [join_adjacent(uplinks) if joins_rows else uplinks]
     else:
         batches, region_pass_count = [], 0
         for index in range(MAX_WINDOW_BLOCK_COUNT):

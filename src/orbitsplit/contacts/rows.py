@@ -28,7 +28,7 @@ class Contact(msgspec.Struct, frozen=True, gc=False):
 
 
 class RegionPass(msgspec.Struct, frozen=True, gc=False):
-    """The union of one satellite's overlapping contacts with the relays of one region."""
+    """The union of one satellite's overlapping or adjacent contacts with a region's relays."""
 
     satellite: int
     region: int
@@ -113,6 +113,21 @@ def merge_overlapping(contacts: Rows) -> Rows:
     return merged
 
 
+def join_adjacent(contacts: Rows, equal_names: Sequence[str] = ()) -> Rows:
+    """Return `contacts` with each run of a link's adjacent rows as one, if `equal_names` agree.
+
+    Each link's rows must be consecutive, in order of start.
+    """
+    is_joined = contacts["start_us"][1:] == contacts["end_us"][:-1]
+    for name in ("source", "destination", *equal_names):
+        is_joined &= contacts[name][1:] == contacts[name][:-1]
+    if not is_joined.any():
+        return contacts
+    joined = select_rows(contacts, np.append(True, ~is_joined))
+    joined["end_us"] = contacts["end_us"][np.append(~is_joined, True)]
+    return joined
+
+
 def select_ground_contacts(contacts: Rows, satellite_count: int) -> Rows:
     """Return the uplinks and downlinks."""
     return select_rows(
@@ -131,7 +146,8 @@ def compute_region_passes(contacts: Rows, satellite_count: int, region_index: In
     order = _order_intervals(uplinks["destination"], regions, uplinks["start_us"])
     uplinks = select_rows(uplinks, order)
     keys = compute_pair_keys(uplinks["destination"], regions[order])
-    is_first = find_union_starts(keys, uplinks["start_us"], uplinks["end_us"])
+    # With one microsecond more, a contact overlaps an adjacent one.
+    is_first = find_union_starts(keys, uplinks["start_us"], uplinks["end_us"] + 1)
     first = np.flatnonzero(is_first)
     members = np.sort(compute_pair_keys(np.cumsum(is_first) - 1, uplinks["source"]))
     members = members[np.diff(members, prepend=-1) != 0]

@@ -14,6 +14,7 @@ from orbitsplit.contacts.rows import (
     compute_pair_keys,
     concatenate_contacts,
     create_rows,
+    join_adjacent,
     merge_overlapping,
     select_ground_contacts,
     select_overlapping,
@@ -40,6 +41,8 @@ DELAY_RESOLUTION_US = 100
 # How far beyond a requested range a source looks, so that the contacts in the range are whole.
 LOOKAROUND_S = 1800
 MAX_PASS_LOOKAROUND_S = 4 * 3600
+# A job computes the plan several pass windows ahead, and a file's contacts may be permanent.
+MAX_PASS_WINDOW_US = 24 * 3600 * SECOND_US
 MAX_PAIR_COUNT = 15_000_000  # of nodes whose geometry is searched; minutes of `plan`
 FILLER_DELAY_US = 10_000
 FILLER_PERIOD_RANGE_US = (60 * SECOND_US, 1200 * SECOND_US)
@@ -152,9 +155,15 @@ class TableSource:
         self.satellite_count = len(plane_index)
         self.plane_index = plane_index
         self.digest = compute_cache_key(contacts, self.satellite_count)
+        uplinks = select_uplinks(contacts, self.satellite_count)
+        passes = join_adjacent(uplinks)
+        # A range must have all rows of a pass that it overlaps.
+        longest_us = int((passes["end_us"] - passes["start_us"]).max(initial=0))
+        longest_us = min(longest_us, MAX_PASS_WINDOW_US) if len(passes) < len(uplinks) else 0
+        self._lookaround_us = max(LOOKAROUND_S * SECOND_US, longest_us)
 
     def compute_contacts(self, start_us: int, end_us: int) -> Rows:
-        lookaround_us = LOOKAROUND_S * SECOND_US
+        lookaround_us = self._lookaround_us
         return select_overlapping(self.contacts, start_us - lookaround_us, end_us + lookaround_us)
 
     def compute_ground_contacts(self, start_us: int, end_us: int) -> Rows:
@@ -170,7 +179,7 @@ class AlwaysConnectedSource:
     """
 
     def __init__(self, source: ContactSource, relays: Relays, pass_window_us: int) -> None:
-        self._source, self._relays = source, relays
+        self.source, self._relays = source, relays
         self._period_us = int(np.clip(pass_window_us, *FILLER_PERIOD_RANGE_US))
         self.satellite_count = source.satellite_count
         self.plane_index = source.plane_index
@@ -179,10 +188,10 @@ class AlwaysConnectedSource:
         )
 
     def compute_contacts(self, start_us: int, end_us: int) -> Rows:
-        return self._fill_gaps(self._source.compute_contacts, start_us, end_us)
+        return self._fill_gaps(self.source.compute_contacts, start_us, end_us)
 
     def compute_ground_contacts(self, start_us: int, end_us: int) -> Rows:
-        return self._fill_gaps(self._source.compute_ground_contacts, start_us, end_us)
+        return self._fill_gaps(self.source.compute_ground_contacts, start_us, end_us)
 
     def _fill_gaps(
         self, compute_contacts: Callable[[int, int], Rows], start_us: int, end_us: int

@@ -28,11 +28,33 @@ def check_target(stop: Stop, dataset: Dataset) -> None:
     suffix = stop.get_target()[0].rpartition("_")[2]
     if not suffix.isdecimal():
         return
-    split = "validation" if dataset.validation else "test"
-    labels = dataset.validation.labels if dataset.validation else dataset.test_labels
-    counts = count_class_clips(labels, dataset.class_count)
+    split, counts = _count_judged_clips(dataset)
     if int(suffix) >= dataset.class_count or counts[int(suffix)] == 0:
         raise InputError(
             f"stop.target_metric = {stop.target_metric!r}: {split}_labels has no clip of class "
             f"{suffix}; the classes are 0 to {dataset.class_count - 1}"
         )
+
+
+def check_recall_floor(stop: Stop, dataset: Dataset) -> None:
+    """Raise `InputError` if `stop.min_class_recall` applies to a class that has no recall."""
+    if not (stop.min_class_recall and stop.has_target()):
+        return
+    (split, counts), exempt_labels = _count_judged_clips(dataset), find_exempt_labels(stop, dataset)
+    if names := [
+        name
+        for label, name in enumerate(dataset.class_names)
+        if counts[label] == 0 and label not in exempt_labels
+    ]:
+        raise InputError(
+            f"stop.min_class_recall = {stop.min_class_recall:g} can never be met: {split}_labels "
+            f"has no clip of {', '.join(map(repr, names))}; add clips, or list those classes in "
+            "stop.exempt_classes"
+        )
+
+
+def _count_judged_clips(dataset: Dataset) -> tuple[str, list[int]]:
+    """Return the split on which `[stop]` is judged, and its clip count of each class."""
+    split = "validation" if dataset.validation else "test"
+    labels = dataset.validation.labels if dataset.validation else dataset.test_labels
+    return split, count_class_clips(labels, dataset.class_count).tolist()

@@ -200,7 +200,7 @@ def _remove_path(description: Mapping[str, str], key: str) -> str | None:
 
 
 def describe_settings(scenario: Scenario) -> dict[str, str]:
-    return dict(_list_settings(scenario))
+    return {key: value for key, value in _list_settings(scenario) if key != "former_format_version"}
 
 
 @cache_by_table

@@ -42,7 +42,7 @@ def check_replica_set(world: World) -> None:
     other_count = REPLICA_COUNT - 1
     if (
         scenario.training.scheme == "central"
-        or world.plan.hop_diameter >= other_count  # saves the search
+        or world.plan.initial_hop_diameter >= other_count  # saves the search
         or any(
             len(world.router.find_routes(first, satellites - {first}, 0, 0)) >= other_count
             for first in sorted(satellites)

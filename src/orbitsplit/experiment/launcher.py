@@ -9,7 +9,11 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.continuation.defaults import apply_former_defaults, read_former_defaults
+from orbitsplit.experiment.continuation.defaults import (
+    apply_former_defaults,
+    inherit_format_version,
+    read_former_defaults,
+)
 from orbitsplit.experiment.continuation.fork import (
     create_fork_scenario,
     inherit_forks,
@@ -87,6 +91,7 @@ def run_job(
         assigned_keys = {item.key for item in read_assignments(path, overrides)}
         defaults = read_former_defaults(stored_directory)
         scenario = apply_former_defaults(scenario, defaults, assigned_keys, stored_directory)
+    scenario = inherit_format_version(scenario, Path(fork or directory))
     if (fork is None) != (at_version is None):
         raise InputError("--fork RUN and --at-version K must be given together")
     source = None if fork is None or at_version is None else (Path(fork).absolute(), at_version)

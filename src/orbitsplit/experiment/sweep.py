@@ -17,7 +17,11 @@ from orbitsplit.experiment.capacity import (
     count_step_clips,
     measure_machine,
 )
-from orbitsplit.experiment.continuation.defaults import FormerDefaults, apply_former_defaults
+from orbitsplit.experiment.continuation.defaults import (
+    FormerDefaults,
+    apply_former_defaults,
+    inherit_format_version,
+)
 from orbitsplit.experiment.executor import JobSize
 from orbitsplit.experiment.job_reuse import copy_job, find_duplicates, locate_stored_jobs
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
@@ -189,9 +193,10 @@ def _load_jobs(
         apply_former_defaults(job.scenario, defaults, job.assigned_keys, directory)
         for job in sweep.jobs
     ]
+    paths = [directory / JOB_DIRECTORY / job.name for job in sweep.jobs]
     return [
-        ScheduledJob(job.name, scenario, directory / JOB_DIRECTORY / job.name, job.settings)
-        for job, scenario in zip(sweep.jobs, scenarios, strict=True)
+        ScheduledJob(job.name, inherit_format_version(scenario, path), path, job.settings)
+        for job, scenario, path in zip(sweep.jobs, scenarios, paths, strict=True)
     ]
 
 

@@ -53,8 +53,7 @@ class Mobility:
             )
         self._blocks = AttachmentBlocks(scenario, source, sensors.home_relay, cache_directory)
         self._has_schedule = len(source.mobile_sensors) > 0
-        # Of one sensor that has scheduled moves.
-        self.move_rate_hz = source.moves_per_second / max(len(source.mobile_sensors), 1)
+        self._source = source
         self._home_relay = sensors.home_relay
         self.is_mobile = np.zeros(sensors.count, dtype=bool)
         self.is_mobile[source.mobile_sensors] = True
@@ -87,6 +86,12 @@ class Mobility:
             if scheduled_count == move_count:
                 relay = forced_relay
         return relay, move_count + forced_count, next_move_us
+
+    def estimate_move_rate_hz(self, sensor: int, start_us: int, end_us: int) -> float:
+        """Return the rate of the sensor's scheduled moves in the range."""
+        if not self.is_mobile.item(sensor):
+            return 0.0
+        return self._source.estimate_move_rate_hz(sensor, start_us, end_us)
 
     def has_moved(self, sensor: int, after_us: int, until_us: int) -> bool:
         return self.get_attachment(sensor, after_us)[2] <= until_us

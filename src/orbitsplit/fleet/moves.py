@@ -47,6 +47,9 @@ class MoveSource(Protocol):
     moves_per_second: float
     digest: str
 
+    def estimate_move_rate_hz(self, sensor: int, start_us: int, end_us: int) -> float:
+        """Return how often one of `mobile_sensors` moves in the range."""
+
     def compute_next_times(
         self, sensors: Integers, move_counts: Integers, previous_us: Integers
     ) -> Integers:
@@ -89,6 +92,9 @@ class RandomWalk:
         self._dwell_stream = KeyedStream(seed, "dwell time")
         self._destination_stream = KeyedStream(seed, "destination")
 
+    def estimate_move_rate_hz(self, sensor: int, start_us: int, end_us: int) -> float:
+        return self.moves_per_second / len(self.mobile_sensors)
+
     def compute_next_times(
         self, sensors: Integers, move_counts: Integers, previous_us: Integers
     ) -> Integers:
@@ -129,6 +135,11 @@ class Trace:
         duration_s = float(self._times_us.max(initial=SECOND_US)) / SECOND_US
         self.moves_per_second = len(self._times_us) / duration_s
         self.digest = compute_cache_key((), self._times_us, self._relays, self._move_counts)
+
+    def estimate_move_rate_hz(self, sensor: int, start_us: int, end_us: int) -> float:
+        times_us = self._times_us[self._offsets[sensor] :][: self._move_counts[sensor]]
+        first, last = times_us.searchsorted([start_us, end_us], side="right").tolist()
+        return float((last - first) * SECOND_US / max(end_us - start_us, 1))
 
     def compute_next_times(
         self, sensors: Integers, move_counts: Integers, previous_us: Integers

@@ -74,7 +74,10 @@ def read_relays(path: Path) -> tuple[list[str], list[str], dict[str, FloatArray]
 
 
 def read_trajectories(
-    path: Path, relay_by_label: Mapping[str, int], default_altitude_m: FloatArray
+    path: Path,
+    relay_by_label: Mapping[str, int],
+    default_altitude_m: FloatArray,
+    interpolates_blanks: bool,
 ) -> dict[int, Trajectory]:
     """Return the trajectory of each relay that the file names. Rows may be in any order."""
     table = read_table(
@@ -115,7 +118,9 @@ def read_trajectories(
         )
     trajectories = {}
     for rows in np.split(order, np.flatnonzero(~is_same_relay) + 1):
-        relay = int(relays[rows[0]])
+        relay, known = int(relays[rows[0]]), rows[~np.isnan(altitude_m[rows])]
+        if interpolates_blanks and len(known):
+            altitude_m[rows] = np.interp(time_s[rows], time_s[known], altitude_m[known])
         trajectories[relay] = Trajectory(
             time_s[rows],
             latitude_deg[rows],

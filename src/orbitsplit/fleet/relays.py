@@ -72,7 +72,12 @@ def build_relays(scenario: Scenario) -> Relays:
     trajectories: dict[int, Trajectory] = {}
     if fleet.trajectory_path is not None:
         relay_by_label = {normalize_name(label): relay for relay, label in enumerate(labels)}
-        trajectories = read_trajectories(Path(fleet.trajectory_path), relay_by_label, altitude_m)
+        trajectories = read_trajectories(
+            Path(fleet.trajectory_path),
+            relay_by_label,
+            altitude_m,
+            interpolates_blanks=scenario.former_format_version is None,
+        )
     coordinates = (columns["latitude_deg"], wrap_longitude(columns["longitude_deg"]), altitude_m)
     motion = _build_motion(regions, region_index, coordinates, trajectories, seed)
     latitude_deg, longitude_deg, altitude_m = (values.copy() for values in coordinates)

@@ -1,5 +1,6 @@
 """Read-only access to a run directory, whether its job is live, finished or failed."""
 
+import contextlib
 import csv
 import io
 import itertools
@@ -53,6 +54,8 @@ if TYPE_CHECKING:
 
     from orbitsplit.data.preprocessing import Preprocessing
 
+FORMER_FORMAT_VERSIONS = (1, 2, 3)  # whose jobs have `Scenario.former_format_version`
+
 
 class Run:
     """One job's directory. `summary`, `status`, `metrics` and the logs are read on every use."""
@@ -86,6 +89,9 @@ class Run:
                 phase.get("strategy", {}).setdefault("revision", 1)
         except (OSError, ValueError, AttributeError, TypeError) as error:
             raise InputError(f"{path}: {error}") from error
+        with contextlib.suppress(InputError):  # A job that has not begun has no run.json.
+            if self.initial_format_version in FORMER_FORMAT_VERSIONS:
+                settings["former_format_version"] = self.initial_format_version
         return settings
 
     @cached_property

@@ -13,6 +13,7 @@ import msgspec
 
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.file_columns import (
+    has_named_nodes,
     is_set_for_every_relay,
     is_set_for_every_sensor,
     is_set_in_region_rows,
@@ -272,6 +273,9 @@ def _list_link_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
             yield Exclusion(f"fleet.regions.{index}", names, "constellation.kind", True)
         if constellation.relay_nodes:
             yield Exclusion("constellation", "satellite_count", "relay_nodes", True)
+        elif constellation.format == "csv":
+            condition = functools.partial(has_named_nodes, constellation.path)
+            yield Exclusion("constellation", "satellite_count", "path", True, condition)
     for index, impairment in enumerate(links.impairments):
         if not impairment.late_fraction:
             yield Exclusion(f"links.impairments.{index}", "late_delay_s", "late_fraction", True)

@@ -1,9 +1,12 @@
 """A user's factory with its arguments from the scenario, which are checked against its signature."""
 
+import contextlib
+import contextvars
 import copy
 import inspect
+import re
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from orbitsplit.errors import InputError, format_user_error
@@ -22,6 +25,18 @@ _ACCEPTED_TYPES = {
     "float": ((int, float), "a number"),
     "str": ((str,), "a string"),
 }
+_OPTIONAL_ANNOTATION = re.compile(r"(?:typing\.)?(?:Optional|Union)\[(.*)]")
+_checks_optional_arguments = contextvars.ContextVar("checks_optional_arguments", default=False)
+
+
+@contextlib.contextmanager
+def check_optional_arguments(is_enabled: bool) -> Iterator[None]:
+    """Also check arguments with an `Optional` annotation, which a stored job may violate."""
+    token = _checks_optional_arguments.set(is_enabled)
+    try:
+        yield
+    finally:
+        _checks_optional_arguments.reset(token)
 
 
 class Factory:
@@ -156,4 +171,7 @@ def _find_accepted_types(parameter: inspect.Parameter) -> tuple[tuple[type, ...]
     if annotation is parameter.empty:
         annotation = float if type(parameter.default) is int else type(parameter.default)
     name = annotation.__name__ if isinstance(annotation, type) else str(annotation)
+    if _checks_optional_arguments.get():
+        members = re.split(r"\s*[,|]\s*", _OPTIONAL_ANNOTATION.sub(r"\1", name))
+        name = "|".join(member for member in members if member not in ("None", "NoneType"))
     return _ACCEPTED_TYPES.get(name.removesuffix(" | None"), ((), ""))

@@ -38,6 +38,12 @@ def is_set_for_every_sensor(scenario: Scenario, column: str) -> bool:
     return bool(0 < sensor_count == (table[column] >= 0).sum())  # A blank cell is NaN.
 
 
+def has_named_nodes(plan_path: str | None) -> bool:
+    """Return whether a CSV contact plan names its nodes, instead of numbering them."""
+    table = _read_column(plan_path, "source", "kbit_s")
+    return table is not None and not any(label[:1].isdigit() for label in table["source"][:1])
+
+
 def _list_relay_values(scenario: Scenario, column: str, region_key: str) -> list[float | None]:
     regions = scenario.fleet.regions
     if scenario.fleet.relays_path is None:

@@ -45,6 +45,12 @@ class Scenario(Section):
             description="Drives relay positions, the data partition and the orbital phase. Absent: `seed`."
         ),
     ] = None
+    former_format_version: Annotated[
+        int | None,
+        Meta(
+            description="Not a setting: `run` and `sweep` replace it by the format of the [earlier release](checkpoints.md) in which the job began, if it did."
+        ),
+    ] = None
     fleet: Fleet = Fleet()
     sensors: SensorTraits = SensorTraits()
     constellation: Constellation = Constellation()

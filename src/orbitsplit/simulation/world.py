@@ -8,7 +8,7 @@ from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.contacts.routing import Router
 from orbitsplit.data.datasets import Dataset, load_dataset
 from orbitsplit.data.partition import Partition, build_partition
-from orbitsplit.data.targets import check_target
+from orbitsplit.data.targets import check_recall_floor, check_target
 from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
@@ -21,6 +21,7 @@ from orbitsplit.protocol.timing import derive_timing
 from orbitsplit.protocol.training.batteries import check_battery_capacity
 from orbitsplit.records.names import NodeNames
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.factories import check_optional_arguments
 from orbitsplit.simulation.fault_targets import check_fault_targets
 
 
@@ -53,8 +54,12 @@ def build_world(
     plan = build_contact_plan(scenario, relays, cache_directory)
     dataset = load_dataset(scenario)
     check_target(scenario.stop, dataset)
+    is_current = scenario.former_format_version is None  # Otherwise later refusals do not apply.
+    if is_current:
+        check_recall_floor(scenario.stop, dataset)
     partition = build_partition(scenario, dataset, relays, sensors)
-    learner = create_learner(scenario, dataset, partition)
+    with check_optional_arguments(is_current):
+        learner, policies = create_learner(scenario, dataset, partition), load_policies(scenario)
     if scenario.training.sensor_step_s is None:
         sensors = build_sensors(scenario, relays, learner.sensor_step_s)
     timing = derive_timing(scenario, plan, sensors, relays.count, learner)
@@ -68,7 +73,7 @@ def build_world(
         mobility=Mobility(scenario, relays, sensors, cache_directory=cache_directory),
         partition=partition,
         learner=learner,
-        policies=load_policies(scenario),
+        policies=policies,
         dataset=dataset,
         names=NodeNames(plan.satellite_count, relays.count, sensors.count),
     )

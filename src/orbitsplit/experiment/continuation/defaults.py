@@ -74,6 +74,14 @@ def apply_former_defaults(
     return scenario
 
 
+def inherit_format_version(scenario: Scenario, directory: Path) -> Scenario:
+    """Return `scenario` with the `former_format_version` of the job in `directory`, or with none."""
+    version = None
+    with contextlib.suppress(InputError):
+        version = Run(directory).settings.get("former_format_version")
+    return replace(scenario, former_format_version=version)
+
+
 def read_recorded_inputs(directory: Path) -> dict[str, str]:
     """Return the inputs of the job in `directory`, as this release describes them."""
     recorded = read_json(directory / INPUTS_FILE, dict[str, str]) | read_opened_log(directory)

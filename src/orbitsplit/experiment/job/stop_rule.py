@@ -1,6 +1,5 @@
 """Decides whether a version meets the target of `[stop]`."""
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -29,10 +28,9 @@ class StopRule:
             return False
         recent = map(self._select_split, evaluations[-self._stop.class_recall_versions :])
         recalls = np.mean([evaluation.recalls for evaluation in recent], axis=0)
-        return all(
-            math.isnan(recall) or recall >= self._stop.min_class_recall
-            for recall in np.delete(recalls, list(self._exempt_labels))
-        )
+        # The recall of a species without clips is NaN, which satisfies no floor above 0.
+        recalls = np.nan_to_num(np.delete(recalls, list(self._exempt_labels)))
+        return bool((recalls >= self._stop.min_class_recall).all())
 
     def _select_split(self, evaluation: Evaluation) -> Evaluation:
         return (evaluation.validation if self._uses_validation else None) or evaluation

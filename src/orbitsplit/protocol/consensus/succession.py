@@ -147,6 +147,12 @@ class Succession:
                     passes.setdefault(satellite, entry)
             if len(passes) >= CANDIDATE_COUNT:
                 break
+        if not passes:  # The successor needs no time for its own handoff if no pass follows.
+            end_us = time_us + context.timing.handoff_lead_us
+            last_passes = context.environment.plan.list_region_passes(time_us, end_us)
+            for entry in sorted(last_passes, key=lambda entry: -entry.end_us):
+                if entry.satellite in reachable and not self._monitor.is_suspected(entry.satellite):
+                    passes.setdefault(entry.satellite, entry)
         return list(passes.values())[:CANDIDATE_COUNT]
 
     def _probe_candidates(self) -> None:

@@ -1,5 +1,6 @@
 """Which of its sensors a relay invites to a round."""
 
+import functools
 import math
 import random
 from collections.abc import Mapping, Set
@@ -12,6 +13,7 @@ from orbitsplit.units import to_seconds
 # Below it, moving sensors are drawn more often, so that their data stays in the model.
 MIN_MOBILE_STEP_SHARE = 0.75
 MAX_MOBILE_WEIGHT = 4.0  # a sensor that hardly ever completes a step would displace the others
+RATE_ROUND_COUNT = 16  # A trace's move rate is measured over this many training durations.
 
 
 def select_sensors(
@@ -51,20 +53,31 @@ def select_sensors(
             )
             for sensor in eligible
         ]
-    elif (weight := compute_mobile_weight(environment)) > 1:
-        ranks = [
-            (generator.expovariate(weight if mobility.is_mobile[sensor] else 1), sensor)
-            for sensor in eligible
-        ]
+    elif weights := _compute_mobile_weights(environment, eligible, now_us):
+        ranks = [(generator.expovariate(weights.get(sensor, 1)), sensor) for sensor in eligible]
     else:
         return draw_sample(generator, eligible, count)
     return sorted(sensor for _, sensor in sorted(ranks)[:count])
 
 
-def compute_mobile_weight(environment: Environment) -> float:
-    """Return the weight of a moving sensor in the default draw, where a fixed one has 1."""
+def _compute_mobile_weights(
+    environment: Environment, sensors: list[int], now_us: int
+) -> dict[int, float]:
+    """Return the weights above 1 that `sensors` have in the default draw."""
+    mobility, training_us = environment.mobility, environment.timing.training_us
     step_count = environment.scenario.training.steps_per_round
-    step_s = to_seconds(environment.timing.training_us) / step_count
-    survival = math.exp(-step_s * environment.mobility.move_rate_hz)  # of one step
+    step_s, end_us = to_seconds(training_us) / step_count, now_us + RATE_ROUND_COUNT * training_us
+    weights = {
+        sensor: _compute_weight(
+            step_count, step_s, mobility.estimate_move_rate_hz(sensor, now_us, end_us)
+        )
+        for sensor in filter(mobility.is_mobile.item, sensors)
+    }
+    return {sensor: weight for sensor, weight in weights.items() if weight > 1}
+
+
+@functools.lru_cache(maxsize=256)
+def _compute_weight(step_count: int, step_s: float, move_rate_hz: float) -> float:
+    survival = math.exp(-step_s * move_rate_hz)  # of one step
     share = sum(survival**step for step in range(1, step_count + 1)) / step_count
     return max(MIN_MOBILE_STEP_SHARE / max(share, MIN_MOBILE_STEP_SHARE / MAX_MOBILE_WEIGHT), 1.0)
