@@ -314,7 +314,6 @@ def train_with_optimizer(learner, model, optimizer_type, **options):
     return {name: value.numpy() for name, value in model.state_dict().items()}
 
 
-@pytest.mark.xfail(strict=True, reason="a zero gradient stands for None")
 @pytest.mark.parametrize("cut", [1, 2])
 @pytest.mark.parametrize("optimizer", ["sgd", "adam"])
 @pytest.mark.parametrize(

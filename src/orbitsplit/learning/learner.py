@@ -328,7 +328,7 @@ class Learner:
         front = self.create_front(back.invitation, np.arange(clip_count), 0, None)
         try:
             gradient = back.step([(0, *front.forward())])[0]
-            digest = hashlib.sha256(bytes(gradient))
+            digest = hashlib.sha256(bytes(gradient or b""))
             front.backward(gradient)
             update = back.finish_round([(0, front.get_weights(), 1)])
         except PluginError as error:

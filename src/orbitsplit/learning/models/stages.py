@@ -14,7 +14,7 @@ import numpy as np
 
 from orbitsplit.errors import JobError
 from orbitsplit.learning import kernels
-from orbitsplit.learning.layout import FloatArray, Layout, Tensors
+from orbitsplit.learning.layout import Array, FloatArray, Layout, Tensors
 
 EVALUATION_BATCH_SIZE = 64
 # The samples of one array, or of several in order. Shapes are ignored: stages know their own.
@@ -30,7 +30,10 @@ class Stage(Protocol):
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> Batch | None:
-        """Overwrite this stage's entries of `gradients`, and return the input's gradient."""
+        """Overwrite entries of `gradients`, and return the input's gradient if it has one.
+
+        A stage must not fetch the entry of a parameter without a gradient.
+        """
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
         """Return the output in evaluation mode."""
@@ -155,6 +158,22 @@ class ReluStage:
         return np.maximum(concatenate_batch(inputs, self._shape), np.float32(0))
 
 
+class _GradientTable(dict[str, Array]):
+    """Records the entries that stages fetch, which are the parameters with a gradient."""
+
+    def __init__(self, views: Tensors) -> None:
+        super().__init__(views)
+        self.fetched_names: set[str] = set()
+
+    def __getitem__(self, name: str) -> Array:
+        self.fetched_names.add(name)
+        return super().__getitem__(name)
+
+    def get(self, name: str, default: Any = None) -> Any:
+        self.fetched_names.add(name)
+        return super().get(name, default)
+
+
 class Chain:
     """One half of a model. Its vector holds the trained parameters first, then the buffers."""
 
@@ -218,24 +237,37 @@ class Chain:
         return np.concatenate(inputs) if isinstance(inputs, list) else inputs, contexts
 
     def backward(
-        self, contexts: list[Any], gradient: Batch, needs_input_gradient: bool, divisor: int = 1
+        self,
+        contexts: list[Any],
+        gradient: Batch | None,
+        needs_input_gradient: bool,
+        divisor: int = 1,
+        unused_names: set[str] | None = None,
     ) -> tuple[FloatArray, Any]:
         """Consume `contexts`, and return the gradients of the parameters and of the input.
 
         `gradient` and the results are `divisor` times those of the loss that is being minimised.
+        As in PyTorch, None is the gradient of a value on which the loss does not depend. Such a
+        parameter gets zeros, and is added to `unused_names`.
         """
-        if divisor != 1 and not self._is_backward_linear:
-            parameter_gradient, result = self.backward(contexts, np.divide(gradient, divisor), True)
+        if divisor != 1 and gradient is not None and not self._is_backward_linear:
+            parameter_gradient, result = self.backward(
+                contexts, np.divide(gradient, divisor), True, 1, unused_names
+            )
             parameter_gradient *= divisor
-            return parameter_gradient, np.multiply(result, divisor)
+            return parameter_gradient, None if result is None else np.multiply(result, divisor)
         parameter_gradient, result = np.zeros(self.parameter_count, np.float32), gradient
-        gradients = self.parameter_layout.view_tensors(parameter_gradient)
+        gradients = _GradientTable(self.parameter_layout.view_tensors(parameter_gradient))
         reaches_input = needs_input_gradient and self._frozen_stage_count is None
         for stage in reversed(self.stages[self._frozen_stage_count :]):
             context = contexts.pop()
-            result = stage.backward(context, result, gradients, reaches_input or len(contexts) > 1)
+            if result is not None:
+                is_required = reaches_input or len(contexts) > 1
+                result = stage.backward(context, result, gradients, is_required)
         if needs_input_gradient and not reaches_input:
             result = np.zeros(contexts[0], np.float32)
+        if unused_names is not None:
+            unused_names |= gradients.keys() - gradients.fetched_names
         return parameter_gradient, result
 
     def evaluate(self, inputs: FloatArray, tensors: Tensors) -> FloatArray:

@@ -310,7 +310,7 @@ def _train_interleaved(model: SplitModel, steps: list[_Step]) -> list[_Outputs]:
     states = [copy_tensors(step) for step in steps]
     results: list[_Outputs] = [{} for _ in steps]
     sensors = list(reversed(range(len(steps))))
-    passes, gradients = {}, {}
+    passes, gradients = {}, dict.fromkeys(sensors)
     for sensor in sensors:
         step = steps[sensor]
         passes[sensor] = front.forward(order_images(step.images), states[sensor], step.front_seed)
@@ -320,8 +320,9 @@ def _train_interleaved(model: SplitModel, steps: list[_Step]) -> list[_Outputs]:
         logits, contexts = back.forward(batches, states[sensor], step.back_seed)
         results[sensor]["the output"] = logits.copy()
         vector, gradient = back.backward(contexts, step.logit_gradient.copy(), True)
-        parts = concatenate_batch(gradient, [batches[0].size])
-        gradients[sensor] = np.array(step.batch_scales, np.float32) @ parts
+        if gradient is not None:
+            parts = concatenate_batch(gradient, [batches[0].size])
+            gradients[sensor] = np.array(step.batch_scales, np.float32) @ parts
         results[sensor] |= _name_arrays("gradient", back.parameter_layout.view_tensors(vector))
     tensors = copy_tensors(steps[0])
     activations = front.evaluate(order_images(steps[0].evaluation_images), tensors)

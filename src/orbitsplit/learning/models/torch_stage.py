@@ -117,11 +117,12 @@ class TorchStage:
             self._propagate_gradient(context, gradient)
             self._store_tensors(context.tensors, values)
         for tensor, names, *_ in self._bindings:
-            if names[0] in gradients:
+            if names[0] in gradients and tensor.grad is not None:
                 for name in names:
                     gradients[name][...] = get_gradient(tensor).numpy()
             tensor.grad = None
-        return _convert_to_numpy(get_gradient(context.leaf)) if needs_input_gradient else None
+        has_gradient = needs_input_gradient and context.leaf.grad is not None
+        return _convert_to_numpy(get_gradient(context.leaf)) if has_gradient else None
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
         """Return what a model loaded with `tensors` returns, and store what it changes in them."""

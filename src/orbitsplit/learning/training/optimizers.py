@@ -1,11 +1,13 @@
 """The optimisers of sensors and relays, on flat vectors, with the formulas of `torch.optim`."""
 
+import itertools
 import math
+from collections.abc import Collection
 
 import numpy as np
 
 from orbitsplit.learning import kernels
-from orbitsplit.learning.layout import FloatArray
+from orbitsplit.learning.layout import FloatArray, Layout
 from orbitsplit.scenario.sections.learning import Training
 
 ADAM_FIRST_DECAY = 0.9
@@ -23,9 +25,9 @@ def is_plain_sgd(settings: Training) -> bool:
 class Optimizer:
     """The proximal term refers to the values of `parameters` at construction."""
 
-    def __init__(self, settings: Training, parameters: FloatArray) -> None:
-        self._settings = settings
-        self._step_count = 0
+    def __init__(self, settings: Training, parameters: FloatArray, layout: Layout) -> None:
+        self._settings, self._slices = settings, layout.slices
+        self._step_counts = dict.fromkeys(layout.slices, 0)
         self._uses_kernel = is_plain_sgd(settings) and kernels.is_available()
         if settings.proximal_coefficient:
             self._base_parameters = parameters.copy()
@@ -35,39 +37,65 @@ class Optimizer:
             self._second_moment = np.zeros_like(parameters)
 
     def apply_gradient(
-        self, parameters: FloatArray, gradient: FloatArray, divisor: int = 1
+        self,
+        parameters: FloatArray,
+        gradient: FloatArray,
+        divisor: int,
+        unused_names: Collection[str],
     ) -> None:
-        """Update `parameters` by `gradient` over `divisor`. `gradient` may be overwritten."""
-        if self._uses_kernel:
-            kernels.apply_sgd(parameters, gradient, 1 / divisor, self._settings.learning_rate)
-        else:
-            self._apply_general_step(parameters, gradient, divisor)
+        """Update `parameters` by `gradient` over `divisor`. `gradient` may be overwritten.
+
+        The tensors `unused_names` have no gradient, so they and their state stay unchanged.
+        """
+        for step_count, part in self._advance_step_counts(unused_names):
+            if self._uses_kernel:
+                rate = self._settings.learning_rate
+                kernels.apply_sgd(parameters[part], gradient[part], 1 / divisor, rate)
+            else:
+                self._apply_general_step(
+                    parameters[part], gradient[part], divisor, part, step_count
+                )
+
+    def _advance_step_counts(self, unused_names: Collection[str]) -> list[tuple[int, slice]]:
+        """Return each run of stepping tensors with one step count, as that count and a slice."""
+        counts, runs = self._step_counts, []
+        for name in counts:
+            counts[name] += name not in unused_names
+        for count, group in itertools.groupby(
+            counts, lambda name: 0 if name in unused_names else counts[name]
+        ):
+            slices = [self._slices[name] for name in group]
+            if count:
+                runs.append((count, slice(slices[0].start, slices[-1].stop)))
+        return runs
 
     @np.errstate(all="ignore")
     def _apply_general_step(
-        self, parameters: FloatArray, gradient: FloatArray, divisor: int
+        self, parameters: FloatArray, gradient: FloatArray, divisor: int, part: slice, count: int
     ) -> None:
+        """Take step number `count` of `parameters`, which are `part` of the vector."""
         settings = self._settings
         gradient *= 1 / divisor
         if settings.weight_decay:
             gradient += settings.weight_decay * parameters
         if settings.proximal_coefficient:
-            gradient += settings.proximal_coefficient * (parameters - self._base_parameters)
+            gradient += settings.proximal_coefficient * (parameters - self._base_parameters[part])
         if settings.optimizer == "adam":
-            gradient = self._compute_adam_direction(gradient)
+            gradient = self._compute_adam_direction(gradient, part, count)
         elif settings.momentum:
-            self._first_moment *= settings.momentum
-            self._first_moment += gradient
-            gradient[:] = self._first_moment
+            moment = self._first_moment[part]
+            moment *= settings.momentum
+            moment += gradient
+            gradient[:] = moment
         gradient *= settings.learning_rate
         parameters -= gradient
 
-    def _compute_adam_direction(self, gradient: FloatArray) -> FloatArray:
-        self._step_count += 1
-        self._first_moment += (1 - ADAM_FIRST_DECAY) * (gradient - self._first_moment)
-        self._second_moment += (1 - ADAM_SECOND_DECAY) * (gradient * gradient - self._second_moment)
-        first_correction = 1 - ADAM_FIRST_DECAY**self._step_count
-        second_correction = math.sqrt(1 - ADAM_SECOND_DECAY**self._step_count)
-        denominator = np.sqrt(self._second_moment) / second_correction + ADAM_EPSILON
-        direction: FloatArray = self._first_moment / first_correction / denominator
+    def _compute_adam_direction(self, gradient: FloatArray, part: slice, count: int) -> FloatArray:
+        first_moment, second_moment = self._first_moment[part], self._second_moment[part]
+        first_moment += (1 - ADAM_FIRST_DECAY) * (gradient - first_moment)
+        second_moment += (1 - ADAM_SECOND_DECAY) * (gradient * gradient - second_moment)
+        first_correction = 1 - ADAM_FIRST_DECAY**count
+        second_correction = math.sqrt(1 - ADAM_SECOND_DECAY**count)
+        denominator = np.sqrt(second_moment) / second_correction + ADAM_EPSILON
+        direction: FloatArray = first_moment / first_correction / denominator
         return direction

@@ -22,7 +22,10 @@ SensorBuffers = Mapping[int, memoryview]  # by sensor
 class BufferLayout:
     def __init__(self, learner: Learner) -> None:
         label_byte_count = learner.label_byte_count
-        self.header_byte_count = start = round_up(label_byte_count, BUFFER_ALIGNMENT)
+        self.header_byte_count = start = round_up(label_byte_count + 1, BUFFER_ALIGNMENT)
+        self.gradient_flag_index = (
+            start - 1
+        )  # of a byte that the relay clears if it has no gradient
         self.labels = slice(0, label_byte_count)
         self.activations = slice(start, start + learner.activation_byte_count)
         self.front = slice(start, start + learner.front_byte_count)
@@ -47,7 +50,8 @@ class StagedFronts:
 
     def step_fronts(self, pairs: list[tuple[Any, memoryview]], is_last: bool) -> None:
         for session, buffer in pairs:
-            session.backward(buffer[self._layout.activations])
+            has_gradient = buffer[self._layout.gradient_flag_index]
+            session.backward(buffer[self._layout.activations] if has_gradient else None)
             if is_last:
                 buffer[self._layout.front] = session.get_weights()
             else:
@@ -55,6 +59,7 @@ class StagedFronts:
 
     def _write_activations(self, session: FrontSession, buffer: memoryview) -> None:
         buffer[self._layout.activations], buffer[self._layout.labels] = session.forward()
+        buffer[self._layout.gradient_flag_index] = 1
 
 
 class SensorRounds:
@@ -125,8 +130,12 @@ class RelayRound:
             (sensor, buffers[sensor][layout.activations], buffers[sensor][layout.labels].tobytes())
             for sensor in sensors
         ]
-        for (_, activations, _), gradient in zip(batches, self._session.step(batches), strict=True):
-            if gradient is not activations:
+        gradients = self._session.step(batches)
+        for (sensor, activations, _), gradient in zip(batches, gradients, strict=True):
+            if gradient is None:  # `FusedFronts` reads no flag, and takes no step on zeros.
+                buffers[sensor][layout.gradient_flag_index] = 0
+                activations[:] = bytes(len(activations))
+            elif gradient is not activations:
                 activations[:] = gradient
 
     def finish_round(self, clip_counts: Mapping[int, int], has_fronts: bool) -> Update:

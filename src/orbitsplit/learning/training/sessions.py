@@ -72,7 +72,9 @@ class ModelHalf:
         self.weights = weights
         self._chain = chain
         self._tensors = chain.layout.view_tensors(weights)
-        self._optimizer = Optimizer(settings, weights[: chain.parameter_count])
+        self._optimizer = Optimizer(
+            settings, weights[: chain.parameter_count], chain.parameter_layout
+        )
         self._seed = seed
         self._contexts: list[Any] = []
         self.correct_gradient: GradientCorrection | None = None
@@ -85,16 +87,17 @@ class ModelHalf:
         )
         return output
 
-    def backward(self, gradient: Batch, needs_input_gradient: bool, divisor: int = 1) -> Any:
+    def backward(self, gradient: Batch | None, needs_input_gradient: bool, divisor: int = 1) -> Any:
         """Step on the parameters' gradient over `divisor`, and return the input's gradient."""
+        unused_names: set[str] = set()
         parameter_gradient, input_gradient = self._chain.backward(
-            self._contexts, gradient, needs_input_gradient, divisor
+            self._contexts, gradient, needs_input_gradient, divisor, unused_names
         )
         parameters = self.weights[: self._chain.parameter_count]
         if self.correct_gradient:
             parameter_gradient, divisor = parameter_gradient / np.float32(divisor), 1
             self.correct_gradient(self._chain, parameter_gradient, parameters)
-        self._optimizer.apply_gradient(parameters, parameter_gradient, divisor)
+        self._optimizer.apply_gradient(parameters, parameter_gradient, divisor, unused_names)
         return input_gradient
 
 
@@ -146,11 +149,11 @@ class FrontSession:
             encoded = memoryview(encoded).toreadonly()
         return encoded, labels.tobytes()
 
-    def backward(self, gradient: Buffer) -> None:
-        """Take one optimiser step, given the gradient of the last activations."""
-        values = self._codec.decode_values(gradient)
+    def backward(self, gradient: Buffer | None) -> None:
+        """Take one optimiser step, given the gradient of the last activations if they have one."""
+        values = None if gradient is None else self._codec.decode_values(gradient)
         self._half.backward(values, needs_input_gradient=False)
-        self._output_buffer = values if values.flags.writeable else None
+        self._output_buffer = values if values is not None and values.flags.writeable else None
 
     def get_weights(self) -> Buffer:
         """Return the front's vector, as `BackSession.finish_round` expects it."""
@@ -177,8 +180,11 @@ class BackSession:
         self.front: Buffer = view_bytes(self._base_front)
         self.invitation: Buffer = self.front  # what a `FrontSession` starts from
 
-    def step(self, batches: Sequence[tuple[int, Buffer, bytes]]) -> list[Buffer]:
-        """Train on (sensor, activations, labels), and return each sensor's gradient."""
+    def step(self, batches: Sequence[tuple[int, Buffer, bytes]]) -> list[Buffer | None]:
+        """Train on (sensor, activations, labels), and return each sensor's gradient.
+
+        It is None if the back detaches its input.
+        """
         scheme = self._setup.settings.scheme
         if scheme not in ("splitfed_v1", "splitfed_v2"):
             return self._train_half(None, batches)
@@ -223,7 +229,7 @@ class BackSession:
 
     def _train_half(
         self, sensor: int | None, batches: Sequence[tuple[int, Buffer, bytes]]
-    ) -> list[Buffer]:
+    ) -> list[Buffer | None]:
         setup, half = self._setup, self._get_half(sensor)
         inputs = [self._codec.decode_values(batch[1]) for batch in batches]
         labels = b"".join([batch[2] for batch in batches])
@@ -233,6 +239,8 @@ class BackSession:
             fused.step_back(setup.fused_back, setup.fused_loss, half.weights, gradient, labels)
         else:
             gradient = self._step_stages(half, inputs, labels)
+        if gradient is None:
+            return [None] * len(batches)
         if gradient is inputs and isinstance(self._codec, Float32ActivationCodec):
             return [batch[1] for batch in batches]
         parts = gradient if isinstance(gradient, list) else gradient.reshape(len(batches), -1)
