@@ -283,7 +283,6 @@ def test_float64_tensors_that_need_no_precision_train(create_layer_learner, trai
     assert_same_state(train_version(learner, [0])[0], expected)
 
 
-@pytest.mark.xfail(strict=True, reason="every contribution is refused as non-finite")
 def test_infinite_buffer_that_becomes_finite_is_named(create_layer_learner, train_version):
     with pytest.raises(InputError, match=r"1\.0\.activation_post_process\.m.._val"):
         create_layer_learner("FakeQuantize()")
@@ -294,7 +293,6 @@ def test_infinite_buffer_that_becomes_finite_is_named(create_layer_learner, trai
         train_version(learner)
 
 
-@pytest.mark.xfail(strict=True, reason="every contribution is refused as non-finite")
 def test_constant_nan_buffer_is_no_defect(create_layer_learner, train_version):
     learner = create_layer_learner("Custom(lambda _, x: x, threshold=torch.tensor(torch.nan))")
     assert train_version(learner)[1].defect is None

@@ -15,6 +15,7 @@ from typing import Any
 
 import numpy as np
 
+from orbitsplit.errors import JobError
 from orbitsplit.learning.codecs import ActivationCodec, Float32ActivationCodec
 from orbitsplit.learning.layout import (
     CACHED_VALUE_COUNT,
@@ -206,6 +207,9 @@ class BackSession:
             back_terms = [(self._get_half(sensor).weights, count) for sensor, _, count in fronts]
         else:
             back_terms = [(self._get_half(None).weights, 1)]
+        if self._setup.settings.scheme != "central":  # It merges no buffers.
+            _check_buffers(model.front, self._base_front, front_terms)
+            _check_buffers(model.back, self._base_back, back_terms)
         changes = model.front.layout.view_tensors(_average_change(self._base_front, front_terms))
         changes |= model.back.layout.view_tensors(_average_change(self._base_back, back_terms))
         if self._setup.has_lag_correction:
@@ -261,6 +265,20 @@ class BackSession:
         return compute_logit_gradient(logits, items, offsets, setup.settings.batch_size)
 
 
+def _check_buffers(chain: Chain, base: FloatArray, terms: Sequence[tuple[FloatArray, int]]) -> None:
+    """Raise `JobError` if a non-finite element of a buffer in `base` is finite in one of `terms`."""
+    start = chain.parameter_count
+    indices = start + np.flatnonzero(~np.isfinite(base[start:]))
+    for weights, _ in terms:
+        for index in indices[np.isfinite(weights[indices])][:1]:
+            name = next(name for name, part in chain.layout.slices.items() if index < part.stop)
+            raise JobError(
+                f"the buffer {name} changes from {base[index]} to a finite value, but a "
+                "contribution holds differences, which must be finite. Give it a finite initial "
+                "value, for example by calling the layer on one batch in model.factory"
+            )
+
+
 def _average_change(base: FloatArray, terms: Sequence[tuple[FloatArray, int]]) -> FloatArray:
     """Return the mean of `weights - base` over the (weights, clip count) `terms`."""
     total_count = max(sum(count for _, count in terms), 1)
@@ -269,6 +287,8 @@ def _average_change(base: FloatArray, terms: Sequence[tuple[FloatArray, int]]) -
         part = slice(start, start + CACHED_VALUE_COUNT)
         for weights, count in terms:
             change[part] += (weights[part] - base[part]) * (count / total_count)
-    if np.isnan(change).any():  # An unchanged infinite buffer, such as a mask, is no defect.
-        change[np.all([weights == base for weights, _ in terms], axis=0)] = 0
+    if np.isnan(change).any():  # An unchanged non-finite buffer, such as a mask, is no defect.
+        is_nan = np.isnan(base)
+        is_unchanged = [(weights == base) | (is_nan & np.isnan(weights)) for weights, _ in terms]
+        change[np.all(is_unchanged, axis=0)] = 0
     return change
