@@ -41,6 +41,18 @@ READERS = {
         {"gain.txt": "1"},
         {"gain.txt": "2"},
     ),
+    "other working directory": (
+        format_strategy(
+            "import os\nos.chdir(Path(__file__).parent)\nGAIN = float(open('gain.txt').read())"
+        ),
+        {"gain.txt": "1"},
+        {"gain.txt": "2"},
+    ),
+    "package data": (
+        format_strategy("import pkgutil\nGAIN = float(pkgutil.get_data('library', 'gain.txt'))"),
+        {"library/__init__.py": "", "library/gain.txt": "1"},
+        {"library/gain.txt": "2"},
+    ),
     "optional file": (
         format_strategy(
             gain=f"({READ_GAIN} if Path(__file__).with_name('gain.txt').exists() else 1)"
@@ -197,3 +209,33 @@ def test_run_without_a_record_of_opened_files_extends_and_gains_one(tmp_path):
     assert get_merge_result(verify_run(load_run(tmp_path / "run"))) == "kept"
     assert run_study(tmp_path, **EXTENSION).summary["status"] == "finished"
     assert f"opened(strategy.factory:{tmp_path}/gains.py)" in json.loads(path.read_text())
+
+
+def test_file_that_the_seed_chooses_is_an_input_of_that_job_alone(tmp_path):
+    model = format_model(
+        gain="float(Path(__file__).with_name(f'{torch.initial_seed()}.txt').read_text())"
+    )
+    files = {"model.py": model, "1.txt": "1", "2.txt": "2", "sweep.toml": 'base = "scenario.toml"'}
+    write_study(tmp_path, MODEL_SETTINGS, files)
+    for seeds in ([1], [2, 1]):
+        options = {"overrides": [f"grid.seed={seeds}"], "process_limit": 1, "report": False}
+        result = run_sweep(tmp_path / "sweep.toml", tmp_path / "out", **options)
+    assert [load_run(job.directory).load_model()[0][0].gain for job in result.jobs] == [2, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="a subprocess or a native library raises no audit event")
+def test_file_that_a_subprocess_reads_is_an_input(tmp_path):
+    header = (
+        f"import subprocess\nGAIN = float(subprocess.check_output(['cat', '{tmp_path}/gain.txt']))"
+    )
+    files = {"strategy.py": format_strategy(header), "gain.txt": "1"}
+    run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, files))
+    assert "gain.txt" in (run.path / "inputs.json").read_text()
+
+
+@pytest.mark.xfail(strict=True, reason="the trace before a job covers only its first round")
+def test_file_that_is_first_read_in_a_later_round_is_known_before_the_job(tmp_path):
+    """Only the files of inputs.json travel to a cluster."""
+    source, files, _ = READERS["after the trial"]
+    run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source, **files}))
+    assert "gain.txt" in (run.path / "inputs.json").read_text()

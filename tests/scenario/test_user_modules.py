@@ -27,6 +27,13 @@ LAYOUTS = {
         "import helper\nreturn helper.VALUE",
         "vendor/helper.py",
     ),
+    "search path through a library": (
+        "import site\nsite.addsitedir(os.path.dirname(__file__) + '/vendor')\n"
+        "import helper\nreturn helper.VALUE",
+        "vendor/helper.py",
+    ),
+    "module table": ("import helper, sys\nreturn sys.modules['helper'].VALUE", "helper.py"),
+    "reload": ("import helper, importlib\nreturn importlib.reload(helper).VALUE", "helper.py"),
     "by a library": ("import pydoc\nreturn pydoc.locate('helper.VALUE')", "helper.py"),
     "thread": (
         "from concurrent.futures import ThreadPoolExecutor\n"

@@ -12,6 +12,7 @@ from orbitsplit.scenario.opened_files import (
     FORMAT_VERSION,
     VERSION_KEY,
     WRITTEN,
+    OpenedFile,
     list_opened_files,
     read_opened_log,
 )
@@ -28,17 +29,37 @@ def trace_jobs(
     An error or a timeout leaves the list incomplete. The job then logs the other files itself, but
     a worker would lack them, so with `has_cluster` a factory gets as long as it does in a job.
     """
+    jobs = [job for job in jobs if list_factories(job.scenario)]
+    seeded_groups: list[list[ScheduledJob]] = []
+    for group, files in _trace_groups(executor, _group_jobs(jobs), cache_directory, has_cluster):
+        if any(not file.path.endswith(".py") for file in files):  # The seed can choose them.
+            group, *others = _group_jobs(group, "seed")
+            seeded_groups += others
+        _add_files(group, files)
+    for group, files in _trace_groups(executor, seeded_groups, cache_directory, has_cluster):
+        _add_files(group, files)
+
+
+def _group_jobs(jobs: Sequence[ScheduledJob], *other_keys: str) -> list[list[ScheduledJob]]:
     groups: dict[object, list[ScheduledJob]] = {}
     for job in jobs:
-        if list_factories(job.scenario):
-            settings = frozenset(
-                (key, value)
-                for key, value in job.inputs.items()
-                if "factory" in key or "arguments." in key or key.startswith(_TRACED_PREFIXES)
-            )
-            groups.setdefault(settings, []).append(job)
+        settings = frozenset(
+            (key, value)
+            for key, value in job.inputs.items()
+            if "factory" in key
+            or "arguments." in key
+            or key.startswith((*_TRACED_PREFIXES, *other_keys))
+        )
+        groups.setdefault(settings, []).append(job)
+    return list(groups.values())
+
+
+def _trace_groups(
+    executor: Executor, groups: list[list[ScheduledJob]], cache_directory: Path, has_cluster: bool
+) -> list[tuple[list[ScheduledJob], list[OpenedFile]]]:
+    """Return each group with the files of its first job."""
     tasks = {}
-    for group in groups.values():
+    for group in groups:
         timeout_s = group[0].scenario.runtime.hang_timeout_s
         task = Task(
             kind="trace",
@@ -49,11 +70,17 @@ def trace_jobs(
         )
         tasks[task] = group
     run_tasks(executor, tasks)
-    for task, group in tasks.items():
-        files = {
-            file.key: file.digest
-            for file in list_opened_files(read_opened_log(Path(task.directory)))
-            if file.digest != WRITTEN or os.path.exists(file.path)  # not a temporary file
-        }
-        for job in group:
-            job.inputs |= files | {VERSION_KEY: str(FORMAT_VERSION)}
+    return [
+        (group, list_opened_files(read_opened_log(Path(task.directory))))
+        for task, group in tasks.items()
+    ]
+
+
+def _add_files(jobs: list[ScheduledJob], files: list[OpenedFile]) -> None:
+    inputs = {
+        file.key: file.digest
+        for file in files
+        if file.digest != WRITTEN or os.path.isfile(file.path)  # not a temporary file
+    }
+    for job in jobs:
+        job.inputs |= inputs | {VERSION_KEY: str(FORMAT_VERSION)}

@@ -98,10 +98,11 @@ def seed_late_import() -> Iterator[None]:
 def isolate_caller(settings: ProcessSettings | None = None) -> Iterator[None]:
     """Run the user's code as a job does, on one thread and with `settings` or else the defaults.
 
-    The caller's generators, settings, thread count and gradient mode are restored afterwards.
+    The caller's generators, settings, thread count, gradient mode and working directory are restored.
     """
     with preserve_generators(), contextlib.ExitStack() as stack:
         stack.callback(apply_process_settings, read_process_settings())
+        stack.callback(_restore_working_directory, os.path.realpath("/proc/self/cwd"))
         if torch := sys.modules.get("torch"):
             stack.callback(torch.set_num_threads, torch.get_num_threads())
             stack.callback(torch.set_grad_enabled, torch.is_grad_enabled())
@@ -110,3 +111,8 @@ def isolate_caller(settings: ProcessSettings | None = None) -> Iterator[None]:
             torch.set_grad_enabled(True)
         apply_process_settings(settings or ProcessSettings())
         yield
+
+
+def _restore_working_directory(path: str) -> None:
+    with contextlib.suppress(FileNotFoundError):  # The caller's has been deleted.
+        os.chdir(path)

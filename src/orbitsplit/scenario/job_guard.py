@@ -27,6 +27,7 @@ class JobGuard(InputGuard):
     def __init__(self, scenario: Scenario, directory: Path, is_tracing: bool) -> None:
         self._directory, self._is_tracing = directory.absolute(), is_tracing
         self._stamps: dict[Path, FileStamp | None] = {}  # from before each file's first check
+        self._working_directory = os.getcwd()
         inputs = read_input_digests(self._directory)
         super().__init__(list_input_files(scenario), list_factories(scenario), inputs)
         self.read_code()
@@ -45,7 +46,7 @@ class JobGuard(InputGuard):
         super()._check_file(path)
 
     def _locate_file(self, file: OpenedFile) -> Path:
-        return Path(os.path.abspath(redirect_path(file.path)))
+        return Path(os.path.normpath(Path(self._working_directory, redirect_path(file.path))))
 
     def _prepare_sources(self, sources: Sources) -> Sources:
         file_observer.observe_native_readers()
@@ -54,7 +55,11 @@ class JobGuard(InputGuard):
         return sources
 
     def _describe_file(self, key: str, opened_path: str, digest: str) -> OpenedFile:
-        return OpenedFile(key, restore_path(os.path.normpath(opened_path)), digest)
+        has_changed_directory = os.getcwd() != self._working_directory
+        path = (
+            os.path.abspath(opened_path) if has_changed_directory else os.path.normpath(opened_path)
+        )
+        return OpenedFile(key, restore_path(path), digest)
 
     def _handle_read(self, keys: list[str], opened_path: str, path: Path, digest: str) -> None:
         for key in keys:

@@ -1,10 +1,11 @@
 """Private copies of a factory's modules, which no other factory and no caller shares.
 
-Their `import` statements, `importlib.import_module` and `sys.path` are their own. `sys.modules` has
-them only under prefixed names, for `pickle` and `inspect`. Installed libraries are shared.
+Their `import` statements, `importlib.import_module` and `sys.path` are their own. The real
+`sys.modules` has them only under prefixed names, for `pickle` and `inspect`. Installed libraries are shared.
 """
 
 import builtins
+import collections
 import contextlib
 import functools
 import importlib.util
@@ -14,9 +15,11 @@ import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from importlib.machinery import ModuleSpec, PathFinder
+from pathlib import Path
 from types import FrameType, ModuleType
 from typing import Any
 
+from orbitsplit.errors import is_user_file
 from orbitsplit.scenario.imports import Location, find_top_level_module
 from orbitsplit.scenario.mirror import redirect_path
 from orbitsplit.scenario.sources import Sources
@@ -51,6 +54,26 @@ class _ModuleProxy(ModuleType):
             setattr(self._module, name, value)
 
 
+class _ModuleTable(collections.UserDict[str, Any]):
+    """`sys.modules`, in which a factory's modules are also found by their plain names."""
+
+    def __init__(self, copies: Mapping[str, ModuleType], prefix: str) -> None:
+        self.data, self._copies, self._prefix = sys.modules, copies, prefix
+
+    def __getitem__(self, name: str) -> Any:
+        return self._copies.get(f"{self._prefix}{name}") or self.data[name]
+
+    def __contains__(self, name: object) -> bool:
+        return f"{self._prefix}{name}" in self._copies or name in self.data
+
+    def __delitem__(self, name: str) -> None:
+        if f"{self._prefix}{name}" not in self._copies:  # A copy is never stale.
+            del self.data[name]
+
+    def copy(self) -> Any:
+        return self.data.copy()
+
+
 class ModuleCopies:
     sources: Sources
 
@@ -64,12 +87,17 @@ class ModuleCopies:
         self._builtins = vars(builtins) | {"__import__": self._import_module, _OWNER_NAME: self}
         self._locks: dict[str, threading.RLock] = {}
         self._construction_depth = 0
+        self._shared_path: list[str] | None = None  # `sys.path`, during an activation
         self._hidden_modules: dict[str, ModuleType | None] = {}  # of `sys.modules`, by aliases
 
     def attach_sources(self, sources: Sources, name_suffix: str = "") -> None:
         self.sources, self._prefix = sources, sources.name_prefix + name_suffix
         self._proxies = {
-            "sys": _ModuleProxy(sys, path=list(sources.search_path)),
+            "sys": _ModuleProxy(
+                sys,
+                path=list(sources.search_path),
+                modules=_ModuleTable(self.modules, self._prefix),
+            ),
             "importlib": _ModuleProxy(importlib, import_module=self._import_by_name),
         }
         if _AliasFinder not in sys.meta_path:  # Another thread may be iterating over the list.
@@ -82,11 +110,15 @@ class ModuleCopies:
         self._construction_depth += is_constructing
         if previous is not self:
             sys.modules.update(self.modules)
+            self._shared_path = list(sys.path) if is_constructing else self._shared_path
         try:
             yield
         finally:
             self._construction_depth -= is_constructing
             _thread.active = previous
+            if is_constructing and previous is not self:
+                self._take_added_directories()
+                self._shared_path = None
             while previous is not self and self._hidden_modules:
                 name, module = self._hidden_modules.popitem()
                 sys.modules.pop(name, None)
@@ -139,6 +171,29 @@ class ModuleCopies:
         if location.file and location.file.suffix != ".py" and not location.directories:
             self.sources.observer.handle_open(self.sources, str(location.file), False)
 
+    def _take_added_directories(self) -> None:
+        """Make those private that the code has added to `sys.path` through a library, like `site`."""
+        if (shared_path := self._shared_path) is None or sys.path == shared_path:
+            return
+        first_entries = list(itertools.takewhile(lambda entry: entry not in shared_path, sys.path))
+        last_entries = [
+            entry for entry in sys.path[len(first_entries) :] if entry not in shared_path
+        ]
+        self._proxies["sys"].path[:] = [*first_entries, *self._proxies["sys"].path, *last_entries]
+        for entry in (*first_entries, *last_entries):
+            if is_user_file(Path(entry, "__init__.py").absolute()):
+                sys.path.remove(entry)
+        self._shared_path = list(sys.path)
+
+    @contextlib.contextmanager
+    def _import_library(self) -> Iterator[None]:
+        """What its top level adds to `sys.path` stays there."""
+        try:
+            with self.activate():
+                yield
+        finally:
+            self._shared_path = self._shared_path and list(sys.path)
+
     def _get_search_path(self) -> list[str]:
         entries = map(os.path.abspath, self._proxies["sys"].path)
         return list(map(redirect_path, entries))
@@ -157,8 +212,9 @@ class ModuleCopies:
 
     def _import_by_name(self, name: str, package: str | None = None) -> ModuleType:
         name = importlib.util.resolve_name(name, package)
+        self._take_added_directories()
         if not self._owns_module(name):
-            with self.activate():
+            with self._import_library():
                 return self._proxies.get(name) or importlib.import_module(name)
         name = name.removeprefix(self._prefix)
         location, is_source = (
@@ -183,8 +239,9 @@ class ModuleCopies:
             name = importlib.util.resolve_name(
                 "." * level + name, (globals or {}).get("__package__")
             )
+        self._take_added_directories()
         if not self._owns_module(name):
-            with self.activate():
+            with self._import_library():
                 module = builtins.__import__(name, globals, locals, fromlist or ())
             return self._proxies.get(name if fromlist else name.partition(".")[0], module)
         module = self._import_by_name(name)
@@ -238,6 +295,9 @@ class _AliasFinder:
 class _AliasLoader:
     def __init__(self, copies: ModuleCopies) -> None:
         self._copies = copies
+
+    def get_data(self, path: str) -> bytes:
+        return Path(path).read_bytes()
 
     def create_module(self, specification: ModuleSpec) -> None:
         return None
