@@ -46,7 +46,6 @@ def test_superseding_commit_keeps_both_replica_sets(world):
     assert (record.members, record.old_members) == (joint.members, joint.old_members)
 
 
-@pytest.mark.xfail(strict=True, reason="the commit supersedes the readmission")
 def test_readmission_ends_before_a_commit_sends_its_blobs(world):
     constellation, _, joint = start_joint_write(world, is_readmission=True)
     constellation.is_blocked = lambda source, destination, body: False

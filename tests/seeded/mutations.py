@@ -63,6 +63,11 @@ MUTATIONS = {
         "old_members=old_members,",
         "old_members=(),",
     ),
+    "superseding_commit_skips_joint_quorum": (
+        "protocol/aggregation/aggregator.py",
+        "self._commit_round(record.old_members)",
+        "self._commit_round()",
+    ),
     "restarted_replica_counts": (
         "protocol/consensus/record.py",
         "sum(member in voters for member in members)",

@@ -272,7 +272,7 @@ class Aggregator:
                 self._is_writing = False
                 self._commit_round(record.old_members)  # No quorum may have the change yet.
             return
-        has_restarted_member = any(map(self._monitor.has_restarted, record.members))
+        has_restarted_member = self._has_restarted_voter()
         if record.old_members and (has_restarted_member or context.now_us < self._get_close_us()):
             self._write_changes(record.members)
             return
@@ -360,8 +360,12 @@ class Aggregator:
             confirmed is not None
             and confirmed.round.versions[-1] == record.round.versions[-1]
             and not record.round.open_sum_digest
-            and not any(map(self._monitor.has_restarted, record.members))
+            and not self._has_restarted_voter()
         )
+
+    def _has_restarted_voter(self) -> bool:
+        """During a readmission, the earlier incarnation is in `old_members`."""
+        return any(map(self._monitor.has_restarted, self._replicator.record.list_voters()))
 
     def _confirm_close(self) -> bool:
         """Return whether the close is due. The schedule may extend the round instead."""

@@ -75,6 +75,13 @@ class Replicator:
             record.members == self.record.members or record.old_members == self.record.members,
             f"members changed from {self.record.members} to {record.members} in one step",
         )
+        check_invariant(
+            not self.record.old_members
+            or record.old_members == self.record.old_members
+            or self.has_quorum(),
+            f"write {record.get_position()} drops old_members = {self.record.old_members} "
+            "before both replica sets have stored the joint record",
+        )
         self.record, self.blobs = record, blobs
         self._replicas = {
             member: self._replicas.get(member) or ReplicaProgress(frozenset())
