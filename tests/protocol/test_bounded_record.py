@@ -48,20 +48,17 @@ def take_over_large_record(directory, holders):
     return [body for _, _, body in constellation.delivered if isinstance(body, m.Vote)]
 
 
-@pytest.mark.xfail(strict=True, reason="every vote carries the whole record")
 def test_vote_omits_a_record_that_the_candidate_has(tmp_path):
     votes = take_over_large_record(tmp_path, lambda replicas: replicas)
     assert max(map(m.measure_message, votes)) < MAX_VOTE_BYTE_COUNT
 
 
-@pytest.mark.xfail(strict=True, reason="every vote carries the whole record")
 def test_candidate_gets_a_higher_record_only_with_a_vote_that_elects_it(tmp_path):
     votes = take_over_large_record(tmp_path, lambda replicas: replicas[1:])
     large_votes = [vote for vote in votes if m.measure_message(vote) >= MAX_VOTE_BYTE_COUNT]
     assert {(vote.is_pre_vote, vote.is_granted) for vote in large_votes} == {(False, True)}
 
 
-@pytest.mark.xfail(strict=True, reason="the planned time of a queue omits control traffic")
 def test_control_traffic_does_not_make_a_link_slow(tmp_path):
     world, backlog = build_world(create_ring_scenario(tmp_path, crosslink_kbit_s=8)), {}
     context = create_context(world, 0, backlog=backlog)
@@ -76,7 +73,6 @@ def test_control_traffic_does_not_make_a_link_slow(tmp_path):
     assert network.has_slow_link()
 
 
-@pytest.mark.xfail(strict=True, reason="only a silent holder is replaced")
 @pytest.mark.parametrize("rate_factor", [0.001, 0.004])
 def test_slow_holder_is_replaced(tmp_path, written_records, rate_factor):
     """By then the replicas have moved on, so no write shows that this satellite is slow."""
@@ -93,7 +89,6 @@ def test_slow_holder_is_replaced(tmp_path, written_records, rate_factor):
     assert max(len(record.round.versions) for record in written_records) <= 6
 
 
-@pytest.mark.xfail(strict=True, reason="commits do not wait for the archive")
 @pytest.mark.parametrize("settings", [FAST_COMMITS, {"round.duration_s": WINDOW_S / 8}])
 def test_commits_slow_down_while_the_archive_gets_no_version(
     tmp_path, monkeypatch, written_records, settings
@@ -112,7 +107,6 @@ def test_commits_slow_down_while_the_archive_gets_no_version(
     assert len(trial.versions) > 18
 
 
-@pytest.mark.xfail(strict=True, reason="the tick ignores the crosslinks' rate")
 def test_heartbeats_of_short_rounds_leave_most_of_a_slow_crosslink_free(tmp_path):
     overrides = {"round.duration_s": 12}
     timing = build_world(

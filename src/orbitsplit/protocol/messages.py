@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from orbitsplit.protocol.consensus.record import (
+    NO_POSITION,
     Archive,
     Outcome,
     Position,
@@ -24,7 +25,7 @@ from orbitsplit.protocol.stored import StoredVersion
 Mechanism = Literal["handoff", "rotation"]
 TrafficKind = Literal[
     "control", Mechanism, "handoff_state", "rotation_state", "record", "version", "upload", "archive",
-    "slow_record",
+    "slow_record", "new_archive",
 ]  # fmt: skip
 # The blobs for a successor are logged under their mechanism, but must not delay a quorum's.
 STATE_KINDS: dict[Mechanism, TrafficKind] = {
@@ -34,9 +35,11 @@ STATE_KINDS: dict[Mechanism, TrafficKind] = {
 LOGGED_KINDS: dict[TrafficKind, TrafficKind] = {kind: name for name, kind in STATE_KINDS.items()}
 # The blobs for a slow replica must not delay the version that its relays wait for.
 LOGGED_KINDS["slow_record"] = "record"
+# A new version's copies share a link with uploads, which would otherwise keep it in the record.
+LOGGED_KINDS["new_archive"] = "archive"
 TRAFFIC_PRIORITIES: dict[TrafficKind, int] = {
     "control": 0, "handoff": 1, "rotation": 1, "record": 2, "handoff_state": 2, "rotation_state": 2,
-    "version": 3, "upload": 4, "archive": 5, "slow_record": 5
+    "version": 3, "upload": 4, "new_archive": 4, "archive": 5, "slow_record": 5
 }  # fmt: skip
 # The other kinds are small and overtake these, so no queue delays them.
 BULK_KINDS = frozenset(TRAFFIC_PRIORITIES) - {"control", "handoff", "rotation"}
@@ -272,6 +275,7 @@ class Prepare(Message, frozen=True):
     term: Term
     is_pre_vote: bool  # only asks whether the replica would vote
     is_handoff: bool
+    position: Position = NO_POSITION  # of the highest record that the candidate has
 
 
 class Vote(Message, frozen=True):
@@ -280,7 +284,7 @@ class Vote(Message, frozen=True):
     is_granted: bool
     incarnation: int
     current_term: Term
-    record: Record | None
+    record: Record | None  # whole only if the candidate may adopt it; see `Record.strip_state`
 
 
 class BlobQuery(Message, frozen=True):

@@ -47,7 +47,7 @@ class Network:
         self._backoff: Backoff[int] = Backoff(context, context.timing.tick_us)  # of the neighbors
         # By satellite that an aggregator has found slow, until when bulk is routed around it.
         self.slow_until_us: dict[int, int] = {}
-        self._planned_drain_us: dict[int, int] = {}  # of the bulk sent to each neighbor
+        self._planned_drain_us: dict[int, int] = {}  # of all packets sent to each neighbor
         # A route is cached for a range of sizes, whose transmissions differ by at most one slot.
         slot_byte_count = int(context.timing.crosslink_kbit_s * context.timing.slot_us / 8000)
         self._size_step_bytes = min(slot_byte_count + 1, MAX_SIZE_STEP_BYTES)
@@ -189,9 +189,7 @@ class Network:
 
     def _transmit_packet(self, packet: Packet, branch: Branch) -> None:
         context, neighbor = self._context, branch.satellite
-        if packet.kind in BULK_KINDS and (
-            contact := self._plan.get_contact(context.node, neighbor, context.now_us)
-        ):
+        if contact := self._plan.get_contact(context.node, neighbor, context.now_us):
             start_us = max(self._planned_drain_us.get(neighbor, 0), context.now_us)
             transmission_us = compute_transmission_us(packet.byte_count, contact.kbit_s)
             self._planned_drain_us[neighbor] = start_us + transmission_us

@@ -19,6 +19,8 @@ PARTS_PER_TICK = 8
 PIPELINE_PART_COUNT = 8
 MIN_PART_SLOT_COUNT = 4
 MIN_PART_BYTE_COUNT = 4096
+# What a crosslink carries in a tick, whose heartbeats, polls and replies have about 1 KB.
+MIN_TICK_BYTE_COUNT = 5000
 
 
 @dataclass(frozen=True)
@@ -139,11 +141,11 @@ def derive_timing(
     window_us = plan.pass_window_us
     duration_us = to_microseconds(scenario.round.duration_s)
     has_timer = scenario.round.commit_rule == "timer"
-    scale_us = max(min(window_us, duration_us), 24 * slot_us)
-    tick_us = round_up(scale_us // 12, slot_us)
-
     rates_kbit_s = _list_crosslink_rates(scenario, plan)
     kbit_s = float(np.median(rates_kbit_s))
+    min_tick_us = compute_transmission_us(MIN_TICK_BYTE_COUNT, kbit_s)
+    scale_us = max(min(window_us, max(duration_us, 12 * min_tick_us)), 24 * slot_us)
+    tick_us = round_up(scale_us // 12, slot_us)
     hop_us = round_up(get_max_latency_us(scenario, "crosslink") + 20_000, slot_us)
     record_bytes, blob_bytes = relay_count * RECORD_BYTES_PER_RELAY, _measure_round_state(learner)
 

@@ -198,7 +198,10 @@ class Aggregator:
         self._advance_round()
 
     def handle_archive_status(self, source: int, status: ArchiveStatus) -> None:
+        was_backlogged = self._archive.is_backlogged(self._ledger.versions)
         self._archive.handle_status(source, status)
+        if was_backlogged and not self._archive.is_backlogged(self._ledger.versions):
+            self._advance_round()
 
     def handle_manifest_reply(self, source: int, reply: ManifestReply) -> None:
         if search := self.responder.lookup.handle_reply(source, reply):
@@ -225,6 +228,7 @@ class Aggregator:
             self._resign_term()
             return
         if confirmed := self.responder.confirmed:
+            self.stall_detector.detect_slow_holders(self._archive.find_lagging_holders(confirmed))
             self._archive.poll_holders(confirmed)
             self._announce_term(confirmed)
             self.responder.supply_gateways(confirmed.round.versions[-1])
@@ -322,7 +326,8 @@ class Aggregator:
                 return
         # Rounds can be complete without pause, so a change of replicas or aggregator goes first.
         is_complete = self._commit_rule.is_round_complete() and not succession.has_flushed
-        if is_complete and context.now_us >= self._next_write_us:
+        commit_us = max(self._next_write_us, self._get_backlog_close_us())
+        if is_complete and context.now_us >= commit_us:
             self._commit_round()
             return
         if self._is_dirty and not ledger.manifest and not succession.has_flushed:
@@ -332,7 +337,7 @@ class Aggregator:
         context.set_timer(self._advance_round, self._get_close_us())
         context.advance_timer(self._advance_round, self._commit_rule.get_release_us())
         if is_complete:
-            context.advance_timer(self._advance_round, self._next_write_us)
+            context.advance_timer(self._advance_round, commit_us)
         if handoff_us > context.now_us:
             context.advance_timer(self._advance_round, handoff_us)
         if members is None:  # repeat the probe
@@ -396,6 +401,8 @@ class Aggregator:
             return NEVER_US
         context, parent = self._context, self._ledger.get_latest()
         close_us = self._schedule.get_close_us(parent)
+        if self._commit_rule.has_timer():
+            close_us = max(close_us, self._get_backlog_close_us())
         if not self._has_handoff() and not self._succession.has_flushed:
             handoff_us = self._succession.get_handoff_us()
             if handoff_us < close_us:
@@ -404,6 +411,15 @@ class Aggregator:
             # The successor closes the round, unless the round's own deadline comes first.
             return max(close_us, parent.closed_us + context.timing.max_round_us)
         return close_us
+
+    def _get_backlog_close_us(self) -> int:
+        """Return the earliest close that the archive allows, or 0.
+
+        Its copies yield to every commit's traffic, so a backlog limits the commits to one in W.
+        """
+        if not self._archive.is_backlogged(self._ledger.versions):
+            return 0
+        return self._ledger.get_latest().closed_us + self._context.timing.pass_window_us
 
     def _would_delay_handoff(self, write_us: int) -> bool:
         """Return whether a write begun at `write_us` leaves no time to hand off within the pass.

@@ -1,11 +1,17 @@
-"""The aggregator's side of the archive: it assigns shards, polls holders and replaces silent ones."""
+"""The aggregator's side of the archive: it assigns shards, polls holders and replaces suspects."""
 
 from collections import Counter
 from collections.abc import Collection, Sequence
+from itertools import filterfalse
 
 from msgspec.structs import replace
 
-from orbitsplit.protocol.archive.layout import compute_hop_us, create_archive, get_shard_index
+from orbitsplit.protocol.archive.layout import (
+    compute_backlog_limit,
+    compute_hop_us,
+    create_archive,
+    get_shard_index,
+)
 from orbitsplit.protocol.consensus.peers import PeerMonitor
 from orbitsplit.protocol.consensus.record import (
     ARCHIVE_COPY_COUNT,
@@ -39,6 +45,7 @@ class ArchiveIndex:
         if not self.archive.stripe_length:
             self.archive = replace(create_archive(context.environment), shards=self.archive.shards)
         self._version_count = record.round.versions[-1].number + 1  # committed so far
+        self._backlog_limit = compute_backlog_limit(context.environment)
         self._adopted_members = record.list_voters()
         self._recorded_versions: dict[int, tuple[int, ...]] = {}  # as each holder last reported
         self._heard_us: dict[int, int] = {}
@@ -57,6 +64,26 @@ class ArchiveIndex:
             ):
                 return info.number
         return versions[-1].number + 1
+
+    def is_backlogged(self, versions: Sequence[VersionInfo]) -> bool:
+        """Return whether a commit would exceed the limit of the record's unarchived `versions`."""
+        limit = self._backlog_limit
+        return len(versions) >= limit and self.count_archived(versions) <= versions[-limit].number
+
+    def find_lagging_holders(self, confirmed: Record) -> set[Member]:
+        """Return the unsuspected holders that answer, but lack a version that is overdue."""
+        timing, versions = self._context.timing, confirmed.round.versions
+        closed_by_us = self._context.now_us - timing.write_us - timing.round_trip_us
+        due_count = versions[0].number + sum(info.closed_us <= closed_by_us for info in versions)
+        return {
+            Member(holder.satellite, holder.incarnation)
+            for shard in self.archive.shards
+            for holder in shard.holders
+            if holder.version_count < due_count
+            and not self._has_restarted(holder)
+            and self._monitor.is_responsive(holder.satellite)
+            and not self._monitor.is_slow(holder.satellite)
+        }
 
     def add_shards(self, latest_number: int) -> None:
         """Give holders to each shard that has a version up to `latest_number`."""
@@ -136,7 +163,7 @@ class ArchiveIndex:
         self._push_end_us = context.now_us + hop_count * compute_hop_us(context.environment)
         holders = self.archive.shards[get_shard_index(self.archive, number)].holders
         poll = ArchivePoll(self.archive, number + 1, first_recorded_version, latest)
-        self._network.multicast([holder.satellite for holder in holders], poll, "archive")
+        self._network.multicast([holder.satellite for holder in holders], poll, "new_archive")
 
     def _replace_silent_holders(self) -> set[int]:
         """Replace each by a candidate that has answered. Return the candidates to poll."""
@@ -152,6 +179,8 @@ class ArchiveIndex:
                 polled.update(self._rank_candidates(partners, satellites)[:CANDIDATE_COUNT])
             for silent in sorted(self._silent.intersection(satellites)):
                 candidates = self._rank_candidates(live, excluded=[*satellites, *live])
+                if self._monitor.is_slow(silent):  # Two slow ones would replace each other in turn.
+                    candidates = list(filterfalse(self._monitor.is_slow, candidates))
                 candidates = candidates[:CANDIDATE_COUNT]
                 for candidate in candidates:
                     if self._heard_us.get(candidate, heard_since_us) > heard_since_us:

@@ -8,12 +8,22 @@ from orbitsplit.units import compute_transmission_us
 
 MAX_SHARD_COUNT = 32  # bounds the record's size
 MAX_STRIPE_LENGTH = 32  # a job with fewer versions involves only three holders
+MIN_BACKLOG_LIMIT, MAX_BACKLOG_LIMIT = 2, 8
 
 
 def compute_hop_us(environment: Environment) -> int:
     """Return the time that one version takes to cross one crosslink."""
     byte_count = environment.learner.version_byte_count
     return max(compute_transmission_us(byte_count, environment.timing.crosslink_kbit_s), 1)
+
+
+def compute_backlog_limit(environment: Environment) -> int:
+    """Return how many unarchived versions the record holds before commits wait for the archive.
+
+    Every write names them, and each new replica receives them, in at most W / 16 on one crosslink.
+    """
+    count = environment.timing.pass_window_us // (16 * compute_hop_us(environment))
+    return min(max(count, MIN_BACKLOG_LIMIT), MAX_BACKLOG_LIMIT)
 
 
 def create_archive(environment: Environment) -> Archive:

@@ -10,6 +10,8 @@ The election is control traffic alone. Blobs move only if the winner lacks some 
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Member, Position, Record, Term
 from orbitsplit.protocol.consensus.replica import Replica
@@ -115,7 +117,7 @@ class Election:
         highest = max(self._highest_term, replica.current_term)
         term = Term(highest.epoch, highest.counter + 1, *replica.member)
         self._highest_term = highest if is_pre_vote else term
-        prepare = Prepare(term, is_pre_vote, is_handoff=handoff is not None)
+        prepare = Prepare(term, is_pre_vote, handoff is not None, replica.get_position())
         self._campaign = Campaign(prepare, cause, handoff, replica.record, [context.node], ignored)
         self._continue_campaign(self._campaign)
 
@@ -142,6 +144,7 @@ class Election:
             if record.members != campaign.record.members:
                 self._context.count_branch("takeover_follows_new_replica_set")
             campaign.record, campaign.holders = record, [source]
+            campaign.prepare = replace(prepare, position=record.get_position())
         self._continue_campaign(campaign)
 
     def handle_part(self) -> None:

@@ -114,6 +114,9 @@ class RoundState(Value, frozen=True, omit_defaults=True):
     reservations: tuple[Reservation, ...] = ()  # none before format 4
 
 
+NO_ROUND = RoundState((), b"", b"", b"", b"", b"")
+
+
 class Record(Value, frozen=True):
     term: Term
     sequence: int
@@ -125,6 +128,10 @@ class Record(Value, frozen=True):
 
     def get_position(self) -> Position:
         return (self.term, self.sequence)
+
+    def strip_state(self) -> "Record":
+        """Return the position and the replica sets, whose size depends on no job or archive."""
+        return msgspec.structs.replace(self, round=NO_ROUND, archive=NO_ARCHIVE)
 
     def list_voters(self) -> list[Member]:
         return sorted({*self.members, *self.old_members})

@@ -123,13 +123,19 @@ class Replica:
                 self.silence_timeout_us = min(
                     self.silence_timeout_us, self._context.timing.campaign_timeout_us
                 )
+        record = self.record
+        # Candidates repeat their requests, so whole records would congest slow links for good.
+        if record and (
+            prepare.is_pre_vote or not is_granted or record.get_position() <= prepare.position
+        ):
+            record = record.strip_state()
         return Vote(
             prepare.term,
             prepare.is_pre_vote,
             is_granted,
             self.member.incarnation,
             self.current_term,
-            self.record,
+            record,
         )
 
     def handle_write(self, write: Write) -> ReplicaStatus:

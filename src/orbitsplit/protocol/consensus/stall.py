@@ -5,6 +5,9 @@ when it has none, by a link test, which it also runs after a round's time withou
 If the queues to three neighbors are slow, it waits for no timeout.
 The timeout doubles with each resignation and halves with each quick transfer, so that a
 constellation whose links are all slow still finishes its writes.
+
+An archive holder that lags gets the link test too. Its copies have the lowest priority, so only
+that test shows whether it is slow or the links are busy.
 """
 
 from orbitsplit.protocol.consensus.peers import PeerMonitor
@@ -34,6 +37,9 @@ class StallDetector:
         self._transfer_us = context.now_us
         self._test_deadline_us = NEVER_US
         self._test_receivers: set[Member] = set()
+        self._lagging_holders: set[Member] = set()
+        self._tested_holders: set[Member] = set()  # until their reply
+        self._holder_deadline_us = NEVER_US  # counted from the quorum's replies
 
     def start_link_test(self) -> None:
         """Test the links after a sign of delay, unless a test began within the timeout."""
@@ -47,15 +53,37 @@ class StallDetector:
         byte_count = min(
             context.timing.part_byte_count, context.environment.learner.update_byte_count
         )
-        satellites = [member.satellite for member in replicator.record.list_voters()]
+        if not self._tested_holders:
+            self._tested_holders, self._holder_deadline_us = set(self._lagging_holders), NEVER_US
+        receivers = (*replicator.record.list_voters(), *self._tested_holders)
+        satellites = [member.satellite for member in receivers]
         slow, test = set(filter(self._monitor.is_slow, satellites)), LinkTest(bytes(byte_count))
         self._network.multicast(set(satellites) - slow, test, "record")
         self._network.multicast(slow, test, "slow_record")
 
     def record_test_reply(self, member: Member) -> None:
+        now_us, timing = self._context.now_us, self._context.timing
         self._test_receivers.add(member)
+        if now_us <= self._holder_deadline_us:
+            self._tested_holders.discard(member)
         if self._replicator.record.has_quorum(self._test_receivers):
             self._test_deadline_us = NEVER_US
+            self._holder_deadline_us = min(
+                self._holder_deadline_us, now_us + 2 * timing.part_round_trip_us
+            )
+
+    def detect_slow_holders(self, lagging_holders: set[Member]) -> None:
+        """Suspect those of `lagging_holders` that have failed a link test, and test the others."""
+        self._tested_holders &= lagging_holders
+        self._lagging_holders = lagging_holders
+        if self._tested_holders and self._context.now_us > self._holder_deadline_us:
+            for member in sorted(self._tested_holders):
+                self._context.count_branch("slow_archive_holder")
+                self._monitor.suspect_slow(member.satellite)
+            self._lagging_holders = lagging_holders - self._tested_holders
+            self._tested_holders = set()
+        if self._lagging_holders and not self._tested_holders:
+            self.start_link_test()
 
     def record_transfer(self, duration_us: int) -> None:
         """Note that a quorum stored new blobs within `duration_us`."""
