@@ -82,7 +82,7 @@ def test_a_relay_asks_silent_sensors_again_without_waiting_for_a_tick(tmp_path, 
 
 
 def test_every_version_reaches_a_relay_while_all_of_them_train(tmp_path):
-    overrides = {"training.sensor_step_s": 0.8 * WINDOW_S}
+    overrides = {"training.sensor_step_s": 1.2 * WINDOW_S}
     trial = run_job(create_ring_scenario(tmp_path, overrides=overrides), 1200)
     adoptions = select_rows(trial.read_history(), events.RelayAdopted)
     assert trial.world.branch_counts["version_prefetched"]
@@ -96,7 +96,7 @@ def test_every_version_reaches_a_relay_while_all_of_them_train(tmp_path):
 def test_an_upload_needs_a_grant_only_if_the_relays_can_fill_the_uplink(
     tmp_path, satellite_kbit_s, is_direct
 ):
-    overrides = {"links.satellite_uplink_kbit_s": satellite_kbit_s}
+    overrides = {"links.satellite_uplink_kbit_s": satellite_kbit_s, "training.sensor_step_s": 6}
     scenario = create_ring_scenario(
         tmp_path, relay_count=1, overrides=overrides, ground_kbit_s=0.25
     )

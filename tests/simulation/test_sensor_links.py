@@ -45,10 +45,9 @@ def planned_round(tmp_path_factory):
     return run_rounds(tmp_path_factory.mktemp("planned"), {})[0]
 
 
-@pytest.mark.xfail(strict=True, reason="a step's timeout assumes the planned rate")
 @pytest.mark.parametrize("has_lookahead", [False, True])
 @pytest.mark.parametrize(
-    "fault", [create_slowdown(0.5), create_slowdown(0.03), create_slowdown(0.3, ["sensor-1"])]
+    "fault", [create_slowdown(0.5), create_slowdown(0.1), create_slowdown(0.3, ["sensor-1"])]
 )
 def test_slow_link_costs_no_step(tmp_path, planned_round, fault, has_lookahead):
     rounds = run_rounds(tmp_path, {"faults": [fault], "runtime.cell_lookahead": has_lookahead})
@@ -56,23 +55,35 @@ def test_slow_link_costs_no_step(tmp_path, planned_round, fault, has_lookahead):
     assert all(duration_s > 1.25 * planned_round[0] for duration_s, _ in rounds)
 
 
-@pytest.mark.xfail(strict=True, reason="a step's timeout assumes no loss")
 def test_lossy_link_costs_no_step(tmp_path):
     rounds = run_rounds(tmp_path, create_loss(0.3), 10 * WINDOW_S)
     assert {row.clip_count for _, row in rounds} == {CLIP_COUNT}
 
 
-@pytest.mark.xfail(strict=True, reason="a step's timeout assumes the planned rate")
 def test_round_continues_at_the_planned_rate_after_a_slowdown(tmp_path, planned_round):
     rounds = run_rounds(tmp_path, {"faults": [create_slowdown(0.001, duration_s=50)]})
     assert rounds[0][1].clip_count == CLIP_COUNT
     assert rounds[0][1].time_us / SECOND_US <= 50 + planned_round[0] + 1
 
 
+def test_links_on_which_a_step_outlasts_the_pass_window_complete_rounds(tmp_path):
+    rounds = run_rounds(
+        tmp_path, {"faults": [create_slowdown(0.02)], "stop.max_commit_gap_s": 3000}
+    )
+    assert {row.clip_count for _, row in rounds} == {CLIP_COUNT}
+
+
+def test_relay_that_invites_only_a_nearly_dead_link_draws_again(tmp_path, planned_round):
+    overrides = {"faults": [create_slowdown(0.0001, ["sensor-1"])], "training.sensors_per_round": 1}
+    rounds = run_rounds(tmp_path, overrides, 20 * WINDOW_S)
+    assert max(duration_s for duration_s, row in rounds if not row.clip_count) < planned_round[0]
+    assert sum(bool(row.clip_count) for _, row in rounds) > 5
+
+
 def test_nearly_dead_link_does_not_hold_up_the_other_sensors(tmp_path, planned_round):
     rounds = run_rounds(tmp_path, {"faults": [create_slowdown(0.0001, ["sensor-1"])]})
     assert {row.clip_count for _, row in rounds} == {CLIP_COUNT * 2 // 3}
-    assert all(duration_s < planned_round[0] + WINDOW_S / 2 for duration_s, _ in rounds)
+    assert all(duration_s < 1.25 * planned_round[0] for duration_s, _ in rounds)
 
 
 def test_sensors_that_die_during_a_slow_transfer_end_the_round(tmp_path, planned_round):
@@ -88,7 +99,6 @@ def test_explicit_timeout_is_not_extended(tmp_path):
     assert (duration_s, row.clip_count) == (20, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="the return of the front layers is charged as a step")
 @pytest.mark.parametrize("links", [{}, {"links.duplicate_fraction": 1e-9}])  # scheduled, and not
 def test_each_step_costs_its_compute_time_once(tmp_path, links):
     short_s, long_s = (
@@ -97,7 +107,6 @@ def test_each_step_costs_its_compute_time_once(tmp_path, links):
     assert long_s - short_s == 2 * 10
 
 
-@pytest.mark.xfail(strict=True, reason="repeated frames are not counted")
 def test_repeated_frames_are_counted(tmp_path, planned_round):
     overrides = create_loss(0.3) | {"round.step_timeout_s": 100}
     rows = [row for _, row in run_rounds(tmp_path, overrides, 30 * WINDOW_S)]
@@ -106,13 +115,11 @@ def test_repeated_frames_are_counted(tmp_path, planned_round):
         assert mean / getattr(planned_round[1], name) == pytest.approx(1 / 0.7, rel=0.12)
 
 
-@pytest.mark.xfail(strict=True, reason="a duplicate is counted as a second transmission")
 def test_duplicates_are_not_counted(tmp_path, planned_round):
     rounds = run_rounds(tmp_path, {"links.duplicate_fraction": 0.5})
     assert {row.received_byte_count for _, row in rounds} == {planned_round[1].received_byte_count}
 
 
-@pytest.mark.xfail(strict=True, reason="batteries do not pay for repeated frames")
 def test_batteries_pay_for_repeated_frames(repository_directory, tmp_path):
     battery_wh, step_counts = 0.0005, Counter()
     for loss_fraction in (0, 0.4):

@@ -59,7 +59,7 @@ class Timing:
     link_timeout_us: int  # before a missing link-layer acknowledgement is noticed
     training_us: int  # a relay's round with median sensors and no loss
     expected_training_us: int  # with the slowest sensor of a typical selection
-    max_training_us: int  # with the slowest sensors, when every step times out
+    max_training_us: int  # with the slowest sensors, when every step times out without an extension
 
     def has_long_rounds(self) -> bool:
         """See `aggregation/long_rounds.py`."""
@@ -68,7 +68,10 @@ class Timing:
 
 @dataclass(frozen=True)
 class StepDurations:
-    """The time from the relay's message to a sensor's reply, in the first, a middle and the last exchange."""
+    """The time from the relay's message to a sensor's reply, in the first, a middle and the last exchange.
+
+    A step's whole compute time precedes its activations, so the last exchange has none.
+    """
 
     first_us: int
     middle_us: int
@@ -95,12 +98,12 @@ def compute_step_durations(
     return StepDurations(
         first_us=compute_leg_us(0, learner.invitation_byte_count) + activation_us,
         middle_us=gradient_us + activation_us,
-        last_us=gradient_us + compute_leg_us(sensor_step_us, learner.front_byte_count),
+        last_us=gradient_us + compute_leg_us(0, learner.front_byte_count),
     )
 
 
 def compute_step_timeout_us(scenario: Scenario, expected_us: int) -> int:
-    """Return how long a relay waits for a reply that should take `expected_us`."""
+    """Return how long a relay waits for a reply that should take `expected_us`, unless it extends that."""
     timeout_s = scenario.round.step_timeout_s
     timeout_us = to_microseconds(timeout_s) if timeout_s else int(expected_us * STEP_TIMEOUT_FACTOR)
     return round_up(timeout_us, scenario.links.slot_ms * 1000)

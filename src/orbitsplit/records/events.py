@@ -133,6 +133,13 @@ class BatteryDepleted(SensorRow, tag=28):
     """The sensor cannot pay for another round, and joins none from now on."""
 
 
+class FramesRepeated(SensorRow, tag=29):
+    """What a battery pays for its link's repeats, beside the `StepSent` before this row."""
+
+    received_byte_count: int
+    sent_byte_count: int
+
+
 class StepRow(SensorRow):
     relay: int
     attachment: int

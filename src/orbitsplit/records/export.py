@@ -32,6 +32,7 @@ EVENT_NAMES: dict[type[Row], str] = {
     events.GradientsSent: "gradients_sent",
     events.BatteriesReported: "batteries_reported",
     events.BatteryDepleted: "battery_depleted",
+    events.FramesRepeated: "frames_repeated",
     events.SensorsDepleted: "sensors_depleted",
     events.SensorMoved: "sensor_moved",
     events.StepSent: "step_sent",

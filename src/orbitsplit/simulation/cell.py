@@ -23,18 +23,21 @@ from orbitsplit.protocol.training.steps import (
     Activations,
     FromSensor,
     FrontWeights,
+    Gradient,
     Invitation,
+    RoundExtension,
     ScheduledRound,
     ScheduleReply,
     StepMessage,
+    StepRefusal,
     ToSensor,
     measure_step_message,
 )
 from orbitsplit.protocol.training.trainer import Trainer
 from orbitsplit.simulation.conditions import Conditions
-from orbitsplit.simulation.link_quality import PERFECT_QUALITY, get_link_quality
+from orbitsplit.simulation.link_quality import PERFECT_QUALITY, get_sensor_link_quality
 from orbitsplit.simulation.round_schedule import ScheduledExchanges, compute_schedule
-from orbitsplit.simulation.selective_repeat import draw_sensor_transfer_us
+from orbitsplit.simulation.selective_repeat import draw_sensor_repeats
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
@@ -49,6 +52,16 @@ class SensorLink(NamedTuple):
     step_us: int
 
 
+class SensorTransfer(NamedTuple):
+    """The round's last message on one sensor's link, as the link layer's frames show it."""
+
+    message: ToSensor | FromSensor
+    kbit_s: float
+    start_us: int
+    finish_us: int
+    busy_until_us: int  # its arrival; for a message to the sensor, the start of the reply
+
+
 class Cell:
     def __init__(self, world: World, conditions: Conditions, relay: int, boot_us: int) -> None:
         self._world = world
@@ -57,20 +70,22 @@ class Cell:
         self._node = world.names.satellite_count + relay
         self._slot_us = world.timing.slot_us
         self._generator = create_generator(world.scenario.seed, "cell", relay, boot_us)
-        region = world.relays.region_names[int(world.relays.region_index[relay])]
-        self._quality = get_link_quality(world.scenario.links, "sensor", region)
+        self._quality = get_sensor_link_quality(world, relay)
         self.trainer = Trainer(world, relay)
         self._events: list[tuple[int, int, ToSensor | FromSensor]] = []
         self._departures: list[tuple[int, int]] = []  # when the link layer reports which sensor
         self._unreached: set[int] = set()  # the round's sensors that have missed a message
         self._counter = 0
         self._links: dict[int, SensorLink] = {}
+        self._transfers: dict[int, SensorTransfer] = {}
         # Before its `end_us`, this is every sensor's link, and a message is handled once for all.
         self._common_link = SensorLink(0, 0.0, 0)
         self._time_us = self._granted_us = self._horizon_us = boot_us
         self.hold_us = NEVER_US  # No slot before it waits for this cell.
         self.result_us = NEVER_US  # when the relay takes the trainer's result
-        self.has_new_candidates = False  # The silent sensors have changed since the round began.
+        self.has_new_candidates = (
+            False  # The silent or slow sensors have changed since the round began.
+        )
         self.exchange_id = (boot_us, 0)
         self.exchange: Deliveries = []  # handed out, and not yet answered
         self._scheduled: ScheduledExchanges | None = None  # if `exchange` is one of them
@@ -78,7 +93,7 @@ class Cell:
 
     def start_round(self, now_us: int, horizon_us: int, base: AdoptedVersion) -> None:
         world, trainer = self._world.get_phase(base.info.number), self.trainer
-        self._time_us = now_us
+        self._time_us, self._transfers = now_us, {}
         silent = {
             sensor for sensor in trainer.silent_sensors if now_us < self._links[sensor].end_us
         }
@@ -156,6 +171,23 @@ class Cell:
                 self._schedule_departure(sensor)
         return bool(linked)
 
+    def speed_up_transfers(self, now_us: int) -> bool:
+        """Finish at its new rate each transfer whose link has become faster. Return whether one has."""
+        has_changed, slot_us = False, self._slot_us
+        for sensor, transfer in self._transfers.items():
+            kbit_s = self._get_kbit_s(sensor, now_us)
+            remaining_us = transfer.finish_us - max(now_us + slot_us, transfer.start_us)
+            if kbit_s > transfer.kbit_s and remaining_us > 0:
+                saved_us = int(remaining_us * (1 - transfer.kbit_s / kbit_s)) // slot_us * slot_us
+                self._transfers[sensor] = transfer._replace(
+                    kbit_s=kbit_s,
+                    finish_us=transfer.finish_us - saved_us,
+                    busy_until_us=transfer.busy_until_us - saved_us,
+                )
+                self._advance_arrivals(sensor, transfer.message, saved_us)
+                has_changed = True
+        return has_changed
+
     def list_closed_links(self, now_us: int) -> set[int]:
         return {sensor for sensor in self._links if not self._get_kbit_s(sensor, now_us)}
 
@@ -186,8 +218,8 @@ class Cell:
                     self._start_exchange()
             elif self._departures and self._departures[0][0] <= time_us:
                 trainer.handle_departure(time_us, heapq.heappop(self._departures)[1])
-            else:
-                trainer.complete_step(time_us)
+            elif trainer.handle_timeout(time_us, self._find_busy_links(time_us)):
+                self.has_new_candidates = True
             self._transmit_sends()
             if was_training and not trainer.is_training():
                 self._record_end(time_us)
@@ -215,7 +247,8 @@ class Cell:
             if index in levels:
                 self.trainer.record_battery_levels(exchange[index][0], levels[index])
             if merged[index].attachments:
-                self._transmit_message(exchange[index][0], None, merged[index])
+                compute_us = None if isinstance(merged[index], Activations) else 0
+                self._transmit_message(exchange[index][0], compute_us, merged[index])
 
     def _schedule_round(self, sensors: list[int]) -> bool:
         """Send the whole round if only a sensor's refusal can change it. Return whether it did."""
@@ -318,13 +351,41 @@ class Cell:
                 break
             heapq.heappop(events)
             time_us = max(event_us, self._time_us)
+            if isinstance(message, Invitation):
+                message = replace(message, expires_us=self.trainer.get_expiry_us(message))
             if delivered := self._select_open(message, time_us):
                 self.exchange.append((time_us, delivered))
                 if events:
                     sensors.update(delivered.attachments)
-                    step_us = min(self._links[sensor].step_us for sensor in delivered.attachments)
+                    step_us = min(
+                        self._get_reply_us(item, message) for item in delivered.attachments
+                    )
                     limit_us = min(limit_us, time_us + step_us)
         self.exchange_id = (self.exchange_id[0], self.exchange_id[1] + 1)
+
+    def _get_reply_us(self, sensor: int, message: ToSensor) -> int:
+        """Return how long `sensor` computes before it replies to `message`."""
+        training = self._world.get_phase(message.tag.base_version).scenario.training
+        is_last = isinstance(message, Gradient) and message.tag.step + 1 == training.steps_per_round
+        return 0 if is_last else self._links[sensor].step_us
+
+    def _find_busy_links(self, time_us: int) -> dict[int, int]:
+        return {
+            sensor: transfer.busy_until_us
+            for sensor, transfer in self._transfers.items()
+            if self._get_kbit_s(sensor, time_us)
+        }
+
+    def _advance_arrivals(self, sensor: int, sent: ToSensor | FromSensor, saved_us: int) -> None:
+        """Deliver `sent` on the link of `sensor` `saved_us` earlier, with its duplicate."""
+        events, self._events = sorted(self._events), []
+        for arrival_us, _, message in events:
+            others = dict(message.attachments)
+            if (type(message), message.tag) == (type(sent), sent.tag) and sensor in others:
+                own = replace(message, attachments={sensor: others.pop(sensor)})
+                self._add_event(arrival_us - saved_us, own)
+            if others:
+                self._add_event(arrival_us, replace(message, attachments=others))
 
     def _select_open(self, message: _Message, time_us: int) -> _Message | None:
         """Return `message` for the sensors whose link is open at `time_us`."""
@@ -352,7 +413,10 @@ class Cell:
     def _transmit_sends(self) -> None:
         sends = self.trainer.effects.sends
         for compute_us, message in sends:
-            self._transmit_message(self._time_us, compute_us, message)
+            if isinstance(message, RoundExtension):
+                self._add_event(self._time_us, message)
+            else:
+                self._transmit_message(self._time_us, compute_us, message)
         sends.clear()
 
     def _transmit_message(
@@ -361,11 +425,16 @@ class Cell:
         """Without `compute_us`, each sensor first computes for its own step time."""
         slot_us, quality = self._slot_us, self._quality
         byte_count = measure_step_message(message, self._world)
+        if isinstance(message, (Activations, FrontWeights)):
+            self.trainer.count_bytes(message.tag, 0, len(message.attachments) * byte_count)
         end_us, kbit_s, step_us = self._common_link
         if time_us < end_us:
             start_us = time_us + (step_us if compute_us is None else compute_us)
-            arrival_us = round_up(start_us + compute_transmission_us(byte_count, kbit_s), slot_us)
-            if arrival_us < end_us:
+            finish_us = start_us + compute_transmission_us(byte_count, kbit_s)
+            if (arrival_us := round_up(finish_us, slot_us)) < end_us:
+                self._record_transfer(
+                    list(message.attachments), message, kbit_s, start_us, finish_us
+                )
                 self._add_event(arrival_us, message)
                 return
         cohorts: dict[tuple[int, int], dict[int, int]] = {}  # by arrival time and copy
@@ -374,16 +443,53 @@ class Cell:
                 self._unreached.add(sensor)
                 continue
             end_us, _, step_us = self._links[sensor]
-            finish_us = time_us + (step_us if compute_us is None else compute_us)
-            finish_us += draw_sensor_transfer_us(
-                self._generator, self._world.timing, quality.loss_fraction, kbit_s, byte_count
-            )
+            start_us = time_us + (step_us if compute_us is None else compute_us)
+            finish_us = self._start_transfer(sensor, message, byte_count, kbit_s, start_us)
             for index, delay_us in enumerate(quality.draw_delays_us(self._generator)):
                 arrival_us = round_up(finish_us + delay_us, slot_us) + index * slot_us
                 if arrival_us < end_us:
                     cohorts.setdefault((arrival_us, index), {})[sensor] = attachment
         for (arrival_us, _), attachments in cohorts.items():
             self._add_event(arrival_us, replace(message, attachments=attachments))
+
+    def _start_transfer(
+        self,
+        sensor: int,
+        message: ToSensor | FromSensor,
+        byte_count: int,
+        kbit_s: float,
+        start_us: int,
+    ) -> int:
+        """Put `message` on the link of `sensor`, with its repeats. Return when it has crossed."""
+        quality, delay_us = self._quality, 0
+        if quality.loss_fraction:
+            repeats = draw_sensor_repeats(
+                self._world, quality.loss_fraction, sensor, message, kbit_s
+            )
+            byte_count, delay_us = byte_count + repeats.count_bytes(), repeats.delay_us
+            if isinstance(message, (Activations, FrontWeights)):
+                self.trainer.count_bytes(message.tag, 0, repeats.count_bytes())
+            elif not isinstance(message, StepRefusal):
+                self.trainer.count_bytes(message.tag, repeats.count_bytes(), 0)
+        finish_us = start_us + compute_transmission_us(byte_count, kbit_s) + delay_us
+        self._record_transfer([sensor], message, kbit_s, start_us, finish_us)
+        return finish_us
+
+    def _record_transfer(
+        self,
+        sensors: list[int],
+        message: ToSensor | FromSensor,
+        kbit_s: float,
+        start_us: int,
+        finish_us: int,
+    ) -> None:
+        """`sensors` have the same link and step time."""
+        if self.trainer.is_current(message.tag) and not isinstance(message, StepRefusal):
+            busy_until_us = round_up(finish_us + self._quality.latency_us, self._slot_us)
+            if isinstance(message, (Invitation, Gradient)):
+                busy_until_us += round_up(self._get_reply_us(sensors[0], message), self._slot_us)
+            transfer = SensorTransfer(message, kbit_s, start_us, finish_us, busy_until_us)
+            self._transfers.update(dict.fromkeys(sensors, transfer))
 
     def _add_event(self, arrival_us: int, message: ToSensor | FromSensor) -> None:
         self._counter += 1

@@ -235,9 +235,14 @@ class RelayDriver(Driver):
             self.context.emit_observation(SensorsDepleted(self.context.now_us, sensors))
 
     def _limit_horizon_us(self, horizon_us: int, now_us: int) -> int:
-        """The cell must not run ahead of a time at which the relay may end its round."""
-        slot_us = self.context.timing.slot_us
-        return min(horizon_us, round_up(max(self.machine.abandon_us, now_us), slot_us) + slot_us)
+        """The cell must not run ahead of a time at which the relay may end its round.
+
+        Nor may an extended round run over `max_training_us` ahead, which the job has reserved.
+        """
+        version = self._training_base.info.number if self._training_base else 0
+        timing = self.context.environment.get_phase(version).timing
+        end_us = min(max(self.machine.abandon_us, now_us), now_us + timing.max_training_us)
+        return min(horizon_us, round_up(end_us, timing.slot_us) + timing.slot_us)
 
     def advance_cell(self) -> bool:
         """Run the cell to its next exchange. Return whether its round has ended since the last call."""

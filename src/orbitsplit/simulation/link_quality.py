@@ -4,6 +4,7 @@ import random
 from dataclasses import dataclass
 
 from orbitsplit.scenario.sections.network import Impairment, Links
+from orbitsplit.simulation.world import World
 from orbitsplit.tables.names import normalize_name
 from orbitsplit.units import to_microseconds
 
@@ -47,3 +48,8 @@ def get_link_quality(links: Links, tier: str, region: str | None = None) -> Link
         entry.late_fraction,
         to_microseconds(entry.late_delay_s) if entry.late_fraction else 0,
     )
+
+
+def get_sensor_link_quality(world: World, relay: int) -> LinkQuality:
+    region = world.relays.region_names[int(world.relays.region_index[relay])]
+    return get_link_quality(world.scenario.links, "sensor", region)

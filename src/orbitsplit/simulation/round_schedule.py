@@ -37,7 +37,8 @@ def compute_schedule(
             finish_us = sent_us + compute_transmission_us(sent_byte_count, kbit_s)
             arrival_us = round_up(finish_us, slot_us)
             schedule.arrivals_us[sensors[0]].append(arrival_us)
-            finish_us = arrival_us + step_us + compute_transmission_us(reply_byte_count, kbit_s)
+            start_us = arrival_us + (step_us if step < step_count else 0)
+            finish_us = start_us + compute_transmission_us(reply_byte_count, kbit_s)
             completed_us = max(completed_us, round_up(finish_us, slot_us))
         schedule.completions_us.append(completed_us)
         sent_us = completed_us + relay_step_us

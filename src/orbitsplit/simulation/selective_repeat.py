@@ -7,20 +7,37 @@ them. Each repeat costs its frame and a header, and follows a missing acknowledg
 import random
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from orbitsplit.protocol.messages import FRAME_OVERHEAD_BYTES
+from orbitsplit.protocol.policies import create_generator
 from orbitsplit.protocol.timing import Timing
+from orbitsplit.protocol.training.steps import (
+    Activations,
+    FrontWeights,
+    Gradient,
+    Invitation,
+    StepMessage,
+    StepTag,
+    measure_step_message,
+)
+from orbitsplit.simulation.link_quality import get_sensor_link_quality
+from orbitsplit.simulation.world import World
 from orbitsplit.units import compute_transmission_us
 
 FRAMES_PER_PASS_WINDOW = 128
 MIN_FRAME_BYTE_COUNT = 64
 MAX_FRAME_BYTE_COUNT = 32768
-SENSOR_FRAME_BYTE_COUNT = 2048  # A step's timeout leaves no time to repeat a larger one.
+SENSOR_FRAME_BYTE_COUNT = 2048
 
 
 class Repeats(NamedTuple):
     # The end and the size of each lost frame, in bytes of link time since the transfer's start.
     lost_frames: tuple[tuple[int, int], ...]
     delay_us: int  # for which the receiver waits for repeats after the link has fallen idle
+
+    def count_bytes(self) -> int:
+        return sum(size for _, size in self.lost_frames)
 
     def count_lost_bytes(self, sent_count: float) -> float:
         """Return how many of the first `sent_count` bytes on the link belong to lost frames."""
@@ -52,14 +69,46 @@ def draw_repeats(
     return Repeats(tuple(lost_frames), delay_us)
 
 
-def draw_sensor_transfer_us(
-    generator: random.Random, timing: Timing, loss_fraction: float, kbit_s: float, byte_count: int
-) -> int:
-    """Return how long a message takes on a sensor's link, which repeats every lost frame."""
-    if not loss_fraction:
-        return compute_transmission_us(byte_count, kbit_s)
-    repeats = draw_repeats(
-        generator, timing, loss_fraction, kbit_s, byte_count, SENSOR_FRAME_BYTE_COUNT
+def draw_sensor_repeats(
+    world: World, loss_fraction: float, sensor: int, message: StepMessage, kbit_s: float
+) -> Repeats:
+    """Return the repeats of `message` on the link of `sensor`, which repeats every lost frame.
+
+    The lost frames follow from the message's tag, so a relay and a battery count the same ones.
+    """
+    tag, purpose = message.tag, f"lost frames of {type(message).__name__}"
+    generator = create_generator(
+        world.scenario.seed, purpose, sensor, tag.relay, tag.invited_us, tag.step
     )
-    byte_count += sum(size for _, size in repeats.lost_frames)
-    return compute_transmission_us(byte_count, kbit_s) + repeats.delay_us
+    byte_count = measure_step_message(message, world)
+    return draw_repeats(
+        generator, world.timing, loss_fraction, kbit_s, byte_count, SENSOR_FRAME_BYTE_COUNT
+    )
+
+
+def list_repeated_bytes(world: World, sensor: int, tag: StepTag) -> list[tuple[int, int]]:
+    """Return the repeated bytes that `sensor` receives and sends in each step of the round of `tag`.
+
+    The first step has those of the invitation and of the front layers too.
+    """
+    loss_fraction = get_sensor_link_quality(world, tag.relay).loss_fraction
+    step_count = world.get_phase(tag.base_version).scenario.training.steps_per_round
+    if not loss_fraction:
+        return [(0, 0)] * step_count
+    kbit_s, tags = (
+        world.sensors.kbit_s.item(sensor),
+        [replace(tag, step=step) for step in range(step_count + 1)],
+    )
+    steps: list[tuple[list[StepMessage], list[StepMessage]]] = [
+        ([Gradient({}, item)], [Activations({}, item)]) for item in tags[:-1]
+    ]
+    steps[0][0].append(Invitation({}, tags[0], b"", 0, 0))
+    steps[0][1].append(FrontWeights({}, tags[-1]))
+
+    def count_bytes(messages: list[StepMessage]) -> int:
+        return sum(
+            draw_sensor_repeats(world, loss_fraction, sensor, message, kbit_s).count_bytes()
+            for message in messages
+        )
+
+    return [(count_bytes(received), count_bytes(sent)) for received, sent in steps]

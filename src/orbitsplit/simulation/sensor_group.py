@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterable
+from functools import partial
 
 import numpy as np
 
@@ -11,6 +12,7 @@ from orbitsplit.protocol.training.sensor import Sensor, deliver_message, deliver
 from orbitsplit.protocol.training.steps import (
     FromSensor,
     Invitation,
+    RoundExtension,
     ScheduledRound,
     ScheduleReply,
     ToSensor,
@@ -18,6 +20,7 @@ from orbitsplit.protocol.training.steps import (
 from orbitsplit.records.layout import HISTORY_DIRECTORY
 from orbitsplit.simulation.control import NodeRanges
 from orbitsplit.simulation.history import close_steps
+from orbitsplit.simulation.selective_repeat import list_repeated_bytes
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
@@ -89,10 +92,12 @@ class SensorGroup:
             if mobile := list(filter(self._world.mobility.is_mobile.item, message.attachments)):
                 self._expiries.append((message.expires_us, mobile))
             return deliver_round(self._effects, sensors, message)
-        if isinstance(message, Invitation):
+        if isinstance(message, Invitation | RoundExtension):
             self._expiries.append((message.expires_us, list(message.attachments)))
         if self._batteries:
-            return self._batteries.deliver_message(sensors, time_us, message)
+            return self._batteries.deliver_message(
+                sensors, time_us, message, partial(list_repeated_bytes, self._world)
+            )
         return deliver_message(self._world, sensors, time_us, message)
 
     def finish_exchange(self, global_us: int) -> None:

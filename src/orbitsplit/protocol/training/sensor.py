@@ -13,6 +13,7 @@ from orbitsplit.protocol.training.steps import (
     FrontWeights,
     Gradient,
     Invitation,
+    RoundExtension,
     ScheduledRound,
     ScheduleReply,
     StepRefusal,
@@ -129,6 +130,12 @@ class Sensor:
         if (refusal.tag, refusal.attachments[self.index]) == (self.tag, self.attachment):
             self._fail_step(events.StepRefused, now_us, refusal.tag, refusal.reason)
 
+    def extend_round(self, now_us: int, extension: RoundExtension) -> None:
+        self.advance_time(now_us)
+        tag = extension.tag
+        if self.tag and (self.tag.relay, self.tag.invited_us) == (tag.relay, tag.invited_us):
+            self._expires_us = max(self._expires_us, extension.expires_us)
+
     def _join_round(self, now_us: int, invitation: Invitation) -> None:
         tag = invitation.tag
         self.abandon_step(now_us, "replaced")
@@ -201,6 +208,10 @@ def deliver_message(
     if isinstance(message, StepRefusal):
         for sensor in sensors:
             sensor.handle_refusal(now_us, message)
+        return None
+    if isinstance(message, RoundExtension):
+        for sensor in sensors:
+            sensor.extend_round(now_us, message)
         return None
     if isinstance(message, Invitation):
         attachments = {

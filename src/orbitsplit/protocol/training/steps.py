@@ -46,6 +46,12 @@ class StepRefusal(StepMessage, frozen=True):
     reason: str
 
 
+class RoundExtension(StepMessage, frozen=True):
+    """Replaces the invitation's `expires_us`. The link layer carries it, without size or delay."""
+
+    expires_us: int
+
+
 class Activations(StepMessage, frozen=True):
     """The tensor is the activations and labels of one batch."""
 
@@ -81,7 +87,7 @@ class MessageSizes(NamedTuple):
     front_weights: int
 
 
-ToSensor = Invitation | Gradient | StepRefusal
+ToSensor = Invitation | Gradient | StepRefusal | RoundExtension
 FromSensor = Activations | FrontWeights
 
 

@@ -5,6 +5,7 @@ result, which is what lets a cell run ahead of the global clock.
 """
 
 import itertools
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -21,6 +22,7 @@ from orbitsplit.protocol.training.steps import (
     FromSensor,
     Gradient,
     Invitation,
+    RoundExtension,
     StepRefusal,
     StepTag,
     ToSensor,
@@ -36,6 +38,8 @@ from orbitsplit.records.events import (
 from orbitsplit.units import NEVER_US, to_microseconds
 
 SEED_MULTIPLIER = 0x9E3779B97F4A7C15
+MAX_STRAGGLER_FACTOR = 4  # of a step's duration, against its timeout or its first reply
+COMMON_SLOWDOWN_SENSOR_COUNT = 3  # If this many links are slow, the others probably are too.
 
 
 class TrainingResult(NamedTuple):
@@ -53,6 +57,8 @@ class TrainingRound:
     awaited: dict[int, int]  # attachments by sensor
     back_seed: int
     relay_state: bytes
+    expires_us: int  # the sensors wait for no gradient after it
+    first_reply_us: int = 0  # of the step, if `received` is not empty
     steps: list[list[int]] = field(default_factory=list)  # the sensors of each completed step
     received: dict[int, int] = field(default_factory=dict)  # likewise
     departed: set[int] = field(default_factory=set)
@@ -70,6 +76,7 @@ class Trainer:
         self._previous: tuple[int, dict[int, int]] = (-1, {})  # invited_us and step_counts
         # They did not acknowledge an invitation, and have not associated since.
         self.silent_sensors: set[int] = set()
+        self._slow_sensors: set[int] = set()  # passed over until a round completes a step
         self.timeout_us = NEVER_US
         self.earliest_end_us = 0  # of the round, as long as one sensor's link stays open
         self.fastest_end_us = 0  # as long as one sensor takes every step
@@ -86,8 +93,9 @@ class Trainer:
         self._base_version = base.info.number
         environment, info = self._get_phase(), base.info
         generator = create_generator(environment.scenario.seed, "training", self._relay, now_us)
+        avoided = self.silent_sensors | self._slow_sensors
         sensors = select_sensors(
-            environment, self._relay, now_us, generator, self.battery_levels, self.silent_sensors
+            environment, self._relay, now_us, generator, self.battery_levels, avoided
         )
         self.effects.history.append(TrainingStarted(now_us, self._relay, info.number, len(sensors)))
         self.clip_count = 0
@@ -99,15 +107,15 @@ class Trainer:
         slowest_us = self._list_durations(*slowest)
         fastest_us = slowest_us if fastest == slowest else self._list_durations(*fastest)
         timeouts_us = self._convert_to_timeouts(slowest_us)
+        expires_us, back_seed = now_us + sum(timeouts_us), generator.getrandbits(63)
         self._round = TrainingRound(
-            tag, now_us, timeouts_us, dict(attachments), generator.getrandbits(63), base.relay_state
+            tag, now_us, timeouts_us, dict(attachments), back_seed, base.relay_state, expires_us
         )
         self.timeout_us = now_us + timeouts_us[0]
         self.fastest_end_us = now_us + sum(fastest_us)
         self.earliest_end_us = now_us + min(
             sum(fastest_us), compute_step_timeout_us(environment.scenario, fastest_us[0])
         )
-        expires_us = now_us + sum(timeouts_us)
         # Sensors that have stayed since the confirmation can have no later version than the relay.
         mobility, confirmed_us = environment.mobility, base.confirmed_us
         if not any(mobility.has_moved(sensor, confirmed_us, now_us) for sensor in sensors):
@@ -123,7 +131,6 @@ class Trainer:
             if tag.invited_us == invited_us:
                 self._refuse_message(message, attachments, "late", step_counts)
             return
-        current.received_byte_count += self._measure_message(message)
         if (tag.relay, tag.base_version) != (self._relay, current.tag.base_version):
             self._refuse_message(message, attachments, "misrouted", {})
             return
@@ -134,12 +141,65 @@ class Trainer:
             expected = current.awaited.get(sensor)
             if expected in (attachment, UNKNOWN_ATTACHMENT):
                 del current.awaited[sensor]
+                if not current.received:
+                    current.first_reply_us = now_us
                 current.received[sensor] = attachment
             elif current.received.get(sensor) != attachment:
                 reason = "late" if expected is None else "wrong_attachment"
                 self._refuse_message(message, {sensor: attachment}, reason, current.step_counts)
         if not current.awaited:
             self.complete_step(now_us)
+
+    def is_current(self, tag: StepTag) -> bool:
+        """Return whether `tag` is of the open round."""
+        return self._round is not None and tag.invited_us == self._round.tag.invited_us
+
+    def get_expiry_us(self, invitation: Invitation) -> int:
+        """Return the end of the round of `invitation`, with the extensions since it was sent."""
+        is_open = self.is_current(invitation.tag)
+        return self._round.expires_us if self._round and is_open else invitation.expires_us
+
+    def count_bytes(self, tag: StepTag, sent_byte_count: int, received_byte_count: int) -> None:
+        """Add what the links carry of the sensors' messages, and of all repeated frames."""
+        if self._round and self.is_current(tag):
+            self._round.sent_byte_count += sent_byte_count
+            self._round.received_byte_count += received_byte_count
+
+    def handle_timeout(self, now_us: int, busy_until_us: Mapping[int, int]) -> bool:
+        """Extend the step while the link layer shows an awaited sensor's progress, or complete it.
+
+        `busy_until_us` has the sensors whose link is open, with the end of their current transfer.
+        Return whether the round has ended so that other sensors can be invited.
+        """
+        current = self._round
+        if current is None:
+            return False
+        ends_us = [end for item in current.awaited if (end := busy_until_us.get(item, 0)) > now_us]
+        if not ends_us or self._environment.scenario.round.step_timeout_s:
+            self.complete_step(now_us)
+            return False
+        limit_us = self._get_step_limit_us(current)
+        if timely_us := [end_us for end_us in ends_us if end_us <= limit_us]:
+            self._extend_step(now_us, current, max(timely_us))
+        elif current.received:
+            self.complete_step(now_us)
+        elif self._prefers_other_sensors(now_us, current, min(ends_us)):
+            self._slow_sensors.update(current.awaited)
+            self.complete_step(now_us)
+            return True
+        else:
+            self._extend_step(now_us, current, min(ends_us))
+        return False
+
+    def _extend_step(self, now_us: int, current: TrainingRound, end_us: int) -> None:
+        """Wait until `end_us`, but for at most one timeout, after which a closed link is noticed."""
+        self._environment.branch_counts["step_extended"] += 1
+        timeout_us, *later_us = current.timeouts_us[current.tag.step :]
+        self.timeout_us = min(end_us, now_us + timeout_us)
+        if (expires_us := self.timeout_us + sum(later_us)) > current.expires_us:
+            current.expires_us = expires_us
+            attachments = dict(sorted((current.awaited | current.received).items()))
+            self.effects.sends.append((0, RoundExtension(attachments, current.tag, expires_us)))
 
     def record_battery_levels(self, now_us: int, levels: dict[int, float]) -> None:
         self.battery_levels |= levels
@@ -227,6 +287,27 @@ class Trainer:
             )
         self._finish_round(completions_us[-1], current, sensors)
 
+    def _get_step_limit_us(self, current: TrainingRound) -> int:
+        """Return the latest end of a transfer for which the other sensors are kept waiting."""
+        timeout_us, start_us = current.timeouts_us[current.tag.step], current.step_started_us
+        first_reply_us = current.first_reply_us - start_us if current.received else 0
+        return start_us + max(
+            MAX_STRAGGLER_FACTOR * max(timeout_us, first_reply_us),
+            timeout_us + self._environment.timing.pass_window_us // len(current.timeouts_us),
+        )
+
+    def _prefers_other_sensors(self, now_us: int, current: TrainingRound, end_us: int) -> bool:
+        """Return whether to end a round whose links are all slow. The fastest is busy until `end_us`."""
+        phase, slow = self._get_phase(), self._slow_sensors.union(current.awaited)
+        is_usable = end_us - current.step_started_us <= phase.timing.pass_window_us
+        if is_usable and len(slow) >= COMMON_SLOWDOWN_SENSOR_COUNT:
+            return False
+        avoided = slow | self.silent_sensors
+        generator = create_generator(phase.scenario.seed, "training", self._relay, now_us)
+        return not avoided.issuperset(
+            select_sensors(phase, self._relay, now_us, generator, self.battery_levels, avoided)
+        )
+
     def _finish_round(self, now_us: int, current: TrainingRound, fronts: list[int]) -> None:
         """Every completed step counts, because it changed the back layers."""
         batch_size, step_counts = (
@@ -235,6 +316,7 @@ class Trainer:
         )
         clip_counts = {sensor: step_counts[sensor] * batch_size for sensor in fronts or step_counts}
         if clip_counts:
+            self._slow_sensors.clear()
             seed, invited_us = self._environment.scenario.seed, current.tag.invited_us
             self.plan = RoundPlan(
                 self._relay,
@@ -278,11 +360,9 @@ class Trainer:
             self.effects.sends.append((0, StepRefusal(unused, message.tag, reason)))
 
     def _send_message(self, current: TrainingRound, compute_us: int, message: ToSensor) -> None:
-        current.sent_byte_count += self._measure_message(message)
+        byte_count = measure_step_message(message, self._get_phase())
+        current.sent_byte_count += len(message.attachments) * byte_count
         self.effects.sends.append((compute_us, message))
-
-    def _measure_message(self, message: ToSensor | FromSensor) -> int:
-        return len(message.attachments) * measure_step_message(message, self._get_phase())
 
     def _get_phase(self) -> Environment:
         return self._environment.get_phase(self._base_version)
