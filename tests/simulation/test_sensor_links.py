@@ -144,3 +144,23 @@ def test_batteries_pay_for_repeated_frames(repository_directory, tmp_path):
         assert 0.7 * capacity_j < quantities["max_sensor_energy_j"] <= capacity_j
         step_counts[loss_fraction] = len(select_rows(run.read_history(), events.StepSent))
     assert step_counts[0.4] < 0.8 * step_counts[0]
+
+
+def test_extended_rounds_do_not_depend_on_the_runtime(repository_directory, tmp_path):
+    faults = [
+        create_slowdown(0.05, at_s=10, duration_s=400),
+        create_slowdown(0.001, at_s=500, duration_s=300),
+    ]
+    overrides = create_loss(0.2) | {"faults": faults, "stop.max_versions": 3}
+    histories = []
+    for has_lookahead, process_limit in ((True, 1), (False, 1), (True, 6)):
+        run = orbitsplit.run_job(
+            repository_directory / "tests/scenarios/tiny.toml",
+            tmp_path / str(len(histories)),
+            overrides=overrides | {"runtime.cell_lookahead": has_lookahead},
+            process_limit=process_limit,
+            report=False,
+        )
+        assert run.verdict.passed
+        histories.append(sorted(map(repr, run.read_history())))
+    assert histories[0] == histories[1] == histories[2]
