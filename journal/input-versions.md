@@ -18,5 +18,5 @@ earlier mixed sweeps rewrote.
 
 ## Limits
 
-The second check is the launcher's. If it is killed between a job's summary and that check, a change made
-during that job and undone later goes unseen. Code is found from `import` statements, so a computed import is not.
+The second check was the launcher's alone, and code was found only from `import` statements. See bugs/tasks-read-unchecked-inputs.md and
+bugs/opened-files-not-inputs.md for what replaced that.
