@@ -1,0 +1,96 @@
+"""Every output counts the same bytes, energy and outcomes, over the time until training stopped."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+import orbitsplit
+from orbitsplit.experiment.measures import compute_measures
+from orbitsplit.records import events
+from orbitsplit.units import to_microseconds, to_seconds
+
+TINY_SCENARIO = Path(__file__).parents[1] / "scenarios/tiny.toml"
+BATTERIES = {"energy.deplete_batteries": True, "energy.battery_wh": 3e-5}
+OUTAGES = {"kind": "link_outage", "at_s": 20, "duration_s": 300, "every_s": 480}
+
+
+@pytest.fixture
+def run_tiny(tmp_path):
+    def run_with_overrides(overrides):
+        options = {"process_limit": 1, "report": False}
+        return orbitsplit.run_job(TINY_SCENARIO, tmp_path / "run", overrides=overrides, **options)
+
+    return run_with_overrides
+
+
+@pytest.mark.xfail(strict=True, reason="a part counts when it is queued, whether or not it crosses")
+@pytest.mark.parametrize(
+    "overrides",
+    [{"faults": [OUTAGES | {"targets": ["relays"]}]}, {"links.loss_fraction": 0.2}],
+    ids=["outages", "losses"],
+)
+def test_bytes_are_those_of_the_link_log(run_tiny, overrides):
+    run = run_tiny(overrides)
+    measures, first_relay = compute_measures(run), run.names.satellite_count
+    uplinks = [row for row in run.read_transmissions() if row.source_node >= first_relay]
+
+    def count_bytes(rows, time_s):
+        return sum(row.byte_count for row in rows if row.end_us <= to_microseconds(time_s))
+
+    uploads = [row for row in uplinks if row.kind == "upload"]
+    assert run.summary["uploaded_byte_counts"] == pytest.approx(
+        [
+            row["sensor_uplink_byte_count"] + count_bytes(uploads, row["time_s"])
+            for row in measures["bytes_by_version"]
+        ],
+        abs=1,
+    )
+    expected_count = count_bytes(uplinks, run.summary["stop_time_s"])
+    assert measures["bytes"]["relay_uplink"] == pytest.approx(expected_count, abs=2)
+    for tier, byte_count in measures["bytes"].items():
+        assert run.verdict.quantities[f"{tier}_byte_count"] == pytest.approx(byte_count, abs=4)
+
+
+@pytest.mark.xfail(strict=True, reason="a version of the drain is the final one")
+def test_depleted_job_has_paid_for_its_final_version(run_tiny):
+    run = run_tiny(BATTERIES | {"training.sensors_per_round": 8, "mobility.mobile_fraction": 0})
+    summary = run.summary
+    assert summary["reason"] == "batteries_depleted"
+    assert summary["final_time_s"] <= summary["stop_time_s"] < run.metrics[-1]["time_s"]
+    assert summary["depleted_sensor_count"] == run.names.sensor_count
+    contribution_count = sum(row["contribution_count"] for row in run.training_metrics)
+    byte_count = run.verdict.quantities["relay_uplink_byte_count"]
+    assert byte_count >= contribution_count * run.info["update_byte_count"] > 0
+
+
+@pytest.mark.xfail(strict=True, reason="depletions of the drain are counted")
+def test_depletions_of_the_drain_are_not_counted(run_tiny):
+    overrides = {"training.sensors_per_round": 8, "training.sensor_step_s": 60}
+    run = run_tiny(BATTERIES | overrides | {"stop.max_time_s": 540})
+    rows = [row for row in run.read_events() if isinstance(row, events.SensorsDepleted)]
+    assert min(to_seconds(row.time_us) for row in rows) > run.summary["stop_time_s"]
+    assert run.summary["depleted_sensor_count"] == 0
+    assert run.summary["first_depletion_time_s"] is None
+
+
+@pytest.mark.xfail(strict=True, reason="the total omits work that was lost before it was sent")
+def test_outcomes_add_up_to_the_contributions(run_tiny):
+    crash = {"kind": "crash", "at_s": 5, "duration_s": 5, "every_s": 97, "disk": "empty"}
+    overrides = {"training.sensor_step_s": 30, "links.relay_uplink_kbit_s": 2}
+    run = run_tiny(overrides | {"faults": [crash | {"targets": ["relay-0", "relay-3"]}]})
+    (check,) = [check for check in run.verdict.checks if check.promise == "P5"]
+    total_count, *counts = map(int, re.findall(r"\d+", check.notes[0]))
+    assert check.measures["contribution_counts"]["lost"]
+    assert total_count == sum(counts) == sum(check.measures["contribution_counts"].values())
+
+
+@pytest.mark.xfail(strict=True, reason="gaps include the drain, and waits one version too many")
+def test_gaps_and_waits_end_when_training_stops(run_tiny):
+    overrides = {"round.commit_rule": "all", "links.always_connected": True}
+    run = run_tiny(overrides | {"stop.max_versions": 100, "stop.max_time_s": 50})
+    times_s = [0, *(row["time_s"] for row in run.training_metrics[1:]), 50]
+    gaps_s = [times_s[index] - times_s[index - 1] for index in range(1, len(times_s))]
+    assert run.summary["max_commit_gap_s"] == pytest.approx(max(gaps_s))
+    assert {row["contribution_count"] for row in run.training_metrics[1:]} == {6}
+    assert run.verdict.quantities["longest_wait_versions"] == 0
