@@ -56,7 +56,7 @@ def check_outcomes(records: RunRecords, check: Check) -> None:
     if records.is_finished:
         _check_unsent_work(records, check)
     check.notes.append(
-        f"{len(records.sent_contributions):,} contributions"
+        f"{counts.total():,} contributions"
         + "".join(f", {count:,} {name}" for name, count in sorted(counts.items()))
     )
     check.measures.update(contribution_counts=dict(counts), refusal_counts=dict(refusal_counts))

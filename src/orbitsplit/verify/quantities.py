@@ -90,8 +90,10 @@ def _measure_inclusions(records: RunRecords) -> dict[str, Any]:
         "longest_wait_s": to_seconds(
             max(compute_inclusion_waits(times_us, relay_count, stop_us - 1), default=0)
         ),
+        # A distance of 1 between two inclusions misses no version.
         "longest_wait_versions": max(
-            compute_inclusion_waits(versions, relay_count, final_version), default=0
-        ),
+            compute_inclusion_waits(versions, relay_count, final_version), default=1
+        )
+        - 1,
         "starved_relay_count": relay_count - len({relay for relay, _ in versions}),
     }
