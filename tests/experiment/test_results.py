@@ -86,13 +86,11 @@ def test_times_are_those_at_which_a_client_first_saw_the_version(run_tiny):
     assert run.summary["target_time_s"] == adoptions_s[2] > run.manifests[2]["time_s"]
 
 
-def test_commit_gap_that_runs_to_the_end_of_the_job_counts(run_tiny):
+def test_commit_gap_that_runs_to_the_end_of_training_counts(run_tiny):
     outage = {"kind": "link_outage", "at_s": 1000, "duration_s": 7000, "targets": ["relays"]}
     run = run_tiny({"stop.max_versions": 50, "stop.max_time_s": 7200, "faults": [outage]})
-    times_s = [*list_first_adoptions_s(run), run.summary["simulated_time_s"]]
-    start_s = max(time_s for time_s in times_s if time_s < 8000)
-    end_s = min(time_s for time_s in times_s if time_s >= 8000)
-    assert run.summary["max_commit_gap_s"] == end_s - start_s > 6000
+    start_s = max(time_s for time_s in list_first_adoptions_s(run) if time_s < 7200)
+    assert run.summary["max_commit_gap_s"] == 7200 - start_s > 5000
 
 
 def test_first_commit_gap_starts_with_the_job(run_tiny):
