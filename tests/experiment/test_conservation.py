@@ -1,12 +1,15 @@
 """Every output counts the same bytes, energy and outcomes, over the time until training stopped."""
 
+import json
 import re
 from pathlib import Path
 
 import pytest
+from tests.experiment.releases import resume_sweep, unpack_directory
 
 import orbitsplit
 from orbitsplit.experiment.measures import compute_measures
+from orbitsplit.experiment.report.sweep_jobs import load_jobs
 from orbitsplit.records import events
 from orbitsplit.units import to_microseconds, to_seconds
 
@@ -24,7 +27,6 @@ def run_tiny(tmp_path):
     return run_with_overrides
 
 
-@pytest.mark.xfail(strict=True, reason="a part counts when it is queued, whether or not it crosses")
 @pytest.mark.parametrize(
     "overrides",
     [{"faults": [OUTAGES | {"targets": ["relays"]}]}, {"links.loss_fraction": 0.2}],
@@ -52,7 +54,6 @@ def test_bytes_are_those_of_the_link_log(run_tiny, overrides):
         assert run.verdict.quantities[f"{tier}_byte_count"] == pytest.approx(byte_count, abs=4)
 
 
-@pytest.mark.xfail(strict=True, reason="a version of the drain is the final one")
 def test_depleted_job_has_paid_for_its_final_version(run_tiny):
     run = run_tiny(BATTERIES | {"training.sensors_per_round": 8, "mobility.mobile_fraction": 0})
     summary = run.summary
@@ -64,7 +65,6 @@ def test_depleted_job_has_paid_for_its_final_version(run_tiny):
     assert byte_count >= contribution_count * run.info["update_byte_count"] > 0
 
 
-@pytest.mark.xfail(strict=True, reason="depletions of the drain are counted")
 def test_depletions_of_the_drain_are_not_counted(run_tiny):
     overrides = {"training.sensors_per_round": 8, "training.sensor_step_s": 60}
     run = run_tiny(BATTERIES | overrides | {"stop.max_time_s": 540})
@@ -74,7 +74,6 @@ def test_depletions_of_the_drain_are_not_counted(run_tiny):
     assert run.summary["first_depletion_time_s"] is None
 
 
-@pytest.mark.xfail(strict=True, reason="the total omits work that was lost before it was sent")
 def test_outcomes_add_up_to_the_contributions(run_tiny):
     crash = {"kind": "crash", "at_s": 5, "duration_s": 5, "every_s": 97, "disk": "empty"}
     overrides = {"training.sensor_step_s": 30, "links.relay_uplink_kbit_s": 2}
@@ -85,7 +84,6 @@ def test_outcomes_add_up_to_the_contributions(run_tiny):
     assert total_count == sum(counts) == sum(check.measures["contribution_counts"].values())
 
 
-@pytest.mark.xfail(strict=True, reason="gaps include the drain, and waits one version too many")
 def test_gaps_and_waits_end_when_training_stops(run_tiny):
     overrides = {"round.commit_rule": "all", "links.always_connected": True}
     run = run_tiny(overrides | {"stop.max_versions": 100, "stop.max_time_s": 50})
@@ -94,3 +92,15 @@ def test_gaps_and_waits_end_when_training_stops(run_tiny):
     assert run.summary["max_commit_gap_s"] == pytest.approx(max(gaps_s))
     assert {row["contribution_count"] for row in run.training_metrics[1:]} == {6}
     assert run.verdict.quantities["longest_wait_versions"] == 0
+
+
+def test_summary_of_an_earlier_release_is_corrected(tmp_path):
+    directory = unpack_directory(3, "sweep", tmp_path / "sweep")
+    path = directory / "jobs/seed-1/summary.json"
+    summary = json.loads(path.read_text())
+    path.write_text(json.dumps(summary | {"max_commit_gap_s": 1e6, "uploaded_byte_counts": [7]}))
+    result, (job,) = resume_sweep(directory), load_jobs(directory)
+    (check,) = [check for check in result.jobs[0].verdict.checks if check.promise == "P4"]
+    expected_s = pytest.approx(check.measures["max_gap_s"], abs=1)
+    assert result.rows[0]["max_commit_gap_s"] == job.summary["max_commit_gap_s"] == expected_s
+    assert job.metrics[0]["uploaded_byte_count"] == 0 < job.metrics[-1]["uploaded_byte_count"]

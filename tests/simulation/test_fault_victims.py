@@ -17,7 +17,6 @@ def fire_fault(directory, fault, window_count, overrides=None):
     return row, [row for row in trial.events if isinstance(row, TermStarted)]
 
 
-@pytest.mark.xfail(strict=True, reason="roles are resolved before the delay")
 @pytest.mark.parametrize("jitter_s", [0, WINDOW_S])
 def test_delayed_fault_hits_the_aggregator_of_its_firing_time(tmp_path, jitter_s):
     timing = {"at_s": 10, "delay_s": 2.5 * WINDOW_S, "jitter_s": jitter_s}
@@ -26,13 +25,11 @@ def test_delayed_fault_hits_the_aggregator_of_its_firing_time(tmp_path, jitter_s
     assert fault.nodes == aggregators[-1:] != aggregators[:1]
 
 
-@pytest.mark.xfail(strict=True, reason="the delay starts once a satellite has the role")
 def test_delay_does_not_wait_for_a_role(tmp_path):
     fault, _ = fire_fault(tmp_path, {"delay_s": WINDOW_S / 2, "targets": ["archive"]}, 1)
     assert fault.time_us == WINDOW_S / 2 * SECOND_US
 
 
-@pytest.mark.xfail(strict=True, reason="0.07 * 100 exceeds 7 in floating point")
 @pytest.mark.parametrize(("fraction", "expected_count"), [(0.07, 7), (0.55, 55)])
 def test_fraction_of_the_targets_is_exact(tmp_path, fraction, expected_count):
     fault = {"at_s": 1, "targets": ["sensors"], "fraction": fraction}

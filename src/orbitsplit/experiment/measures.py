@@ -34,7 +34,7 @@ DAY_S = 86400.0
 def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict[str, Any]:
     """Return the content of `measures.json`.
 
-    Costs and shares are counted until training stopped. Outcomes, takeovers and commit gaps include
+    Costs, shares and commit gaps are counted until training stopped. Outcomes and takeovers include
     the drain. `verdict` is the run's `Verdict.to_dict()`; without it, the saved one is used if
     current, or else the run is verified.
     """
@@ -77,13 +77,15 @@ def get_end_time_s(run: Run) -> float:
 def count_uploaded_bytes(run: Run, times_s: list[float]) -> list[int]:
     """Return the bytes that sensors and relays had uploaded at each of the ascending `times_s`."""
     times_us = [to_microseconds(time_s) for time_s in times_s]
-    byte_counts = [0] * (len(times_us) + 1)
+    byte_counts = [0.0] * (len(times_us) + 1)
     for row in run.read_relay_history():
         if isinstance(row, events.TrainingFinished):
             byte_counts[bisect.bisect_left(times_us, row.time_us)] += row.received_byte_count
-        elif isinstance(row, events.UploadSent):
-            byte_counts[bisect.bisect_left(times_us, row.time_us)] += row.byte_count
-    return list(itertools.accumulate(byte_counts[:-1]))
+    first_relay = run.names.satellite_count
+    for link in run.read_transmissions():
+        if link.source_node >= first_relay and link.kind == "upload":
+            byte_counts[bisect.bisect_left(times_us, link.end_us)] += link.byte_count
+    return [round(byte_count) for byte_count in itertools.accumulate(byte_counts[:-1])]
 
 
 def list_class_recalls(metric_row: Mapping[str, Any]) -> dict[int, float]:

@@ -11,6 +11,7 @@ from orbitsplit.experiment.central_reference import (
     compare_species,
 )
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob
+from orbitsplit.experiment.training_period import correct_summary
 from orbitsplit.tables.writer import write_table
 
 TABLE_INTERVAL_FACTOR = 10  # times the CPU time of the last rewrite of results.csv
@@ -52,7 +53,7 @@ def format_rows(jobs: Sequence[ScheduledJob]) -> list[dict[str, Any]]:
 def format_row(job: ScheduledJob) -> dict[str, Any]:
     """Return a job's name, swept keys, the summary's scalar fields and the verdict's quantities."""
     row: dict[str, Any] = {"job": job.name, **job.settings, "status": job.get_status()}
-    for key, value in (job.summary or {}).items():
+    for key, value in correct_summary(job.summary or {}, job.directory).items():
         if not isinstance(value, list | dict):
             row.setdefault(key, value)
     if job.verdict is not None:

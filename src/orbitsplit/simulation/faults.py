@@ -4,6 +4,7 @@ import heapq
 import math
 import random
 from dataclasses import dataclass
+from fractions import Fraction
 
 from orbitsplit.protocol import observations as o
 from orbitsplit.protocol.policies import create_generator, draw_sample
@@ -30,6 +31,15 @@ class FaultState:
     def awaits_trigger(self, trigger: str | None) -> bool:
         """A fork's new fault limits the cells' horizon before it can fire."""
         return self.first_version is None and self.fault.trigger == trigger
+
+
+@dataclass(order=True)
+class PendingFault:
+    time_us: int
+    index: int
+    scheduled_us: int  # seeds the draws
+    nodes: list[int]  # Empty if they are resolved at `time_us`.
+    is_postponed: bool = False  # No satellite had the role when it was due.
 
 
 def get_trigger(observation: o.Observation, is_new_version: bool) -> str | None:
@@ -68,7 +78,7 @@ class FaultSchedule:
         ended = [state for state in self._states if state.end_version is not None]
         for row_index, state in enumerate(current + ended):
             state.row_index = row_index
-        self._pending: list[tuple[int, int, list[int]]] = []  # time, fault index and victims
+        self._pending: list[PendingFault] = []
 
     def skip_fired(self, rows: list[FaultFired], now_us: int) -> None:
         """Continue a resumed job, in which the faults of `rows` have fired."""
@@ -81,7 +91,9 @@ class FaultSchedule:
         for state in self._states:
             if state.end_version is not None and state.end_version <= version:
                 state.armed_us = NEVER_US
-                self._pending = sorted(entry for entry in self._pending if entry[1] != state.index)
+                self._pending = sorted(
+                    entry for entry in self._pending if entry.index != state.index
+                )
             elif state.first_version is not None and state.first_version <= version:
                 state.first_version = None
                 if state.fault.trigger is None and state.armed_us <= now_us:
@@ -100,7 +112,7 @@ class FaultSchedule:
         if self.is_empty():
             return NEVER_US
         times_us = [state.armed_us for state in self._states if state.awaits_trigger(None)]
-        return min([self._pending[0][0] if self._pending else NEVER_US, *times_us])
+        return min([self._pending[0].time_us if self._pending else NEVER_US, *times_us])
 
     def get_next_ground_us(self) -> int:
         """Return the earliest time at which a fault could hit a relay or sensor."""
@@ -108,7 +120,7 @@ class FaultSchedule:
             return NEVER_US
         times_us = [state.armed_us for state in self._states if state.is_on_ground]
         times_us += [
-            time_us for time_us, index, _ in self._pending if self._states[index].is_on_ground
+            entry.time_us for entry in self._pending if self._states[entry.index].is_on_ground
         ]
         return min(times_us, default=NEVER_US)
 
@@ -118,7 +130,7 @@ class FaultSchedule:
             return NEVER_US
         crashes = {state.index for state in self._states if state.fault.kind == "crash"}
         times_us = [self._states[index].armed_us for index in crashes]
-        times_us += [time_us for time_us, index, _ in self._pending if index in crashes]
+        times_us += [entry.time_us for entry in self._pending if entry.index in crashes]
         return min(times_us, default=NEVER_US)
 
     def handle_trigger(self, now_us: int, trigger: str) -> None:
@@ -133,10 +145,14 @@ class FaultSchedule:
             if state.awaits_trigger(None) and state.armed_us <= now_us:
                 self._schedule_fault(state, now_us)
         fired = []
-        while self._pending and self._pending[0][0] <= now_us:
-            _, index, nodes = heapq.heappop(self._pending)
-            state = self._states[index]
+        while self._pending and self._pending[0].time_us <= now_us:
+            entry = heapq.heappop(self._pending)
+            state = self._states[entry.index]
             fault = state.fault
+            nodes = entry.nodes or self._draw_fault(state, entry.scheduled_us)[0]
+            if not nodes:
+                self._postpone_fault(entry, now_us)
+                continue
             end_us = now_us + self._to_slot(fault.duration_s) if fault.duration_s else NEVER_US
             fired.append(
                 FaultFired(
@@ -165,15 +181,28 @@ class FaultSchedule:
         return self._states[-1]
 
     def _schedule_fault(self, state: FaultState, time_us: int) -> None:
-        fault = state.fault
-        generator = create_generator(self._world.scenario.seed, "fault", state.index, time_us)
-        nodes = self._resolve_targets(state, generator)
-        if not nodes:  # no satellite has the role yet
-            state.armed_us = time_us + (0 if fault.trigger else self._to_slot(1))
+        """A trigger's victims have their roles at its event; others have them after the delay."""
+        nodes, delay_us = self._draw_fault(state, time_us)
+        if delay_us and not state.fault.trigger:
+            nodes = []
+        elif not nodes:  # no satellite has the role yet
+            state.armed_us = time_us + (0 if state.fault.trigger else self._to_slot(1))
             return
-        delay_us = self._to_slot(fault.delay_s + generator.uniform(0, fault.jitter_s))
-        heapq.heappush(self._pending, (time_us + delay_us, state.index, nodes))
+        heapq.heappush(self._pending, PendingFault(time_us + delay_us, state.index, time_us, nodes))
         self._rearm_fault(state, time_us)
+
+    def _draw_fault(self, state: FaultState, scheduled_us: int) -> tuple[list[int], int]:
+        """Return the victims by their current roles, and the delay."""
+        fault = state.fault
+        generator = create_generator(self._world.scenario.seed, "fault", state.index, scheduled_us)
+        nodes = self._resolve_targets(state, generator)
+        return nodes, self._to_slot(fault.delay_s + generator.uniform(0, fault.jitter_s))
+
+    def _postpone_fault(self, entry: PendingFault, now_us: int) -> None:
+        """The occurrences of a repeating fault that wait for a role fire as one."""
+        if not any(other.index == entry.index and other.is_postponed for other in self._pending):
+            entry.time_us, entry.is_postponed = now_us + self._to_slot(1), True
+            heapq.heappush(self._pending, entry)
 
     def _rearm_fault(self, state: FaultState, now_us: int) -> None:
         state.event_count = 0
@@ -208,7 +237,7 @@ class FaultSchedule:
                         generator, [other for other in groups[target] if other not in nodes], 1
                     )
                 )
-        count = fault.count or math.ceil((fault.fraction or 1) * len(nodes))
+        count = fault.count or math.ceil(Fraction(str(fault.fraction or 1)) * len(nodes))
         return draw_sample(generator, sorted(nodes), count)
 
     def _to_slot(self, seconds: float) -> int:

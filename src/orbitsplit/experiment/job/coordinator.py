@@ -179,6 +179,8 @@ class JobCoordinator:
         self._results = Results(
             world, run_directory, self.show_progress, evaluator_count, kept_count
         )
+        for row in self._events:
+            self._results.handle_event(row)
         if checkpoint:
             self._results.load_versions(checkpoint.version_count, checkpoint.evaluations)
         elif start.divergence:
@@ -262,6 +264,7 @@ class JobCoordinator:
     def record_event(self, row: Row) -> None:
         self._events.append(row)
         self._event_log.write([row])
+        self._results.handle_event(row)
         if isinstance(row, SYNCED_EVENTS):
             with self._syncer.record_failure():
                 self._event_log.sync()

@@ -1,6 +1,7 @@
 """A job's results: its versions, their metrics, and whether the target is met."""
 
 import json
+import math
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any
@@ -22,7 +23,7 @@ from orbitsplit.learning.training.central import count_version_clips
 from orbitsplit.protocol.consensus.record import compute_digest, decode_manifest
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import StoredVersion
-from orbitsplit.records.events import ReaderAdopted
+from orbitsplit.records.events import BATTERIES_DEPLETED, ReaderAdopted, Row, TrainingStopped
 from orbitsplit.records.files import format_version_stem, write_atomically
 from orbitsplit.records.layout import (
     AUDIT_DIRECTORY,
@@ -60,6 +61,7 @@ class Results:
         # The results describe `final_version`. Later versions commit only to drain the fleet.
         self.final_version: int | None = None
         self.target_version: int | None = None
+        self._depletion_time_s = math.inf  # when training stopped because of the batteries
         # A run that began before the validation split was read continues on the test split.
         uses_validation = Run(run_directory).info.get("stop_split") == "validation"
         stop = world.scenario.stop
@@ -68,6 +70,11 @@ class Results:
             world, run_directory / VERSION_DIRECTORY, self._write_metrics, evaluator_count
         )
         self._metrics_file = MetricsFile(run_directory, kept_version_count)
+
+    def handle_event(self, row: Row) -> None:
+        """`[stop]` and the evaluations identify the drain after every stop but this one."""
+        if isinstance(row, TrainingStopped) and row.reason == BATTERIES_DEPLETED:
+            self._depletion_time_s = to_seconds(row.time_us)
 
     def load_versions(self, count: int | None, evaluations: Sequence[Evaluation]) -> None:
         """Continue after the first `count` saved versions, of which some have `evaluations`."""
@@ -218,6 +225,7 @@ class Results:
         row = {key: value for key, value in self.versions[number].items() if key != "digest"}
         stop = self._world.scenario.stop
         is_drain = is_drain_version(row, msgspec.structs.asdict(stop), self.target_version)
+        is_drain |= row["time_s"] > self._depletion_time_s
         if not is_drain:
             self.final_version = number
             self.target_version = number if self._stop_rule.is_met(self.evaluations) else None

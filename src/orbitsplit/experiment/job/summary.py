@@ -2,7 +2,6 @@
 
 import contextlib
 import importlib.metadata
-import itertools
 import platform
 from typing import Any
 
@@ -15,6 +14,11 @@ from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.data.preprocessing import describe_preprocessing
 from orbitsplit.data.skew import list_class_holders
 from orbitsplit.experiment.job.results import Results
+from orbitsplit.experiment.training_period import (
+    compute_max_commit_gap_s,
+    list_depletions,
+    summarize_depletions,
+)
 from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
@@ -26,7 +30,7 @@ from orbitsplit.scenario.input_guard import get_guard
 from orbitsplit.scenario.schema import convert_to_toml
 from orbitsplit.simulation.control import pack_nodes
 from orbitsplit.simulation.world import World
-from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
+from orbitsplit.units import NEVER_US, to_seconds
 
 SUMMARIZED_METRICS = ("accuracy", "macro_recall", "macro_average_precision", "macro_auroc")
 RECORDED_PACKAGES = ("orbitsplit", "torch", "numpy", "sgp4", "msgspec", "safetensors")
@@ -101,14 +105,6 @@ def describe_fault(world: World, row: events.FaultFired) -> dict[str, Any]:
     }
 
 
-def _summarize_batteries(rows: list[Row]) -> dict[str, Any]:
-    depletions = [row for row in rows if isinstance(row, events.SensorsDepleted)]
-    return {
-        "depleted_sensor_count": len({sensor for row in depletions for sensor in row.sensors}),
-        "first_depletion_time_s": to_seconds(depletions[0].time_us) if depletions else None,
-    }
-
-
 def summarize_job(
     world: World, results: Results, rows: list[Row], failure: str | None, end_us: int
 ) -> dict[str, Any]:
@@ -120,8 +116,7 @@ def summarize_job(
     columns = evaluation.get_columns() if evaluation else {}
     is_depleted = stopped is not None and stopped.reason == events.BATTERIES_DEPLETED
     is_finished = target_version is not None or not (stop.has_target() or is_depleted)
-    # The first gap begins with the job, and the last one ends with it. Version 0 is not a commit.
-    times_us = [0, *(to_microseconds(version["time_s"]) for version in versions[1:]), end_us]
+    stop_time_s = to_seconds(min(stopped.time_us, end_us) if stopped else end_us)
     causes = [row.cause for row in rows if isinstance(row, events.TermStarted)]
     faults = [row for row in rows if isinstance(row, events.FaultFired)]
     unplanned = [describe_fault(world, row) for row in faults if is_unplanned_fault(row)]
@@ -155,14 +150,14 @@ def summarize_job(
             None if np.isnan(recall) else float(recall)
             for recall in (evaluation.recalls if evaluation else ())
         ],
-        "stop_time_s": to_seconds(min(stopped.time_us, end_us)) if stopped else None,
+        "stop_time_s": stop_time_s if stopped else None,
         "simulated_time_s": to_seconds(end_us),
         "trained_clip_count": sum(version["clip_count"] for version in versions),
         # Counted here, in parallel with other jobs, so that a sweep's report reads no history.
         "uploaded_byte_counts": [] if failure else results.count_uploaded_bytes(),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
-        "max_commit_gap_s": to_seconds(
-            max(later - earlier for earlier, later in itertools.pairwise(times_us))
+        "max_commit_gap_s": compute_max_commit_gap_s(
+            [version["time_s"] for version in versions], stop_time_s
         ),
         "round_duration_s": to_seconds(world.timing.round_us),
         "round_duration_note": describe_round_limit(world.scenario, world.timing),
@@ -171,7 +166,11 @@ def summarize_job(
             if (count := world.scenario.round.get_contribution_count(world.relays.count))
             else {}
         ),
-        **(_summarize_batteries(rows) if world.scenario.energy.deplete_batteries else {}),
+        **(
+            summarize_depletions(list_depletions(rows))
+            if world.scenario.energy.deplete_batteries
+            else {}
+        ),
         "handoff_count": causes.count("handoff"),
         "rotation_count": causes.count("rotation"),
         "takeover_count": causes.count("takeover"),

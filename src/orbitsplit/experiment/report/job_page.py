@@ -34,7 +34,7 @@ from orbitsplit.experiment.report.timeline import plot_timeline
 from orbitsplit.experiment.report.timeline_entries import list_timeline_entries
 from orbitsplit.experiment.report.verdicts import Verdict, build_job_verdict_table
 from orbitsplit.experiment.report.world_map import plot_map
-from orbitsplit.records.events import SensorsDepleted
+from orbitsplit.experiment.training_period import list_depletions, summarize_depletions
 from orbitsplit.records.layout import MEASURES_FILE, SCENARIO_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.scenario.keys import format_value
@@ -233,8 +233,8 @@ def _build_energy_table(run: Run, energy: dict[str, Any]) -> Table:
         energy["max_battery_fraction_per_day"], "{:.2%}"
     )
     if energy["model"].get("deplete_batteries"):
-        rows = [row for row in run.read_events() if isinstance(row, SensorsDepleted)]
-        count = len({sensor for row in rows for sensor in row.sensors})
+        rows = list_depletions(run.read_events())
+        count = summarize_depletions(rows)["depleted_sensor_count"]
         values["Sensors with a depleted battery"] = Cell(f"{count:,} of {run.names.sensor_count:,}")
         for label, selected in (("First depletion", rows[:1]), ("Last depletion", rows[-1:])):
             time_s = to_seconds(selected[0].time_us) if selected else None

@@ -4,6 +4,7 @@ from typing import Any
 
 from orbitsplit.experiment.output_directory import is_locked
 from orbitsplit.experiment.report.page import Cell
+from orbitsplit.experiment.training_period import correct_summary
 from orbitsplit.records.run import Run
 
 COMPLETE_STATES = ("reached", "finished", "target not reached")
@@ -16,6 +17,7 @@ def read_state(run: Run) -> tuple[str, dict[str, Any]]:
     summary = run.summary
     if summary is None:
         return "running" if is_live else "interrupted", {}
+    summary = correct_summary(summary, run.path)
     if summary["status"] == "finished" and summary.get("reached_target"):
         return "reached", summary
     return summary["status"].replace("_", " "), summary

@@ -175,7 +175,13 @@ class Fault(Section):
     occurrence: Annotated[
         int, Meta(ge=1, description="Fires at the nth trigger event from `at_s` on.")
     ] = 1
-    delay_s: Annotated[float, Meta(ge=0, description="Added to the firing time.")] = 0.0
+    delay_s: Annotated[
+        float,
+        Meta(
+            ge=0,
+            description="Added to the firing time. A role in `targets` is that at the delayed time or, with a `trigger`, at its event.",
+        ),
+    ] = 0.0
     jitter_s: Annotated[
         float, Meta(ge=0, description="A seeded uniform delay up to this is added too.")
     ] = 0.0
@@ -192,7 +198,7 @@ class Fault(Section):
     ] = None
     fraction: Annotated[
         PositiveFraction | None,
-        Meta(description="Only this fraction of the targets, drawn by the seed."),
+        Meta(description="Only this fraction of the targets, rounded up, drawn by the seed."),
     ] = None
     disk: Annotated[
         Literal["intact", "empty", "old"],
