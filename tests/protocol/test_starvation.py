@@ -37,14 +37,14 @@ def measure_longest_wait(trial, relays):
 
 
 def create_idle_scenario(directory):
-    """A downlink carries about five versions in a round, and seven relays have no live sensor."""
+    """A downlink carries about four versions in a round, and seven relays have no live sensor."""
     settings = {
         "fleet.regions": create_regions(idle=7, live=8),
         "model.conv_channels": [16, 64],
-        "links.satellite_downlink_kbit_s": 16,
+        "links.satellite_downlink_kbit_s": 12,
         "faults": [{"targets": ["sensors:idle"], "at_s": 0}],
     }
-    return create_ring_scenario(directory, relay_count=15, overrides=settings)
+    return create_ring_scenario(directory, relay_count=15, overrides=settings, ground_kbit_s=1000)
 
 
 def create_restart_scenario(directory, disk):
