@@ -1,0 +1,79 @@
+"""F2's bound on a wait, on a constructed run with W = 100 s in which relay 1 is left out."""
+
+import pytest
+
+from orbitsplit.records import events
+from orbitsplit.units import SECOND_US
+
+RELAY_NODE, SENSOR_NODES = 7, [10, 11]
+ROUND_S = 200
+
+
+@pytest.fixture
+def starved(create_builder):
+    """Relay 1 is in version 1, at 200 s, and in none of the next 13."""
+    builder = create_builder(round_starts_s=range(0, 15 * ROUND_S, ROUND_S))
+    for manifest in builder.manifests[2:]:
+        manifest["contributions"] = manifest["contributions"][:1]
+    trainings = (events.TrainingStarted, events.TrainingFinished)
+    builder.history = [
+        row
+        for row in builder.history
+        if not (isinstance(row, trainings) and row.relay == 1 and row.base_version)
+    ]
+    return builder
+
+
+def list_late_waits(builder):
+    violations = builder.verify_files().get_check("F2").violations
+    return [text for text in violations if "the bound on its wait" in text]
+
+
+def add_failed_attempts(builder, staleness):
+    """Relay 1 completes no step in an attempt of 1 s in each round."""
+    for version in range(staleness + 1, 14):
+        time_us, base_version = (version * ROUND_S + 100) * SECOND_US, version - staleness
+        builder.history += [
+            events.TrainingStarted(time_us, 1, base_version, 2),
+            events.TrainingFinished(time_us + SECOND_US, 1, base_version, 0, 900, 0),
+        ]
+
+
+def test_a_relay_with_contact_must_be_included_within_four_attempts(starved):
+    (violation,) = list_late_waits(starved)
+    assert violation.startswith("relay-1 had contact, but was in no version from 200 s to 2800 s")
+    assert violation.endswith("ended at 1000 s")
+
+
+def test_another_admission_policy_has_no_bound(starved):
+    starved.settings["admission"] = {"policy": "first_come"}
+    assert not list_late_waits(starved)
+
+
+@pytest.mark.parametrize(("end_s", "is_late"), [(1500, True), (2500, False)])
+@pytest.mark.parametrize("kind", ["crash", "link_outage"])
+def test_no_attempt_counts_while_the_relay_is_down(starved, kind, end_s, is_late):
+    starved.add_fault(kind, [RELAY_NODE], 210, end_s)
+    assert bool(list_late_waits(starved)) == is_late
+
+
+def test_an_attempt_that_outlasts_the_staleness_limit_does_not_count(starved):
+    starved.facts["training_duration_s"] = 500.0
+    assert not list_late_waits(starved)
+
+
+def test_a_turn_without_a_step_begins_the_wait_again(starved):
+    add_failed_attempts(starved, staleness=0)
+    assert not list_late_waits(starved)
+
+
+@pytest.mark.parametrize(
+    "are_sensors_dead",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="taken as abandoned"))],
+)
+def test_a_stale_attempt_without_a_step_counts_only_with_live_sensors(starved, are_sensors_dead):
+    starved.settings["round"] = {"max_staleness_versions": 0}
+    add_failed_attempts(starved, staleness=1)
+    if are_sensors_dead:
+        starved.add_fault("crash", SENSOR_NODES, 210)
+    assert bool(list_late_waits(starved)) != are_sensors_dead
