@@ -67,10 +67,7 @@ def test_a_turn_without_a_step_begins_the_wait_again(starved):
     assert not list_late_waits(starved)
 
 
-@pytest.mark.parametrize(
-    "are_sensors_dead",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="taken as abandoned"))],
-)
+@pytest.mark.parametrize("are_sensors_dead", [False, True])
 def test_a_stale_attempt_without_a_step_counts_only_with_live_sensors(starved, are_sensors_dead):
     starved.settings["round"] = {"max_staleness_versions": 0}
     add_failed_attempts(starved, staleness=1)

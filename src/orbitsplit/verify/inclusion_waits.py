@@ -18,7 +18,7 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.units import SECOND_US, to_microseconds, to_seconds
 from orbitsplit.verify.cycle import compute_loss_factor
 from orbitsplit.verify.deadlines import measure_cycle_costs
-from orbitsplit.verify.empty_relays import list_empty_periods
+from orbitsplit.verify.empty_relays import list_empty_periods, list_silent_periods
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
 from orbitsplit.verify.ground_links import GroundLinks
 from orbitsplit.verify.inclusion_bound import (
@@ -27,7 +27,7 @@ from orbitsplit.verify.inclusion_bound import (
     count_attempt_versions,
     has_inclusion_bound,
 )
-from orbitsplit.verify.intervals import Interval, merge_intervals
+from orbitsplit.verify.intervals import Interval, find_time_inside, merge_intervals
 from orbitsplit.verify.links import Contacts, FloatArray
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
@@ -105,8 +105,10 @@ class _WaitChecker:
                 starts_us[refusal.relay].append(refusal.time_us)
         for relay, periods in enumerate(list_empty_periods(records)):
             starts_us[relay] += itertools.chain.from_iterable(periods)
+        silent_periods = list_silent_periods(records)
         for row in records.get_rows(events.TrainingFinished):
-            if not row.clip_count and not self._is_abandoned(row):
+            is_silent = find_time_inside(silent_periods[row.relay], row.time_us) == row.time_us
+            if not row.clip_count and (is_silent or not self._is_abandoned(row)):
                 starts_us[row.relay].append(row.time_us)
         return starts_us
 
