@@ -334,7 +334,6 @@ def test_parameter_without_a_gradient_takes_no_step(
     assert_same_state(train_version(learner, [0])[0], expected)
 
 
-@pytest.mark.xfail(strict=True, reason="state is checked only before the job")
 @pytest.mark.parametrize("cut", [1, 2])
 @pytest.mark.parametrize(
     ("layer", "name"),
@@ -371,7 +370,6 @@ def test_late_cache_is_accepted(create_layer_learner, train_version, layer, cut)
     assert train_version(learner, [0])[0] == version
 
 
-@pytest.mark.xfail(strict=True, reason="only four module types are counted")
 @pytest.mark.parametrize(
     ("layer", "expected"),
     [
@@ -389,9 +387,9 @@ def test_late_cache_is_accepted(create_layer_learner, train_version, layer, cut)
             "Flatten(1, 2), TransformerEncoderLayer(10, 2, 8, 0.0, batch_first=True)",
             3 * 2 * (24 * (4 * 10 * 10 + 2 * 10 * 8) + 2 * 24 * 24 * 10),
         ),
-        (  # The first step's hidden state needs no gradient.
+        (  # The first step's hidden state does not depend on the clips.
             "Custom(lambda self, x: self.body(x.flatten(1, 2))[0], body=LSTM(10, 10, batch_first=True))",
-            2 * 400 * (3 * 2 * 24 - 1),
+            2 * 400 * 3 * (2 * 24 - 1),
         ),
     ],
 )

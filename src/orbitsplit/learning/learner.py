@@ -222,7 +222,7 @@ class Learner:
     def describe_model(self) -> dict[str, Any]:
         """Return the model's shapes, sizes, costs and implementation, as JSON values.
 
-        FLOPs are those of dense convolution and linear layers, forward and backward.
+        FLOPs are those of convolutions and matrix products, forward and backward.
         """
         model = self._model
         stage_names = _name_stages(model)
@@ -357,7 +357,10 @@ _rebuild_shared_model = functools.lru_cache(maxsize=16)(rebuild_builtin_model)
 
 def _name_stages(model: SplitModel) -> list[list[str]]:
     return [
-        [type(stage).__name__.removesuffix("Stage").lower() for stage in chain.stages]
+        [
+            getattr(stage, "name", type(stage).__name__.removesuffix("Stage").lower())
+            for stage in chain.stages
+        ]
         for chain in (model.front, model.back)
     ]
 

@@ -289,7 +289,7 @@ class Division(NamedTuple):
 
 @dataclasses.dataclass(frozen=True)
 class SplitModel:
-    """Both halves of a model. FLOP counts are per clip, of each convolution or linear layer."""
+    """Both halves of a model. FLOP counts are per clip, of each convolution or matrix product."""
 
     front: Chain
     back: Chain
@@ -305,10 +305,8 @@ class SplitModel:
     has_probability_output: bool = False
     division: Division | None = None
     tied_names: Sequence[Sequence[str]] = ()  # the names of each tensor that has several
-    skipped_flops: tuple[int, int] = (
-        0,
-        0,
-    )  # of each half's backward pass, because of frozen layers
+    # What each half's backward pass saves, against two gradients a product and one for the first
+    skipped_flops: tuple[int, int] = (0, 0)
 
     def __post_init__(self) -> None:
         for previous, stage in itertools.pairwise(self.front.stages + self.back.stages):

@@ -5,7 +5,6 @@ import itertools
 import operator
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Sequence
-from typing import Any
 
 import numpy as np
 import torch
@@ -17,6 +16,8 @@ from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.architecture import Child, check_cut
 from orbitsplit.learning.models.forward_interpreter import derive_graph
 from orbitsplit.learning.models.stages import Chain, Division, SplitModel
+from orbitsplit.learning.models.torch_flops import Product, ProductCounter
+from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_layers import Layer
 from orbitsplit.learning.models.torch_matching import (
     build_stages,
@@ -43,7 +44,6 @@ torch.set_num_threads(1)
 _PROBE_CLIP_COUNT = 2
 _CALL_METHODS = ("forward", "__call__", "__iter__")
 _BATCH_NORM_MODULES = (nn.BatchNorm1d, nn.BatchNorm2d, nn.BatchNorm3d, nn.SyncBatchNorm)
-_MATRIX_MODULES = (nn.Conv1d, nn.Conv2d, nn.Conv3d, nn.Linear)
 
 
 def create_builtin_module(children: Sequence[Child], tensors: Tensors) -> nn.Sequential:
@@ -114,8 +114,8 @@ def split_user_model(
                 for stage in model.front.stages + model.back.stages
                 if isinstance(stage, TorchStage) and stage.abandoned_pass_count
             )
-            return traced.split(division._replace(plain_prefixes=plain_prefixes))
-    return traced.split(Division(False, False, frozen_names))
+            return traced.split(division._replace(plain_prefixes=plain_prefixes), is_guarded=True)
+    return traced.split(Division(False, False, frozen_names), is_guarded=True)
 
 
 def _load_state(module: nn.Sequential, tensors: Tensors) -> None:
@@ -202,9 +202,14 @@ class TracedModel:
             if not nn.parameter.is_lazy(value)
         }
         irregular_modules = _enter_evaluation_mode(model)
-        self._front_layers, self._front_flops = _trace_layers(children[:cut], input_shape)
+        self._front_layers, self._front_flops = _trace_layers(children[:cut], input_shape, False)
         self._activation_shape = self._front_layers[-1].output_shape
-        self._back_layers, self._back_flops = _trace_layers(children[cut:], self._activation_shape)
+        has_frozen_layer = not all(value.requires_grad for value in model.parameters())
+        self._back_layers, self._back_flops = _trace_layers(
+            children[cut:],
+            self._activation_shape,
+            has_trained_layer(self._front_layers) or not has_frozen_layer,
+        )
         if (output_shape := self._back_layers[-1].output_shape) != (class_count,):
             raise InputError(
                 f"model.factory: the output for one clip has shape {output_shape}, "
@@ -262,9 +267,11 @@ class TracedModel:
             )
         )
 
-    def split(self, division: Division) -> SplitModel:
-        """Return the halves. They share the modules with those of any other call."""
+    def split(self, division: Division, is_guarded: bool = False) -> SplitModel:
+        """Return the halves. They share the modules with those of any other call.
 
+        If `is_guarded`, the user's own code runs in a `GuardedStage`.
+        """
         uses_kernels, uses_kernel_mode, frozen_names, plain_prefixes = division
         buffer_names = [name for name in self._buffer_names if name not in frozen_names]
         self.module.train()
@@ -272,7 +279,7 @@ class TracedModel:
         def build_chain(layers: list[Layer], names: list[str]) -> Chain:
             stages, frozen_count = build_stages(
                 layers,
-                lambda run: TorchStage(
+                lambda run: (GuardedStage if is_guarded else TorchStage)(
                     self.module,
                     run,
                     self._tensors,
@@ -311,17 +318,12 @@ class TracedModel:
         )
 
     def _count_skipped_flops(self) -> tuple[int, int]:
-        """A frozen layer has no weight gradient, and none before the first trained one has an input's."""
-        skipped, needs_input_gradient = [0, 0], False
-        for half, layers in enumerate((self._front_flops, self._back_flops)):
-            for index, (count, is_trained) in enumerate(layers):
-                has_input_gradient = needs_input_gradient or (half, index) == (
-                    0,
-                    0,
-                )  # never counted
-                skipped[half] += count * (2 - is_trained - has_input_gradient)
-                needs_input_gradient |= is_trained
-        return (skipped[0], skipped[1]) if self.untrained_parameter_names else (0, 0)
+        """Return those of the gradients that no factor needs, less the first input's."""
+        front, back = (
+            sum(count * (2 - gradient_count) for count, gradient_count in products)
+            for products in (self._front_flops, self._back_flops)
+        )
+        return front - sum(count for count, _ in self._front_flops[:1]), back
 
     def list_custom_layers(self) -> list[str]:
         """Return the layers that run code from outside `torch.nn`."""
@@ -415,33 +417,23 @@ def _iterate_modules(prefix: str, module: nn.Module) -> Iterator[tuple[str, nn.M
 
 
 def _trace_layers(
-    children: Sequence[tuple[str, nn.Module]], input_shape: tuple[int, ...]
-) -> tuple[list[Layer], list[tuple[int, bool]]]:
-    """Return the layers, and each matrix module's forward FLOPs per clip and whether it trains."""
+    children: Sequence[tuple[str, nn.Module]],
+    input_shape: tuple[int, ...],
+    needs_input_gradient: bool,
+) -> tuple[list[Layer], list[Product]]:
+    """Return the layers, and their products for one clip."""
     layers: list[Layer] = []
-    flops: list[tuple[int, bool]] = []
-
-    def record_flops(module: Any, _: object, output: torch.Tensor) -> None:
-        count = 2 * output.numel() * module.weight.shape[1:].numel() // _PROBE_CLIP_COUNT
-        flops.append((count, any(value.requires_grad for value in module.parameters())))
-
     values = torch.zeros(_PROBE_CLIP_COUNT, *input_shape)
+    counter = ProductCounter(values, needs_input_gradient)
     for prefix, module in itertools.chain(*(_iterate_modules(*child) for child in children)):
         description = f"model.factory: layer {prefix} ({type(module).__name__})"
-        handles = [
-            inner.register_forward_hook(record_flops)
-            for inner in module.modules()
-            if isinstance(inner, _MATRIX_MODULES)
-        ]
         try:
-            with torch.no_grad():
+            with torch.no_grad(), counter.count_products():
                 values = module(values)
         except Exception as error:
             raise InputError(
                 f"{description} fails on clips of shape {input_shape}: {format_user_error(error)}"
             ) from error
-        for handle in handles:
-            handle.remove()
         # Tuples and other batch layouts may pass between layers, but not between stages.
         output_shape = tuple(values.shape[1:]) if _is_batch(values) else ()
         layers.append(Layer(prefix, module, input_shape, output_shape))
@@ -451,7 +443,10 @@ def _trace_layers(
             f"{description} ends a half of the model, so it must return one float32 tensor "
             "with the clips along the first of at least two axes"
         )
-    return layers, flops
+    return layers, [
+        Product(count // _PROBE_CLIP_COUNT, gradient_count)
+        for count, gradient_count in counter.products
+    ]
 
 
 def _is_batch(values: object) -> bool:

@@ -17,7 +17,7 @@ from torch import nn
 # Of each attribute, by its description: the values that it holds, by their path from it.
 State = dict[str, dict[tuple[object, ...], object]]
 
-_SCALAR_TYPES = (int, float, complex, str, bytes, type(None))
+SCALAR_TYPES = (int, float, complex, str, bytes, type(None))
 _OPAQUE_TYPES = (types.ModuleType, types.CodeType, logging.Logger, io.IOBase)
 _LIBRARY_NAMES = {"torch", "numpy", "orbitsplit", *sys.stdlib_module_names}
 
@@ -40,12 +40,17 @@ def describe_state(model: nn.Module) -> State:
         }
         roots[f"a class attribute or global variable of {layer}"] = type(module)
         for description, root in roots.items():
-            state[description] = {
-                path: content
-                for path, value in _iterate_objects(root, boundary)
-                if id(value) not in boundary and (content := _read_content(value)) is not None
-            }
+            state[description] = describe_object(root, boundary)
     return state
+
+
+def describe_object(root: object, boundary: set[int]) -> dict[tuple[object, ...], object]:
+    """Return comparable values of all that `root` holds, without the objects of `boundary`."""
+    return {
+        path: content
+        for path, value in _iterate_objects(root, boundary)
+        if id(value) not in boundary and (content := _read_content(value)) is not None
+    }
 
 
 def can_reach(module: nn.Module, targets: Collection[object]) -> bool:
@@ -67,20 +72,20 @@ def _iterate_objects(root: object, boundary: set[int]) -> Iterator[tuple[tuple[o
 
 
 def _list_references(value: Any) -> list[tuple[object, Any]]:
-    if isinstance(value, _SCALAR_TYPES + _OPAQUE_TYPES):
+    if isinstance(value, SCALAR_TYPES + _OPAQUE_TYPES):
         return []
     if isinstance(value, type):
-        classes = [base for base in value.__mro__ if not _is_library(base.__module__)]
+        classes = [base for base in value.__mro__ if not is_library(base.__module__)]
         return [(None, {name: item for base in classes[::-1] for name, item in vars(base).items()})]
     if isinstance(value, types.FunctionType):
-        is_library = _is_library(value.__globals__.get("__name__", ""))
-        names = [] if is_library else _list_names(value.__code__)
+        module_name = value.__globals__.get("__name__", "")
+        names = [] if is_library(module_name) else list_names(value.__code__)
         variables = {name: value.__globals__[name] for name in names if name in value.__globals__}
         parts = (value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value))
         return list(enumerate([*parts, variables]))
     if isinstance(value, dict):
         return [
-            (key if isinstance(key, _SCALAR_TYPES) else repr(key), item)
+            (key if isinstance(key, SCALAR_TYPES) else repr(key), item)
             for key, item in value.items()
         ]
     if isinstance(value, torch.Tensor):
@@ -103,15 +108,15 @@ def _read_content(value: Any) -> object:
         return value.detach().to_dense().to(torch.complex128).numpy().tobytes()
     if isinstance(value, np.ndarray | np.generic):
         return None if value.dtype.hasobject else value.tobytes()
-    if isinstance(value, _SCALAR_TYPES) or type(value).__name__ == "count":  # of itertools
+    if isinstance(value, SCALAR_TYPES) or type(value).__name__ == "count":  # of itertools
         return repr(value)
     return None
 
 
-def _list_names(code: types.CodeType) -> list[str]:
+def list_names(code: types.CodeType) -> list[str]:
     inner_codes = [value for value in code.co_consts if isinstance(value, types.CodeType)]
-    return [*code.co_names, *(name for inner in inner_codes for name in _list_names(inner))]
+    return [*code.co_names, *(name for inner in inner_codes for name in list_names(inner))]
 
 
-def _is_library(module_name: str) -> bool:
+def is_library(module_name: str) -> bool:
     return module_name.partition(".")[0] in _LIBRARY_NAMES

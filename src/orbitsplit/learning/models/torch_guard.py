@@ -1,0 +1,128 @@
+"""The stage of a user's own code, which finds state outside the `state_dict` while the job runs."""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+
+from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.models.stages import Batch
+from orbitsplit.learning.models.torch_reference import (
+    GRADIENT_TOLERANCE,
+    MAX_TIE_TOLERANCE,
+    is_close,
+)
+from orbitsplit.learning.models.torch_snapshot import Changes, StateSnapshot, describe_late_state
+from orbitsplit.learning.models.torch_stage import TorchStage
+from orbitsplit.learning.seeding import save_generators
+
+STATE_TOLERANCE = 1e-4  # of a tensor's norm. A cached value may be rounded unlike a computed one.
+
+_Result = TypeVar("_Result")
+
+
+class _Comparison(NamedTuple):
+    """The two forward passes of a step that found changed state."""
+
+    initial_context: Any
+    carried_context: Any
+    initial_changes: Changes  # that the pass from the initial state made
+    carried_changes: Changes  # that the other pass started from
+    tolerance: float
+
+
+class GuardedStage(TorchStage):
+    """Computes each pass from the state that its modules had at construction.
+
+    So no result depends on what a process computed earlier. PyTorch would instead carry the state
+    from pass to pass. While the two states differ, each pass runs on both, and different results
+    raise `JobError`. A cache or a temporary value therefore costs time, but is accepted.
+    """
+
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        layers = self._layers if self._has_custom_code else []
+        modules = [pair for each in layers for pair in each.module.named_modules(None, each.prefix)]
+        others = (*self._model.modules(), *self._model.state_dict(keep_vars=True).values())
+        self._snapshot = StateSnapshot(modules, map(id, others) if layers else ())
+
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+        if not (changes := self._snapshot.find_changes()):
+            return super().forward(inputs, tensors, seed)
+        copies, forward = self._copy_tensors(tensors), super().forward
+        (carried_output, carried_context), (output, context), initial_changes = self._run_twice(
+            lambda: forward(inputs, copies, seed),
+            lambda: forward(inputs, tensors, seed),
+            {},
+        )
+        self._compare_passes(changes, carried_output, output, copies, tensors)
+        # A difference of rounding can cross a tie.
+        is_equal = np.array_equal(carried_output, output)
+        tolerance = STATE_TOLERANCE if is_equal else MAX_TIE_TOLERANCE
+        return output, _Comparison(context, carried_context, initial_changes, changes, tolerance)
+
+    def backward(
+        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
+    ) -> FloatArray | None:
+        if not isinstance(context, _Comparison):
+            return super().backward(context, gradient, gradients, needs_input_gradient)
+        initial = dict(gradients.items())
+        carried = {name: value.copy() for name, value in initial.items()}
+        backward = super().backward
+        carried_result, result, _ = self._run_twice(
+            lambda: backward(context.carried_context, gradient, carried, needs_input_gradient),
+            lambda: backward(context.initial_context, gradient, gradients, needs_input_gradient),
+            context.initial_changes,
+        )
+        pairs = [(carried[name], value) for name, value in initial.items()]
+        noise = GRADIENT_TOLERANCE * np.linalg.norm([np.linalg.norm(pair[1]) for pair in pairs])
+        if result is not None and carried_result is not None:
+            pairs.append((carried_result, result))
+        if (result is None) != (carried_result is None) or not all(
+            is_close(*pair, context.tolerance, float(np.nan_to_num(noise))) for pair in pairs
+        ):
+            raise describe_late_state(self._snapshot.describe_changes(context.carried_changes))
+        return result
+
+    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        if not (changes := self._snapshot.find_changes()):
+            return super().evaluate(inputs, tensors)
+        copies, evaluate = self._copy_tensors(tensors), super().evaluate
+        carried_output, output, _ = self._run_twice(
+            lambda: evaluate(inputs, copies),
+            lambda: evaluate(inputs, tensors),
+            {},
+        )
+        self._compare_passes(changes, carried_output, output, copies, tensors)
+        return output
+
+    def _copy_tensors(self, tensors: Tensors) -> Tensors:
+        return tensors | {name: tensors[name].copy() for name in self._carried_names}
+
+    def _run_twice(
+        self, run_carried: Callable[[], _Result], run_initial: Callable[[], _Result], start: Changes
+    ) -> tuple[_Result, _Result, Changes]:
+        """Return both results, and the state that `run_initial` reached from `start`.
+
+        The modules keep the state of `run_carried`, and the generators that of `run_initial`.
+        """
+        restore_generators = save_generators()
+        carried_result = run_carried()
+        restore_generators()
+        carried_changes = self._snapshot.replace_changes(start)
+        initial_result = run_initial()
+        return carried_result, initial_result, self._snapshot.replace_changes(carried_changes)
+
+    def _compare_passes(
+        self,
+        changes: Changes,
+        carried_output: FloatArray,
+        output: FloatArray,
+        carried_tensors: Tensors,
+        tensors: Tensors,
+    ) -> None:
+        pairs = [(carried_tensors[name], tensors[name]) for name in self._carried_names]
+        if not all(
+            is_close(*pair, STATE_TOLERANCE, 0) for pair in [(carried_output, output), *pairs]
+        ):
+            raise describe_late_state(self._snapshot.describe_changes(changes))

@@ -1,0 +1,302 @@
+"""Records what a user's modules hold outside their `state_dict`, so that it can be restored.
+
+`torch_state.py` describes any object, but is too slow for each pass and cannot restore it.
+"""
+
+import array
+import collections
+import functools
+import operator
+import random
+import types
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch import nn
+
+from orbitsplit.errors import JobError
+from orbitsplit.learning.models.torch_state import (
+    SCALAR_TYPES,
+    describe_object,
+    is_library,
+    list_names,
+)
+
+Changes = dict[int, Sequence[Any]]  # the contents that differ from a snapshot's, by variable index
+
+_ABSENT = object()
+_GLOBAL_GENERATORS = (vars(random)["_inst"], np.random.mtrand._rand, torch.default_generator)
+_STREAM_TYPES = (
+    random.Random,
+    np.random.Generator,
+    np.random.RandomState,
+    torch.Generator,
+    Iterator,
+)
+
+
+class _Variable(NamedTuple):
+    """A mutable object, or some of its attributes. One without `write` cannot be restored."""
+
+    read: Callable[[], Sequence[Any]]
+    write: Callable[[Sequence[Any]], None] | None
+    describe: Callable[[Sequence[Any]], str]  # given changed contents
+
+
+class StateSnapshot:
+    """The state of the (prefix, module) pairs `modules` now, without the objects `omitted_ids`."""
+
+    def __init__(
+        self, modules: Sequence[tuple[str, nn.Module]], omitted_ids: Iterable[int]
+    ) -> None:
+        self._variables: list[_Variable] = []
+        self._visited: dict[int, object] = dict.fromkeys(
+            [*omitted_ids, *map(id, _GLOBAL_GENERATORS)]
+        )
+        self._pending: list[tuple[str, Any]] = []
+        for prefix, module in modules:
+            self._add_module(f"layer {prefix} ({type(module).__name__})", module)
+        while self._pending:
+            description, value = self._pending.pop()
+            if not isinstance(value, SCALAR_TYPES) and id(value) not in self._visited:
+                self._visited[id(value)] = value
+                self._add_object(description, value)
+        self._visited.clear()  # It kept temporary objects alive, so that no `id` was reused.
+        self._contents = [variable.read() for variable in self._variables]
+
+    def find_changes(self) -> Changes:
+        """Raises `JobError` if a generator or an iterator has advanced."""
+        changes = {}
+        for index, (variable, initial) in enumerate(
+            zip(self._variables, self._contents, strict=True)
+        ):
+            if not _is_same(contents := variable.read(), initial):
+                if variable.write is None:
+                    raise describe_late_state([variable.describe(contents)])
+                changes[index] = contents
+        return changes
+
+    def replace_changes(self, changes: Changes) -> Changes:
+        """Make `changes` the only differences from the snapshot, and return the previous ones."""
+        previous = self.find_changes()
+        for index in previous.keys() | changes.keys():
+            if write := self._variables[index].write:
+                write(changes.get(index, self._contents[index]))
+        return previous
+
+    def describe_changes(self, changes: Changes) -> list[str]:
+        return sorted({self._variables[index].describe(changes[index]) for index in changes})
+
+    def _add_module(self, layer: str, module: nn.Module) -> None:
+        def describe(name: str) -> str:
+            return f"attribute {name!r} of {layer}"
+
+        self._visited |= dict.fromkeys([id(module._parameters), id(module._buffers)])
+        self._add_mapping(describe, vars(module))
+        self._add_entries(describe, module._buffers, module._non_persistent_buffers_set)
+        self._pending.append((layer, type(module)))
+
+    def _add_object(self, description: str, value: Any) -> None:
+        def add_variable(read: Callable[[], Sequence[Any]], write: Any) -> None:
+            self._variables.append(_Variable(read, write, lambda _: description))
+
+        items: Any = ()
+        if isinstance(value, nn.Module):
+            self._add_module(description, value)
+        elif isinstance(value, type):
+            self._add_class(value)
+        elif isinstance(value, types.FunctionType):
+            self._add_globals(value)
+            items = (value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value))
+        elif isinstance(value, dict):
+            self._add_mapping(lambda _: description, value)
+        elif isinstance(value, list | set | collections.deque | bytearray | array.array):
+            add_variable(lambda: tuple(value), functools.partial(_write_collection, value))
+            items = value
+        elif isinstance(value, tuple | frozenset):
+            items = value
+        elif isinstance(value, torch.Tensor):
+            if value.layout == torch.strided and not (value.is_meta or value.is_quantized):
+                add_variable(lambda: _read_tensor(value), functools.partial(_write_tensor, value))
+        elif isinstance(value, np.ndarray):
+            if value.flags.writeable and not value.dtype.hasobject:
+                add_variable(lambda: (value.tobytes(),), functools.partial(_write_array, value))
+        elif isinstance(value, _STREAM_TYPES):
+            add_variable(lambda: tuple(describe_object(value, set()).values()), None)
+        elif isinstance(value, types.CellType):
+            self._add_attributes(lambda _: description, value, ["cell_contents"])
+        elif isinstance(value, types.MethodType | staticmethod | classmethod):
+            items = (value.__func__, getattr(value, "__self__", None))
+        elif isinstance(value, functools.partial):
+            items = (value.func, value.args, value.keywords)
+        elif isinstance(value, property):
+            items = (value.fget, value.fset)
+        elif isinstance(value, types.SimpleNamespace) or not is_library(type(value).__module__):
+            slot_names = [
+                name
+                for base in type(value).__mro__
+                for name, item in vars(base).items()
+                if isinstance(item, types.MemberDescriptorType) and "__slots__" in vars(base)
+            ]
+            self._add_attributes(lambda _: description, value, slot_names)
+            items = (getattr(value, "__dict__", None), type(value))
+        self._pending += [(description, item) for item in items]
+
+    def _add_class(self, kind: type) -> None:
+        if is_library(kind.__module__):
+            return
+        # A method may assign a class attribute that does not exist yet.
+        codes = [item.__code__ for item in vars(kind).values() if type(item) is types.FunctionType]
+        names = {*vars(kind), *(name for code in codes for name in list_names(code))}
+        self._add_entries(
+            lambda name: f"class attribute {name!r} of {kind.__name__}",
+            vars(kind),
+            names,
+            functools.partial(_write_attribute, kind),
+        )
+        self._pending += [(kind.__name__, base) for base in kind.__bases__]
+
+    def _add_globals(self, function: types.FunctionType) -> None:
+        """Add the variables that `function` names, in its module and in those that it refers to."""
+        names, namespaces = set(list_names(function.__code__)), [function.__globals__]
+        for namespace in namespaces:
+            if not is_library(namespace.get("__name__", "")):
+                self._add_entries(lambda name: f"global variable {name!r}", namespace, names)
+                namespaces += [
+                    vars(value)
+                    for value in map(namespace.get, names)
+                    if type(value) is types.ModuleType
+                    and not any(vars(value) is other for other in namespaces)
+                ]
+
+    def _add_mapping(self, describe: Callable[[Any], str], mapping: dict[Any, Any]) -> None:
+        def write(contents: Sequence[Any]) -> None:
+            mapping.clear()
+            for key, value in _pair_contents(contents):
+                mapping[key] = value
+
+        def describe_contents(contents: Sequence[Any]) -> str:
+            changed = dict(_pair_contents(contents))
+            return _describe_keys(describe, initial, changed)
+
+        initial = dict(mapping)
+        self._variables.append(
+            _Variable(lambda: (*mapping, *mapping.values()), write, describe_contents)
+        )
+        self._pending += [(describe(key), value) for key, value in initial.items()]
+
+    def _add_entries(
+        self,
+        describe: Callable[[str], str],
+        mapping: Any,
+        names: Collection[str],
+        write_entry: Callable[[str, Any], None] | None = None,
+    ) -> None:
+        write_entry = write_entry or functools.partial(_write_item, mapping)
+        self._add_names(describe, names, lambda name: mapping.get(name, _ABSENT), write_entry)
+
+    def _add_attributes(
+        self, describe: Callable[[str], str], owner: object, names: Collection[str]
+    ) -> None:
+        def read_attribute(name: str) -> Any:
+            try:
+                return object.__getattribute__(owner, name)
+            except (AttributeError, ValueError):  # an empty slot or cell
+                return _ABSENT
+
+        self._add_names(describe, names, read_attribute, functools.partial(_write_attribute, owner))
+
+    def _add_names(
+        self,
+        describe: Callable[[str], str],
+        names: Collection[str],
+        read_entry: Callable[[str], Any],
+        write_entry: Callable[[str, Any], None],
+    ) -> None:
+        def write(contents: Sequence[Any]) -> None:
+            for name, value in zip(initial, contents, strict=True):
+                if read_entry(name) is not value:
+                    write_entry(name, value)
+
+        def describe_contents(contents: Sequence[Any]) -> str:
+            return _describe_keys(describe, initial, dict(zip(initial, contents, strict=True)))
+
+        if initial := {name: read_entry(name) for name in sorted(names)}:
+            self._variables.append(
+                _Variable(lambda: tuple(map(read_entry, initial)), write, describe_contents)
+            )
+            self._pending += [(describe(name), value) for name, value in initial.items()]
+
+
+def describe_late_state(descriptions: list[str]) -> JobError:
+    return JobError(
+        f"model.factory: a result depends on {' or '.join(descriptions)}, which an earlier pass "
+        "changed but is not in the state_dict, so it cannot follow the model between nodes; keep "
+        "it in a persistent buffer, and draw random numbers from the global generators"
+    )
+
+
+def _is_same(first: Sequence[Any], second: Sequence[Any]) -> bool:
+    return len(first) == len(second) and (
+        all(map(operator.is_, first, second)) or all(map(_is_same_item, first, second))
+    )
+
+
+def _is_same_item(first: Any, second: Any) -> bool:
+    if first is second:
+        return True
+    is_comparable = type(first) is type(second) and isinstance(first, SCALAR_TYPES)
+    return is_comparable and bool(first == second)
+
+
+def _describe_keys(describe: Callable[[Any], str], old: dict[Any, Any], new: dict[Any, Any]) -> str:
+    keys = [
+        key for key in old | new if not _is_same_item(old.get(key, _ABSENT), new.get(key, _ABSENT))
+    ]
+    return " or ".join(sorted(set(map(describe, keys or old))))
+
+
+def _pair_contents(contents: Sequence[Any]) -> Iterator[tuple[Any, Any]]:
+    return zip(contents[: len(contents) // 2], contents[len(contents) // 2 :], strict=True)
+
+
+def _write_item(mapping: dict[str, Any], name: str, value: Any) -> None:
+    if value is _ABSENT:
+        del mapping[name]
+    else:
+        mapping[name] = value
+
+
+def _write_attribute(owner: object, name: str, value: Any) -> None:
+    if value is _ABSENT:
+        delattr(owner, name)
+    else:
+        setattr(owner, name, value)
+
+
+def _write_collection(collection: Any, contents: Sequence[Any]) -> None:
+    while collection:
+        collection.pop()
+    (collection.update if isinstance(collection, set) else collection.extend)(contents)
+
+
+def _write_array(target: Any, contents: Sequence[Any]) -> None:
+    target[...] = np.frombuffer(contents[0], target.dtype).reshape(target.shape)
+
+
+def _read_tensor(tensor: torch.Tensor) -> tuple[Any, ...]:
+    """Return the bytes, the type and the shape. `numpy` would make the tensor itself unresizable."""
+    copy = tensor.detach().clone(memory_format=torch.contiguous_format)
+    return copy.view(-1).view(torch.uint8).numpy().tobytes(), tensor.dtype, *tensor.shape
+
+
+def _write_tensor(tensor: torch.Tensor, contents: Sequence[Any]) -> None:
+    data, dtype, *shape = contents
+    value = torch.empty(shape, dtype=dtype)
+    value.view(-1).view(torch.uint8).numpy()[...] = np.frombuffer(data, np.uint8)
+    if (value.shape, value.dtype) == (tensor.shape, tensor.dtype) and 0 not in tensor.stride():
+        tensor.data.copy_(value)  # Its views see that too.
+    else:
+        tensor.data = value
