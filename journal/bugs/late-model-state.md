@@ -1,0 +1,28 @@
+# State that changed after the check made results depend on the placement
+
+## Found by
+
+The project's manual, and the independent test of the clients (`late_model_state`).
+
+## Symptom
+
+A temperature in an attribute that was halved at step 12 gave other digests with `--processes` 1 and 4.
+
+## Cause
+
+State outside the `state_dict` was sought only in 8 steps before the job, and each process then carried its own.
+
+## Fix
+
+Each pass of the user's code starts from a snapshot of its attributes, containers, closures, class attributes and globals. While the carried state differs from that, the pass, backward too,
+also runs on it, and a different result ends the job with the variable's name. A generator or an iterator cannot be restored, so any change of one ends the job.
+
+Only restoring the snapshot would give one digest, but not PyTorch's training. Ending the job at any change would refuse a cache for a new batch size. Exempting the attributes that every
+pass overwrites would miss one that is read only after a warm-up.
+
+Cost: a comparison before each pass, and two passes for layers that keep a temporary value in an attribute, as pruning and the hooked `spectral_norm` do. State inside a TorchScript
+module or an extension is not seen.
+
+## Test
+
+`test_late_state_ends_the_job_with_its_name` and `test_late_cache_is_accepted` in `tests/learning/test_model_conditions.py`.
