@@ -14,7 +14,6 @@ def find_target_version(**settings):
     return next(version for version in range(20) if rule.is_met([evaluation] * (version + 1)))
 
 
-@pytest.mark.xfail(strict=True, reason="a shorter history, with version 0, is averaged")
 @pytest.mark.parametrize("version_count", [3, 10])
 def test_floor_needs_all_of_its_versions(version_count):
     settings = {"min_class_recall": 0.5, "class_recall_versions": version_count}

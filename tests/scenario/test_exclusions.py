@@ -47,7 +47,6 @@ INACTIVE_SETTINGS = [
     (PLAN, "links.crosslink_kbit_s", 9000),
     (PLAN, "links.relay_uplink_kbit_s", 9),
     (PLAN, "fleet.regions[1].relay_downlink_kbit_s", 9),
-    (PLAN, "fleet.regions[1].motion", "drone"),
     (CENTRAL, "fleet.regions[1].sensor_kbit_s", 9),
     (CENTRAL, "links.loss_fraction", 0.1),
 ]

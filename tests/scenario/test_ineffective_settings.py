@@ -18,7 +18,6 @@ FIXED_WORLD = {"fleet.relays_path": __file__, "data.partition_path": __file__}
 STORED_OVERRIDES = {START_KEY: START_UTC, "faults": [MOVE["faults"][0] | {"duration_s": 100}]}
 
 
-@pytest.mark.xfail(strict=True, reason="no rule covers these settings")
 @pytest.mark.parametrize(
     ("cause", "key", "value"),
     [
@@ -35,7 +34,6 @@ def test_setting_without_effect_is_refused(cause, key, value):
         load_scenario(None, cause | {key: value})
 
 
-@pytest.mark.xfail(strict=True, reason="no rule covers world_seed")
 @pytest.mark.parametrize("phase", [{"constellation.first_node_longitude_deg": 10}, TLE, PLAN])
 def test_grid_over_a_world_seed_without_effect_is_refused(write_file, phase):
     lines = [f"{key} = {json.dumps(value)}" for key, value in (FIXED_WORLD | phase).items()]
@@ -60,7 +58,7 @@ def test_stored_run_with_a_refused_setting_continues(tmp_path, monkeypatch):
         return orbitsplit.run_job(path, tmp_path / name, overrides=overrides, **OPTIONS, **options)
 
     with monkeypatch.context() as patch:
-        patch.setattr(exclusions, "_list_format_4_exclusions", lambda _: [], raising=False)
+        patch.setattr(exclusions, "_list_format_4_exclusions", lambda _: [])
         run = run_job(SCENARIO_PATH, "run", 1, STORED_OVERRIDES)
     resolved_path = shutil.copy(run.path / "scenario.toml", tmp_path / "resolved.toml")
     for run in (
@@ -80,7 +78,7 @@ def test_stored_sweep_with_a_refused_setting_continues(tmp_path, monkeypatch):
     path = tmp_path / "sweep.toml"
     path.write_text(f'base = "{SCENARIO_PATH}"\ngrid.seed = [1]')
     with monkeypatch.context() as patch:
-        patch.setattr(exclusions, "_list_format_4_exclusions", lambda _: [], raising=False)
+        patch.setattr(exclusions, "_list_format_4_exclusions", lambda _: [])
         patch.setattr("orbitsplit.experiment.sweep.FORMAT_VERSION", 3)
         run_sweep(1)
     assert run_sweep(2).rows[0]["version_count"] == 2

@@ -139,7 +139,8 @@ def test_byte_order_mark_and_crlf_are_accepted(write_file):
 
 
 def test_date_means_midnight_utc():
-    scenario = load_scenario(None, ["constellation.start_utc=2027-03-04"])
+    overrides = ["constellation.kind=tle", f"constellation.path={__file__}"]
+    scenario = load_scenario(None, [*overrides, "constellation.start_utc=2027-03-04"])
     assert scenario.constellation.start_utc == datetime.datetime(2027, 3, 4, tzinfo=datetime.UTC)
 
 
@@ -198,10 +199,13 @@ def test_invalid_override(override, expected):
 
 def test_formatted_scenario_loads_equal_from_another_directory(write_file):
     write_file("a/calls.npz")
+    write_file("a/fleet.tle")
     path = write_file(
         "a/job.toml",
         """
         world_seed = 0
+        constellation.kind = "tle"
+        constellation.path = "fleet.tle"
         constellation.start_utc = 2027-05-06T07:08:09.5+02:00
         data = { path = "calls.npz", clips_per_sensor = { median = 24, sigma = 1.2 } }
         fleet.regions = [{ name = 'Z\u00fcrich "\\\\east"', relay_uplink_kbit_s = 0.1 }]

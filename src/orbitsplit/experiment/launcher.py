@@ -13,6 +13,7 @@ from orbitsplit.experiment.continuation.defaults import (
     apply_former_defaults,
     inherit_format_version,
     read_former_defaults,
+    read_recorded_inputs,
 )
 from orbitsplit.experiment.continuation.fork import (
     create_fork_scenario,
@@ -41,8 +42,8 @@ from orbitsplit.records.layout import (
     RUN_FILE,
 )
 from orbitsplit.records.run import Run
-from orbitsplit.scenario import Overrides, Scenario, apply_overrides, load_scenario
-from orbitsplit.scenario.loading import read_assignments
+from orbitsplit.scenario import Overrides, Scenario
+from orbitsplit.scenario.loading import StoredInputs, build_scenario, read_assignments
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
 
 if TYPE_CHECKING:
@@ -83,9 +84,13 @@ def run_job(
     `output_directory` has content and `resume` is false, or if the resumed run's inputs differ.
     """
     path = None if isinstance(scenario, Scenario) else Path(scenario)
-    scenario = _resolve_scenario(scenario, overrides)
-    check_process_limit(process_limit)
     directory = Path(output_directory).absolute()
+    stored_inputs: dict[str, str] = {}
+    if resume or fork:
+        with contextlib.suppress(InputError):  # The decision to continue reports it.
+            stored_inputs = read_recorded_inputs(Path(fork or directory))
+    scenario = _resolve_scenario(scenario, overrides, stored_inputs.items())
+    check_process_limit(process_limit)
     if resume or fork:
         stored_directory = Path(fork or directory)
         assigned_keys = {item.key for item in read_assignments(path, overrides)}
@@ -195,7 +200,9 @@ def check_process_limit(process_limit: int | None) -> None:
         )
 
 
-def _resolve_scenario(scenario: Scenario | PathLike, overrides: Overrides) -> Scenario:
+def _resolve_scenario(
+    scenario: Scenario | PathLike, overrides: Overrides, stored_inputs: StoredInputs = ()
+) -> Scenario:
     if isinstance(scenario, Scenario):
-        return apply_overrides(scenario, overrides)
-    return load_scenario(Path(scenario), overrides)
+        return build_scenario(scenario, read_assignments(None, overrides), stored_inputs)
+    return build_scenario(Scenario(), read_assignments(Path(scenario), overrides), stored_inputs)

@@ -38,9 +38,9 @@ from orbitsplit.experiment.tracing import trace_jobs
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
 from orbitsplit.records.run import check_format_version
-from orbitsplit.scenario import Overrides, Sweep, load_sweep
+from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.link_budget import check_crosslink_rate
-from orbitsplit.scenario.sweep import apply_sweep_overrides
+from orbitsplit.scenario.sweep import apply_sweep_overrides, read_sweep
 
 if TYPE_CHECKING:
     from orbitsplit.verify import SweepVerdict
@@ -74,6 +74,11 @@ class SweepRecord(msgspec.Struct):
     def get_former_defaults(self) -> FormerDefaults:
         is_former = self.format_version < 3
         return FormerDefaults(self.format_version == 1, is_former, is_former, is_former)
+
+    def list_former_inputs(self) -> set[tuple[str, str]]:
+        """Return the settings of a sweep from before format 4, which refuses some of them."""
+        jobs = self.jobs.values() if self.format_version < 4 else ()
+        return {item for job in jobs for item in job.inputs.items()}
 
 
 @dataclass(frozen=True)
@@ -118,7 +123,7 @@ def run_sweep(
         if os.path.isfile(directory / SWEEP_FILE):
             record = read_json(directory / SWEEP_FILE, SweepRecord)
             check_format_version(directory / SWEEP_FILE, record.format_version)
-        jobs = _load_jobs(sweep, overrides, directory, record.get_former_defaults())
+        jobs = _load_jobs(sweep, overrides, directory, record)
         table = ResultTable(directory / RESULTS_FILE, jobs, progress_callback)
         output = stack.enter_context(
             open_output_directory(directory, _has_sweep_record, "; it is not a sweep")
@@ -183,12 +188,13 @@ def _load_jobs(
     sweep: Sweep | PathLike,
     overrides: Overrides,
     directory: Path,
-    defaults: FormerDefaults,
+    record: SweepRecord,
 ) -> list[ScheduledJob]:
     if isinstance(sweep, Sweep):
         sweep = apply_sweep_overrides(sweep, overrides)
     else:
-        sweep = load_sweep(Path(sweep), overrides)
+        sweep = read_sweep(Path(sweep), overrides, record.list_former_inputs())
+    defaults = record.get_former_defaults()
     scenarios = [
         apply_former_defaults(job.scenario, defaults, job.assigned_keys, directory)
         for job in sweep.jobs

@@ -6,7 +6,7 @@ A default value is always accepted, because a resolved scenario lists every key.
 import functools
 import operator
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import msgspec
@@ -31,7 +31,8 @@ class Exclusion:
 
     `names` and `causes` are separated by spaces; a cause without a dot is a key of `table`. An
     `is_inactive` key is not contradicted: it describes something that the job has none of. Its
-    `file_condition` reads an input file, so it is called only before an error is raised.
+    `file_condition` reads an input file, so it is called only before an error is raised. Formats
+    before 4 accepted a key that `was_accepted`, so a stored job keeps its value.
     """
 
     table: str
@@ -39,6 +40,7 @@ class Exclusion:
     causes: str
     is_inactive: bool = False
     file_condition: Callable[[], bool] | None = None
+    was_accepted: bool = False
 
     def list_keys(self) -> list[Key]:
         return [parse_key(f"{self.table}.{name}".lstrip(".")) for name in self.names.split()]
@@ -50,25 +52,28 @@ class Exclusion:
         ]
 
 
-def check_effects(scenario: Scenario, get_layer: Callable[[Key], float]) -> None:
+StoredCondition = Callable[[Key, Any, list[Key]], bool]
+"""Whether a key has this value, under these causes, because a stored job has it."""
+
+
+def check_effects(
+    scenario: Scenario, get_layer: Callable[[Key], float], is_stored: StoredCondition
+) -> None:
     """Raise SettingError for a value without effect, unless a later layer has superseded it.
 
     An inactive key is also accepted in the same layer as its cause.
     """
     superseded = []
     errors: dict[Key, list[Key]] = {}
-    for exclusion in _list_exclusions(scenario):
-        for key in exclusion.list_keys():
-            if _is_default(scenario, key):
-                continue
-            causes = exclusion.list_causes()
-            layer, cause_layer = get_layer(key), max(map(get_layer, causes))
-            if layer < cause_layer and not exclusion.is_inactive:
-                superseded.append(key)
-            elif (layer > cause_layer or not exclusion.is_inactive) and (
-                exclusion.file_condition is None or exclusion.file_condition()
-            ):
-                errors.setdefault(key, causes)
+    for exclusion, key in _iterate_excluded_keys(scenario, is_stored):
+        causes = exclusion.list_causes()
+        layer, cause_layer = get_layer(key), max(map(get_layer, causes))
+        if layer < cause_layer and not exclusion.is_inactive:
+            superseded.append(key)
+        elif (layer > cause_layer or not exclusion.is_inactive) and (
+            exclusion.file_condition is None or exclusion.file_condition()
+        ):
+            errors.setdefault(key, causes)
     for key, causes in errors.items():
         if key not in superseded:
             reason = " and ".join(_describe_setting(scenario, cause) for cause in causes)
@@ -76,9 +81,11 @@ def check_effects(scenario: Scenario, get_layer: Callable[[Key], float]) -> None
             raise create_value_error(key, value, f"has no effect with {reason}; remove it")
 
 
-def reset_ignored_keys(scenario: Scenario) -> Scenario:
+def reset_ignored_keys(
+    scenario: Scenario, is_stored: StoredCondition = lambda *_: True
+) -> Scenario:
     """Return `scenario` with the default in place of each value that has no effect."""
-    while keys := _list_ignored_keys(scenario):
+    while keys := _list_ignored_keys(scenario, is_stored):
         table = convert_to_toml(scenario)
         for key in keys:
             functools.reduce(operator.getitem, key[:-1], table).pop(key[-1], None)
@@ -86,14 +93,25 @@ def reset_ignored_keys(scenario: Scenario) -> Scenario:
     return scenario
 
 
-def _list_ignored_keys(scenario: Scenario) -> list[Key]:
+def _list_ignored_keys(scenario: Scenario, is_stored: StoredCondition) -> list[Key]:
     """Return the keys with a value that has no effect, except inactive ones."""
     return [
         key
-        for exclusion in _list_exclusions(scenario)
-        for key in exclusion.list_keys()
-        if not exclusion.is_inactive and not _is_default(scenario, key)
+        for exclusion, key in _iterate_excluded_keys(scenario, is_stored)
+        if not exclusion.is_inactive
     ]
+
+
+def _iterate_excluded_keys(
+    scenario: Scenario, is_stored: StoredCondition
+) -> Iterator[tuple[Exclusion, Key]]:
+    for exclusion in _list_exclusions(scenario):
+        for key in exclusion.list_keys():
+            if not _is_default(scenario, key) and not (
+                exclusion.was_accepted
+                and is_stored(key, _get_value(scenario, key), exclusion.list_causes())
+            ):
+                yield exclusion, key
 
 
 def _get_value(scenario: Scenario, key: Key) -> Any:
@@ -127,6 +145,8 @@ def _list_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     yield from _list_control_exclusions(scenario)
     if scenario.training.scheme == "central":
         yield from _list_central_exclusions(scenario)
+    for exclusion in _list_format_4_exclusions(scenario):
+        yield replace(exclusion, was_accepted=True)
 
 
 def _list_argument_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
@@ -269,7 +289,7 @@ def _list_link_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         rates = "" if links.always_connected else "relay_uplink_kbit_s relay_downlink_kbit_s"
         yield Exclusion("links", rates, "constellation.kind", True)
         for index, region in enumerate(scenario.fleet.regions):
-            names = f"{rates} motion flight_s landed_s" if region.motion == "drone" else rates
+            names = f"{rates} flight_s landed_s" if region.motion == "drone" else rates
             yield Exclusion(f"fleet.regions.{index}", names, "constellation.kind", True)
         if constellation.relay_nodes:
             yield Exclusion("constellation", "satellite_count", "relay_nodes", True)
@@ -295,6 +315,27 @@ def _list_control_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     if not stop.min_class_recall:
         names = "class_recall_versions exempt_classes"
         yield Exclusion("stop", names, f"min_class_recall {target_key}", True)
+
+
+def _list_format_4_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    constellation, fleet, data = scenario.constellation, scenario.fleet, scenario.data
+    has_plan = constellation.kind == "contact_plan"
+    # A Walker constellation's phase is a longitude, and only ION's plans have absolute times.
+    if constellation.kind != "tle" and not (has_plan and constellation.format == "ion"):
+        yield Exclusion("constellation", "start_utc", "kind format" if has_plan else "kind")
+    for index in range(len(fleet.regions)) if has_plan else ():
+        yield Exclusion(f"fleet.regions.{index}", "motion", "constellation.kind")
+    for index, fault in enumerate(scenario.faults):
+        if fault.kind == "move":
+            yield Exclusion(f"faults.{index}", "duration_s", "kind")
+    if data.clips_per_sensor == "all":
+        yield Exclusion("data", "zipf_exponent", "clips_per_sensor")
+    has_motion = not has_plan and any(region.motion != "fixed" for region in fleet.regions)
+    phase_key = "path" if constellation.path else "first_node_longitude_deg"
+    world_values = (fleet.relays_path, data.partition_path, getattr(constellation, phase_key))
+    if None not in world_values and not has_motion:
+        causes = f"fleet.relays_path data.partition_path constellation.{phase_key}"
+        yield Exclusion("", "world_seed", causes, True)
 
 
 def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:

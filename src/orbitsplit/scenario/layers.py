@@ -9,7 +9,7 @@ from typing import Any
 from orbitsplit.errors import InputError
 from orbitsplit.scenario.files import resolve_files, resolve_path
 from orbitsplit.scenario.keys import Key, flatten_tables, format_key, format_value
-from orbitsplit.scenario.migration import migrate_resolved_table
+from orbitsplit.scenario.migration import is_resolved_table, migrate_resolved_table
 from orbitsplit.scenario.schema import convert_to_toml
 
 MAX_TOML_BYTE_COUNT = 4 * 2**20
@@ -36,6 +36,7 @@ class KeyAssignment:
     key: Key
     value: Any
     layer: int = 0
+    is_resolved: bool = False  # Its file is a run's scenario.toml.
 
 
 def read_toml(path: Path) -> dict[str, Any]:
@@ -84,7 +85,7 @@ def expand_bases(path: Path, table: dict[str, Any]) -> list[KeyAssignment]:
         settings = {name: value for name, value in table.items() if name != "base"}
         settings = migrate_resolved_table(settings)
         assignments[:0] = [
-            replace(assignment, layer=-len(chain))
+            replace(assignment, layer=-len(chain), is_resolved=is_resolved_table(table))
             for assignment in create_assignments(str(path), settings, path.parent)
         ]
         if "base" not in table:

@@ -1,10 +1,12 @@
 """Builds a validated `Scenario` from files and overrides, and writes it back as TOML."""
 
 import functools
+import json
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
+from typing import Any
 
 import tomli_w
 
@@ -12,7 +14,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.exclusions import check_effects, reset_ignored_keys
 from orbitsplit.scenario.files import check_files
-from orbitsplit.scenario.keys import Key, SettingError, has_prefix
+from orbitsplit.scenario.keys import Key, SettingError, format_key, has_prefix
 from orbitsplit.scenario.layers import (
     KeyAssignment,
     apply_assignment,
@@ -23,6 +25,9 @@ from orbitsplit.scenario.layers import (
 from orbitsplit.scenario.overrides import OVERRIDE_SOURCE, Overrides, parse_overrides
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
 from orbitsplit.scenario.validation import validate_scenario
+
+StoredInputs = Collection[tuple[str, str]]
+"""Items of stored jobs' inputs.json, whose values stay valid even if a new job's are refused."""
 
 
 def load_scenario(path: Path | str | None = None, overrides: Overrides = ()) -> Scenario:
@@ -56,15 +61,22 @@ def create_override_assignments(overrides: Overrides) -> list[KeyAssignment]:
     ]
 
 
-def build_scenario(initial: Scenario, assignments: Sequence[KeyAssignment]) -> Scenario:
+def build_scenario(
+    initial: Scenario, assignments: Sequence[KeyAssignment], stored_inputs: StoredInputs = ()
+) -> Scenario:
+    def is_stored(key: Key, value: Any, causes: list[Key]) -> bool:
+        sources = [item for name in (key, *causes) for item in _list_assignments(assignments, name)]
+        is_unedited = all(item.is_resolved for item in sources)
+        return is_unedited or (format_key(key), json.dumps(value, default=str)) in stored_inputs
+
     table = convert_to_toml(initial)
     for assignment in assignments:
         apply_assignment(table, assignment)
     table = convert_to_toml(table)  # Removes the keys that were reset to their defaults.
     try:
         scenario = convert_scenario(table)
-        check_effects(scenario, functools.partial(_find_layer, assignments))
-        scenario = reset_ignored_keys(scenario)
+        check_effects(scenario, functools.partial(_find_layer, assignments), is_stored)
+        scenario = reset_ignored_keys(scenario, is_stored)
         check_files(scenario)
         validate_scenario(scenario)
     except SettingError as error:

@@ -58,16 +58,19 @@ def _replace_defaults(scenario: Scenario) -> Scenario:
     return replace(scenario, model=model, training=training, strategy=strategy)
 
 
+def is_resolved_table(table: dict[str, Any]) -> bool:
+    return all(
+        isinstance(table.get(name), dict) and keys <= table[name].keys()
+        for name, keys in _RESOLVED_KEYS.items()
+    )
+
+
 def migrate_resolved_table(table: dict[str, Any]) -> dict[str, Any]:
     """Return an earlier release's `scenario.toml` with its former defaults; any other table as is.
 
     A value that format 1 cannot have written is the user's, and stays.
     """
-    is_resolved = all(
-        isinstance(table.get(name), dict) and keys <= table[name].keys()
-        for name, keys in _RESOLVED_KEYS.items()
-    )
-    if not is_resolved:
+    if not is_resolved_table(table):
         return table
     table = copy.deepcopy(table)
     with contextlib.suppress(AttributeError, TypeError):  # The loader reports a wrong type.

@@ -23,7 +23,12 @@ from orbitsplit.scenario.keys import (
     walk_values,
 )
 from orbitsplit.scenario.layers import KeyAssignment, create_assignments, expand_bases, read_toml
-from orbitsplit.scenario.loading import apply_overrides, build_scenario, create_override_assignments
+from orbitsplit.scenario.loading import (
+    StoredInputs,
+    apply_overrides,
+    build_scenario,
+    create_override_assignments,
+)
 from orbitsplit.scenario.overrides import OVERRIDE_SOURCE, Overrides, parse_overrides
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
 
@@ -77,6 +82,7 @@ class _Definition:
     variants: list[_Choice]
     axes: dict[Key, _Axis]
     fixed_assignments: list[KeyAssignment]
+    stored_inputs: StoredInputs
     jobs: tuple[SweepJob, ...] = ()
 
 
@@ -85,7 +91,11 @@ def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
 
     An override of a grid key fixes it to one value, and `grid.KEY=[...]` replaces its values.
     """
-    path = Path(path)
+    return read_sweep(Path(path), overrides, ())
+
+
+def read_sweep(path: Path, overrides: Overrides, stored_inputs: StoredInputs) -> Sweep:
+    """Like `load_sweep`, for a directory that has jobs with `stored_inputs`."""
     table = read_toml(path)
     variants = _list_variant_choices(path, _pop_table(path, table, "variants"))
     axes = {
@@ -93,7 +103,7 @@ def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
         for key, values in flatten_tables(_pop_table(path, table, "grid"))
     }
     return _expand_sweep(
-        path, _Definition(expand_bases(path, table), variants, axes, []), overrides
+        path, _Definition(expand_bases(path, table), variants, axes, [], stored_inputs), overrides
     )
 
 
@@ -162,7 +172,7 @@ def _expand_sweep(path: Path, definition: _Definition, overrides: Overrides) -> 
             scenario = msgspec.structs.replace(scenarios[other_ids], seed=seeds[seed_id])
         else:
             try:
-                scenario = build_scenario(Scenario(), assignments)
+                scenario = build_scenario(Scenario(), assignments, definition.stored_inputs)
             except InputError as error:
                 raise InputError(f"{error} (job {name})") from None
             scenarios[other_ids], seeds[seed_id] = scenario, scenario.seed

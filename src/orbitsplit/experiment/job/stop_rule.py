@@ -26,6 +26,8 @@ class StopRule:
             return False
         if not all(map(self.has_target_value, evaluations[-2:])):
             return False
+        if self._stop.min_class_recall and len(evaluations) <= self._stop.class_recall_versions:
+            return False  # Version 0 is not trained.
         recent = map(self._select_split, evaluations[-self._stop.class_recall_versions :])
         recalls = np.mean([evaluation.recalls for evaluation in recent], axis=0)
         # The recall of a species without clips is NaN, which satisfies no floor above 0.

@@ -55,7 +55,11 @@ class Stop(Section):
         ),
     ] = 0.0
     class_recall_versions: Annotated[
-        int, Meta(ge=1, description="Number of evaluations that `min_class_recall` averages.")
+        int,
+        Meta(
+            ge=1,
+            description="Number of trained versions that `min_class_recall` averages. No earlier version meets that floor.",
+        ),
     ] = 3
     exempt_classes: Annotated[
         tuple[str, ...], Meta(description="Names of the classes that `min_class_recall` ignores.")
@@ -205,7 +209,7 @@ class Fault(Section):
         Meta(description="The disk after a crash; `old` is as it was one round earlier."),
     ] = "intact"
     duration_s: Annotated[
-        PositiveFloat | None, Meta(description="Absent: the fault never ends.")
+        PositiveFloat | None, Meta(description="Absent: the fault never ends. A `move` has none.")
     ] = None
     rate_factor: Annotated[
         float, Meta(ge=0, lt=1, description="A `link_outage` multiplies the rates by this.")

@@ -100,7 +100,7 @@ class Data(Section):
         Meta(
             ge=0,
             le=10,
-            description="Class k is chosen with weight (k + 1) ^ -exponent; 0 is uniform.",
+            description='Class k is chosen with weight (k + 1) ^ -exponent; 0 is uniform. Not with `clips_per_sensor = "all"`.',
         ),
     ] = 0.0
     dirichlet_alpha: Annotated[

@@ -182,7 +182,9 @@ class Constellation(Section):
     inclination_deg: Annotated[float, Meta(ge=0, le=180, description="Of a Walker orbit.")] = 53.0
     start_utc: Annotated[
         datetime.datetime,
-        Meta(description="Simulated time 0. A time without an offset is UTC."),
+        Meta(
+            description="Simulated time 0, for `tle` and for an ION plan. A time without an offset is UTC."
+        ),
     ] = datetime.datetime(2027, 1, 1, tzinfo=datetime.UTC)
     first_node_longitude_deg: Annotated[
         Annotated[float, Meta(ge=-180, le=360)] | None,
