@@ -120,7 +120,6 @@ def test_duplicates_are_not_counted(tmp_path, planned_round):
     assert {row.received_byte_count for _, row in rounds} == {planned_round[1].received_byte_count}
 
 
-@pytest.mark.xfail(strict=True, reason="the busiest sensor is charged the mean of all repeats")
 def test_batteries_pay_for_repeated_frames(repository_directory, tmp_path):
     battery_wh, step_counts = 0.0005, Counter()
     for loss_fraction in (0, 0.4):

@@ -250,8 +250,11 @@ def _estimate_energy(
     sensors, base_versions = (
         steps.get_column(name)[is_counted] for name in ("sensor", "base_version")
     )
+    repeats = [
+        row for row in rows.get_rows(events.FramesRepeated) if row.time_us <= to_microseconds(end_s)
+    ]
     energy, model = (
-        estimate_energy(run, sensors, base_versions, byte_counts),
+        estimate_energy(run, sensors, base_versions, byte_counts, repeats),
         run.settings["energy"],
     )
     fraction = energy["max_sensor_j"] / (model["battery_wh"] * WATT_HOUR_J)

@@ -26,6 +26,11 @@ def compute_quantities(records: RunRecords, sent_steps: Steps) -> dict[str, Any]
             sent_steps.sensor[is_counted],
             sent_steps.base_version[is_counted],
             byte_counts,
+            [
+                row
+                for row in records.get_rows(events.FramesRepeated)
+                if row.time_us <= records.stop_us
+            ],
         )
         quantities["sensor_energy_j"] = energy["total_j"]
         quantities["max_sensor_energy_j"] = energy["max_sensor_j"]
@@ -33,9 +38,16 @@ def compute_quantities(records: RunRecords, sent_steps: Steps) -> dict[str, Any]
 
 
 def estimate_energy(
-    run: Run, sensors: IntArray, base_versions: IntArray, byte_counts: dict[str, int]
+    run: Run,
+    sensors: IntArray,
+    base_versions: IntArray,
+    byte_counts: dict[str, int],
+    repeats: list[events.FramesRepeated],
 ) -> dict[str, float]:
-    """Apply `[energy]` to the steps that `sensors` sent. A sensor's share is that of the steps."""
+    """Apply `[energy]` to the steps that `sensors` sent.
+
+    A sensor is charged its own `repeats`, and of the rest the share of its steps.
+    """
     model, forks = run.settings["energy"], run.settings.get("before_fork", [])
     batch_sizes = np.array([phase["training"]["batch_size"] for phase in (*forks, run.settings)])
     phases = np.searchsorted([fork["version"] for fork in forks], base_versions, side="right")
@@ -46,11 +58,18 @@ def estimate_energy(
         "compute_j": flop_count * 1e-9 * model["compute_nj_per_flop"],
     }
     total_j = sum(parts_j.values())
-    max_step_count = int(np.unique(sensors, return_counts=True)[1].max(initial=0))
+    step_counts = np.bincount(sensors, minlength=run.names.sensor_count)
+    spent_j = np.zeros(len(step_counts))
+    for row in repeats:
+        spent_j[row.sensor] += 8e-9 * (
+            row.sent_byte_count * model["transmit_nj_per_bit"]
+            + row.received_byte_count * model["receive_nj_per_bit"]
+        )
+    spent_j += (total_j - spent_j.sum()) * step_counts / max(len(sensors), 1)
     return parts_j | {
         "total_j": total_j,
         "mean_sensor_j": total_j / run.names.sensor_count,
-        "max_sensor_j": total_j * max_step_count / max(len(sensors), 1),
+        "max_sensor_j": float(spent_j.max()),
     }
 
 
