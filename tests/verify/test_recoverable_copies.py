@@ -109,3 +109,14 @@ def test_recover_reports_a_latest_version_without_an_intact_copy(run, tmp_path):
         delete_value(directory, format_blob_key(info.digest))
     with pytest.raises(JobError, match=rf"versions \[{number}\]"):
         recover_versions(run, tmp_path / "recovered")
+
+
+@pytest.mark.xfail(strict=True, reason="recover ignores cluster-agents.json")
+@pytest.mark.parametrize("has_outdated_disks", [False, True])
+def test_recover_reports_disks_that_are_on_a_cluster(run, tmp_path, has_outdated_disks):
+    (run / "cluster-agents.json").write_text('["agent"]')
+    for path in [] if has_outdated_disks else run.glob("nodes/*/node.store"):
+        path.unlink()
+    with pytest.raises(JobError, match="on a cluster's machines"):
+        recover_versions(run, tmp_path / "recovered")
+    assert (tmp_path / "recovered/000001.json").exists() == has_outdated_disks
