@@ -111,7 +111,6 @@ def test_recover_reports_a_latest_version_without_an_intact_copy(run, tmp_path):
         recover_versions(run, tmp_path / "recovered")
 
 
-@pytest.mark.xfail(strict=True, reason="recover ignores cluster-agents.json")
 @pytest.mark.parametrize("has_outdated_disks", [False, True])
 def test_recover_reports_disks_that_are_on_a_cluster(run, tmp_path, has_outdated_disks):
     (run / "cluster-agents.json").write_text('["agent"]')

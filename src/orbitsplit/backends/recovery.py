@@ -19,7 +19,12 @@ from orbitsplit.protocol.stored import (
 )
 from orbitsplit.records.disk_reader import find_disk_file, open_disk
 from orbitsplit.records.files import format_version_stem, write_atomically
-from orbitsplit.records.layout import FROZEN_PART_FILE, NODE_DIRECTORY, find_record_root
+from orbitsplit.records.layout import (
+    CLUSTER_AGENTS_FILE,
+    FROZEN_PART_FILE,
+    NODE_DIRECTORY,
+    find_record_root,
+)
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.partial_versions import (
     Buffer,
@@ -128,6 +133,19 @@ def recover_versions(run_directory: Path, output_directory: Path) -> int:
     ):
         raise InputError(f"the output directory {output_directory} exists and is not empty")
     output_directory.mkdir(parents=True, exist_ok=True)
+    # A replay's backup has no such file, because its disks were collected before the replay.
+    if not (run_directory / CLUSTER_AGENTS_FILE).exists():
+        return _write_versions(run_directory, output_directory)
+    with contextlib.suppress(JobError):
+        _write_versions(run_directory, output_directory)
+    raise JobError(
+        f"the current disks of {run_directory} are on a cluster's machines, so {output_directory} "
+        f"has only the versions of the outdated disks in {NODE_DIRECTORY}/; "
+        "`run --resume --cluster` collects the current ones"
+    )
+
+
+def _write_versions(run_directory: Path, output_directory: Path) -> int:
     version_count, frozen_part = 0, b""
     last_archived = max(map(_find_last_archived, _list_directories(run_directory)), default=0)
     for version in read_versions(list_satellite_disks(run_directory), last_archived + 1):
