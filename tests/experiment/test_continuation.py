@@ -1,5 +1,6 @@
 """A continuation keeps every stored result, or is refused before anything is written."""
 
+import json
 import shutil
 
 import numpy as np
@@ -120,6 +121,10 @@ def test_extension_with_another_frozen_layer_is_refused(tmp_path):
     np.save(weights_path, np.full((2, 1, 3, 3), 0.1))
     resume_run(directory, overrides | {"stop.max_versions": 2})
     np.save(weights_path, np.full((2, 1, 3, 3), 0.2))
+    assert_refused(directory, overrides, r"backbone\.npy, which model\.factory reads")
+    inputs = json.loads((directory / "inputs.json").read_text())  # as before format 4
+    inputs = {key: value for key, value in inputs.items() if not key.startswith("opened")}
+    (directory / "inputs.json").write_text(json.dumps(inputs))
     assert_refused(directory, overrides, "frozen parameter 0.weight differs")
     assert verify_run(directory).passed
     recover_versions(directory, tmp_path / "versions")
