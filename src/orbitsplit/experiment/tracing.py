@@ -4,9 +4,12 @@ import os
 from collections.abc import Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from orbitsplit.backends.watchdog import compute_silence_timeout_s
-from orbitsplit.experiment.executor import Executor, Task
+from orbitsplit.experiment.executor import Executor, Task, TaskKind
 from orbitsplit.experiment.scheduler import ScheduledJob, create_task_directory, run_tasks
+from orbitsplit.records.layout import SUMMARY_FILE
 from orbitsplit.scenario import list_factories
 from orbitsplit.scenario.opened_files import (
     FORMAT_VERSION,
@@ -30,6 +33,10 @@ def trace_jobs(
     a worker would lack them, so with `has_cluster` a factory gets as long as it does in a job.
     """
     jobs = [job for job in jobs if list_factories(job.scenario)]
+    pending_jobs = [job for job in jobs if not (job.directory / SUMMARY_FILE).exists()]
+    if has_cluster and len(pending_jobs) > 1:  # The workers load the data set meanwhile.
+        task = _create_task("inputs", pending_jobs[0], cache_directory)
+        executor.prepare_jobs(replace(task, pending_count=len(pending_jobs)))
     seeded_groups: list[list[ScheduledJob]] = []
     for group, files in _trace_groups(executor, _group_jobs(jobs), cache_directory, has_cluster):
         if any(not file.path.endswith(".py") for file in files):  # The seed can choose them.
@@ -60,20 +67,24 @@ def _trace_groups(
     """Return each group with the files of its first job."""
     tasks = {}
     for group in groups:
-        timeout_s = group[0].scenario.runtime.hang_timeout_s
-        task = Task(
-            kind="trace",
-            directory=str(create_task_directory(cache_directory, "trace", group[0])),
-            cache_directory=str(cache_directory),
-            hang_timeout_s=compute_silence_timeout_s(timeout_s) if has_cluster else timeout_s,
-            is_preemptible=True,
-        )
-        tasks[task] = group
+        task = _create_task("trace", group[0], cache_directory)
+        if has_cluster:
+            task = replace(task, hang_timeout_s=compute_silence_timeout_s(task.hang_timeout_s))
+        tasks[replace(task, is_preemptible=True)] = group
     run_tasks(executor, tasks)
     return [
         (group, list_opened_files(read_opened_log(Path(task.directory))))
         for task, group in tasks.items()
     ]
+
+
+def _create_task(kind: TaskKind, job: ScheduledJob, cache_directory: Path) -> Task:
+    return Task(
+        kind=kind,
+        directory=str(create_task_directory(cache_directory, kind, job)),
+        cache_directory=str(cache_directory),
+        hang_timeout_s=job.scenario.runtime.hang_timeout_s,
+    )
 
 
 def _add_files(jobs: list[ScheduledJob], files: list[OpenedFile]) -> None:

@@ -1,5 +1,6 @@
 """Rebuilds a version's PyTorch model and its preprocessing from a run directory."""
 
+import copy
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -55,7 +56,7 @@ class Classifier:
 
     def compute_logits(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
         """Return N x classes for `clips` as a data set stores them."""
-        outputs = []
+        model, outputs = _add_seeding(self.model, self.cut), []
         # As in a job's evaluation, a last clip joins the previous batch.
         for batch in np.split(clips, range(BATCH_SIZE, len(clips) - 1, BATCH_SIZE)):
             images = torch.from_numpy(self.standardize_clips(batch))
@@ -63,12 +64,21 @@ class Classifier:
             values = images if len(images) > 1 else torch.cat([images, images])
             # With more threads, OpenMP spins after each operator (journal/command-speed.md).
             with isolate_caller(self.settings), torch.no_grad():
-                for index, child in enumerate(self.model):
-                    if index in (0, self.cut):  # A layer may be random in evaluation mode too.
-                        seed_generators(0)
-                    values = child(values)
-            outputs.append(values[: len(images)])
+                outputs.append(model(values)[: len(images)])
         return torch.cat(outputs).numpy()
+
+
+class _Seeding(nn.Module):
+    def forward(self, values: torch.Tensor) -> torch.Tensor:
+        seed_generators(0)
+        return values
+
+
+def _add_seeding(model: nn.Sequential, cut: int) -> nn.Sequential:
+    """Return a view that seeds each half as a job does, for layers that are random in evaluation."""
+    view, children = copy.copy(model), list(model)
+    view._modules = nn.Sequential(_Seeding(), *children[:cut], _Seeding(), *children[cut:])._modules
+    return view
 
 
 def load_classifier(
