@@ -47,7 +47,9 @@ def list_empty_periods(records: RunRecords) -> list[list[Interval]]:
     """
     periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
     attempts = _omit_depleted_invitees(records)
-    relays = {row.relay for row in attempts if row.sensor_count == 0}
+    # An invited sensor can fall asleep before its first step, so then only the duty cycles count.
+    has_duty_cycles = bool(records.facts.sensor_duty_cycles_us)
+    relays = {row.relay for row in attempts if row.sensor_count == 0 or has_duty_cycles}
     if not relays:
         return periods
     stays: defaultdict[int, list[_Stay]] = defaultdict(list)
@@ -74,7 +76,7 @@ def list_empty_periods(records: RunRecords) -> list[list[Interval]]:
     depletion_times_us = set(depletions_us.values())
     next_rows_us: dict[int, int] = {}
     for row in sorted(rows, key=attrgetter("time_us"))[::-1]:
-        if isinstance(row, TrainingStarted) and row.sensor_count == 0:
+        if isinstance(row, TrainingStarted) and (row.sensor_count == 0 or has_duty_cycles):
             end_us = min(
                 next_rows_us.get(row.relay, records.end_us),
                 find_time_inside(awake_periods[row.relay], row.time_us + sleep_us),
