@@ -1,8 +1,11 @@
 """P4 judges a relay's lack of sensors by their sleep schedules, batteries and faults together."""
 
 import pytest
+from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
+from tests.seeded.promises import ViolationError
 from tests.verify.test_progress import add_empty_attempts, list_violated_rules, remove_late_contacts
 
+from orbitsplit.protocol.training import trainer
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
 
@@ -56,3 +59,24 @@ def test_a_relay_cannot_train_with_one_depleted_and_one_crashed_sensor(late, is_
     if is_depleted:
         late.history.append(events.BatteryDepleted(402 * SECOND_US, 1))
     assert list_violated_rules(late) == rules
+
+
+def test_a_job_records_the_duty_cycles_that_refute_its_relays(tmp_path, monkeypatch):
+    select_sensors = trainer.select_sensors
+
+    def select_no_sensor(environment, relay, now_us, *arguments):
+        is_idle = WINDOW_S < now_us / SECOND_US < 6 * WINDOW_S
+        return [] if is_idle else select_sensors(environment, relay, now_us, *arguments)
+
+    monkeypatch.setattr(trainer, "select_sensors", select_no_sensor)
+    scenario = create_ring_scenario(tmp_path, overrides={"sensors.awake_fraction": 0.999})
+    with pytest.raises(ViolationError, match="P4: rule 1"):
+        run_job(scenario, 7 * WINDOW_S)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_relay_trains_as_soon_as_a_sensor_wakes(tmp_path, seed):
+    """All sensors sleep for over 3W, so the next commit is due one cycle after the first wakes."""
+    settings = {"seed": seed, "sensors.awake_fraction": 0.05, "sensors.duty_period_s": 3000}
+    history = run_job(create_ring_scenario(tmp_path, overrides=settings), 2400).read_history()
+    assert any(isinstance(row, events.TrainingStarted) and not row.sensor_count for row in history)

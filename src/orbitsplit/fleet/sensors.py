@@ -11,7 +11,7 @@ from orbitsplit.fleet.columns import RATE_SYNONYMS, check_column, get_index_colu
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.sensors import MAX_DURATION_S
-from orbitsplit.units import SECOND_US
+from orbitsplit.units import NEVER_US, SECOND_US
 
 MAX_SENSOR_COUNT = 10_000_000
 
@@ -50,6 +50,13 @@ class Sensors:
             return True
         phase_us = (time_us - self.wake_time_us.item(sensor)) % self.duty_period_us.item(sensor)
         return phase_us < self.awake_us.item(sensor)
+
+    def find_next_wake_us(self, sensor: int, time_us: int) -> int:
+        """Return the first time after `time_us` at which the sensor wakes, or NEVER_US."""
+        period_us = self.duty_period_us.item(sensor)
+        if not 0 < self.awake_us.item(sensor) < period_us:
+            return NEVER_US
+        return time_us + period_us - (time_us - self.wake_time_us.item(sensor)) % period_us
 
 
 def build_sensors(scenario: Scenario, relays: Relays, derived_step_s: float = 0.0) -> Sensors:

@@ -156,6 +156,7 @@ class Relay:
             # An attempt that found no sensor took almost no time, so the next one waits for a poll.
             is_empty = duration_us <= context.timing.link_timeout_us
             self._schedule_request(self._training_started_us + is_empty * context.timing.poll_us)
+            self._schedule_wake_attempt()
         else:
             check_invariant(self.upload is None, "a relay has two outstanding contributions")
             contribution = create_contribution(self._relay, base, result)
@@ -167,6 +168,20 @@ class Relay:
             self._detect_staleness()
             self._schedule_request(0)
         self._report_activity()
+
+    def _schedule_wake_attempt(self) -> None:
+        """Train again when a sensor wakes that slept at the start of the failed attempt."""
+        context, sensors = self._context, self._context.environment.sensors
+        if sensors.has_duty_cycle:
+            attached = context.environment.mobility.list_attached(self._relay, context.now_us)
+            wakes_us = (
+                sensors.find_next_wake_us(item, self._training_started_us) for item in attached
+            )
+            context.set_timer(self._handle_wake, min(wakes_us, default=NEVER_US))
+
+    def _handle_wake(self) -> None:
+        if not self._reservation:  # It holds only for the version in its reply.
+            self.handle_association([])
 
     def _record_download(self, version: int) -> None:
         """A download that later versions keep replacing is an attempt that has gone stale."""

@@ -67,6 +67,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "relay_regions": relays.region_index.tolist(),
         "relay_sensor_counts": relays.sensor_count.tolist(),
         "sensors_without_clips": (world.partition.clip_counts == 0).nonzero()[0].tolist(),
+        "sensor_duty_cycles_us": _list_duty_cycles_us(world),
         "relay_latitudes_deg": relays.latitude_deg.tolist(),
         "relay_longitudes_deg": relays.longitude_deg.tolist(),
         "max_move_distance_km": world.scenario.mobility.max_distance_km,
@@ -86,6 +87,15 @@ def describe_run(world: World) -> dict[str, Any]:
         "version_byte_count": learner.version_byte_count,
         "provenance": describe_provenance(world),
     }
+
+
+def _list_duty_cycles_us(world: World) -> list[tuple[int, ...]]:
+    """Return each sensor's period, wake time and time awake, or nothing if no sensor sleeps."""
+    sensors = world.sensors
+    if not sensors.has_duty_cycle:
+        return []
+    columns = (sensors.duty_period_us, sensors.wake_time_us, sensors.awake_us)
+    return list(zip(*(column.tolist() for column in columns), strict=True))
 
 
 def is_unplanned_fault(row: Row) -> bool:
