@@ -134,7 +134,7 @@ class Round(Section):
         float,
         Meta(
             gt=0,
-            description="With `timer`, a round that holds a contribution closes after this time, or earlier if the three-window promise needs it ([long rounds](learning.md#long-rounds)). If training takes longer than this and most relays are about to finish, it waits for them. `plan` and `run` report a shortened duration, and summary.json has it as `round_duration_s`. With every rule, the aggregator's tick is at most a twelfth of it.",
+            description="With `timer`, a round that holds a contribution closes after this time, or earlier if the three-window promise needs it ([long rounds](learning.md#long-rounds)). If training takes longer than this and most relays are about to finish, it waits for them. It also waits for a [reservation](learning.md#reservations). `plan` and `run` report a shortened duration, and summary.json has it as `round_duration_s`. With every rule, the aggregator's tick is at most a twelfth of it.",
         ),
     ] = 480.0
     max_staleness_versions: Annotated[
