@@ -30,7 +30,6 @@ def planned_s(tmp_path_factory):
     return sent_s, received_s
 
 
-@pytest.mark.xfail(strict=True, reason="the arrival follows from the rate at the send")
 @pytest.mark.parametrize(
     ("fault", "delay_s"),
     [
@@ -46,7 +45,6 @@ def test_fault_within_a_transfer_delays_it(tmp_path, planned_s, fault, delay_s):
     assert delay_s <= received_s - planned_s[1] <= delay_s + 1
 
 
-@pytest.mark.xfail(strict=True, reason="the link is examined only at the send and the arrival")
 def test_sleep_within_a_transfer_delays_it(tmp_path, planned_s):
     awake_s = planned_s[0] + 10
     (tmp_path / "sensors.csv").write_text(

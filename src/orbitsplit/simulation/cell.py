@@ -38,6 +38,7 @@ from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.link_quality import PERFECT_QUALITY, get_sensor_link_quality
 from orbitsplit.simulation.round_schedule import ScheduledExchanges, compute_schedule
 from orbitsplit.simulation.selective_repeat import draw_sensor_repeats
+from orbitsplit.simulation.sensor_transfer import SensorTransfer, add_sleep_time
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
@@ -50,16 +51,6 @@ class SensorLink(NamedTuple):
     end_us: int  # when the sensor leaves this relay
     kbit_s: float
     step_us: int
-
-
-class SensorTransfer(NamedTuple):
-    """The round's last message on one sensor's link, as the link layer's frames show it."""
-
-    message: ToSensor | FromSensor
-    kbit_s: float
-    start_us: int
-    finish_us: int
-    busy_until_us: int  # its arrival; for a message to the sensor, the start of the reply
 
 
 class Cell:
@@ -171,22 +162,16 @@ class Cell:
                 self._schedule_departure(sensor)
         return bool(linked)
 
-    def speed_up_transfers(self, now_us: int) -> bool:
-        """Finish at its new rate each transfer whose link has become faster. Return whether one has."""
-        has_changed, slot_us = False, self._slot_us
+    def update_rates(self, now_us: int) -> bool:
+        """Apply a change of the links' rates to their transfers. Return whether an arrival moved."""
+        has_moved = False
         for sensor, transfer in self._transfers.items():
-            kbit_s = self._get_kbit_s(sensor, now_us)
-            remaining_us = transfer.finish_us - max(now_us + slot_us, transfer.start_us)
-            if kbit_s > transfer.kbit_s and remaining_us > 0:
-                saved_us = int(remaining_us * (1 - transfer.kbit_s / kbit_s)) // slot_us * slot_us
-                self._transfers[sensor] = transfer._replace(
-                    kbit_s=kbit_s,
-                    finish_us=transfer.finish_us - saved_us,
-                    busy_until_us=transfer.busy_until_us - saved_us,
-                )
-                self._advance_arrivals(sensor, transfer.message, saved_us)
-                has_changed = True
-        return has_changed
+            changed = transfer.change_rate(now_us, self._get_awake_kbit_s(sensor), self._slot_us)
+            self._transfers[sensor] = changed
+            if delay_us := changed.busy_until_us - transfer.busy_until_us:
+                self._delay_arrivals(sensor, transfer.message, delay_us)
+                has_moved = True
+        return has_moved
 
     def list_closed_links(self, now_us: int) -> set[int]:
         return {sensor for sensor in self._links if not self._get_kbit_s(sensor, now_us)}
@@ -373,17 +358,17 @@ class Cell:
         return {
             sensor: transfer.busy_until_us
             for sensor, transfer in self._transfers.items()
-            if self._get_kbit_s(sensor, time_us)
+            if time_us < self._links[sensor].end_us and self._get_awake_kbit_s(sensor)
         }
 
-    def _advance_arrivals(self, sensor: int, sent: ToSensor | FromSensor, saved_us: int) -> None:
-        """Deliver `sent` on the link of `sensor` `saved_us` earlier, with its duplicate."""
+    def _delay_arrivals(self, sensor: int, sent: ToSensor | FromSensor, delay_us: int) -> None:
+        """Deliver `sent` on the link of `sensor` `delay_us` later, with its duplicate."""
         events, self._events = sorted(self._events), []
         for arrival_us, _, message in events:
             others = dict(message.attachments)
             if (type(message), message.tag) == (type(sent), sent.tag) and sensor in others:
                 own = replace(message, attachments={sensor: others.pop(sensor)})
-                self._add_event(arrival_us - saved_us, own)
+                self._add_event(arrival_us + delay_us, own)
             if others:
                 self._add_event(arrival_us, replace(message, attachments=others))
 
@@ -406,7 +391,11 @@ class Cell:
             traits.has_duty_cycle and not traits.is_awake(sensor, time_us)
         ):
             return 0.0
-        return link.kbit_s * self._conditions.get_rate_factor(
+        return self._get_awake_kbit_s(sensor)
+
+    def _get_awake_kbit_s(self, sensor: int) -> float:
+        """Return the rate that the faults leave to the link, while `sensor` is awake and attached."""
+        return self._links[sensor].kbit_s * self._conditions.get_rate_factor(
             self._node, self._conditions.first_sensor + sensor
         )
 
@@ -472,6 +461,7 @@ class Cell:
             elif not isinstance(message, StepRefusal):
                 self.trainer.count_bytes(message.tag, repeats.count_bytes(), 0)
         finish_us = start_us + compute_transmission_us(byte_count, kbit_s) + delay_us
+        finish_us = add_sleep_time(self._world.sensors, sensor, start_us, finish_us)
         self._record_transfer([sensor], message, kbit_s, start_us, finish_us)
         return finish_us
 

@@ -184,7 +184,8 @@ class Host:
                 have_restarted = isinstance(command, control.StartNodes)
                 relay.associate_sensors(time_us + self._slot_us, opened, have_restarted)
                 self._schedule_node(relay.node, time_us + self._slot_us)
-            if relay.cell.speed_up_transfers(time_us):
+        for relay in self.list_relays() if isinstance(command, control.StopNodes) else relays:
+            if relay.cell.update_rates(time_us):
                 self._schedule_node(relay.node, time_us + self._slot_us)
         match command:
             case control.InstallRecord():
