@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promise_checks import CHECKS, compute_digest
+from timeliness import list_passes_s
 
 COMMAND = [sys.executable, "-m", "orbitsplit"]
 
@@ -22,6 +23,19 @@ COMMAND = [sys.executable, "-m", "orbitsplit"]
 def run_command(*arguments, check=True):
     command = [*COMMAND, *map(str, arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=300, check=check).stdout
+
+
+def read_contacts(path):
+    """Return each link's spans [start_s, end_s, kbit_s]. Adjacent rows are one span."""
+    contacts, rows = {}, csv.DictReader(path.read_text().splitlines())
+    for row in sorted(rows, key=lambda row: float(row["start_s"])):
+        span = [float(row[key]) for key in ("start_s", "end_s", "kbit_s")]
+        spans = contacts.setdefault((row["source"], row["destination"]), [])
+        if spans and spans[-1][1] >= span[0]:
+            spans[-1][1:] = map(max, spans[-1][1:], span[1:])
+        else:
+            spans.append(span)
+    return contacts
 
 
 class RunRecords:
@@ -51,17 +65,9 @@ class RunRecords:
         relay_count = sum(region["relay_count"] for region in self.scenario["fleet"]["regions"])
         self.relays = [f"relay-{index}" for index in range(relay_count)]
         self.metrics = list(csv.DictReader((directory / "metrics.csv").read_text().splitlines()))
-        self.events, self.contacts = defaultdict(list), {}
+        self.events, self.contacts = defaultdict(list), read_contacts(directory / "contacts.csv")
         for row in self.history:
             self.events[row["event"]].append(row)
-        rows = csv.DictReader((directory / "contacts.csv").read_text().splitlines())
-        for row in sorted(rows, key=lambda row: float(row["start_s"])):
-            span = [float(row[key]) for key in ("start_s", "end_s", "kbit_s")]
-            spans = self.contacts.setdefault((row["source"], row["destination"]), [])
-            if spans and spans[-1][1] >= span[0]:
-                spans[-1][1:] = map(max, spans[-1][1:], span[1:])
-            else:
-                spans.append(span)
         self.crosslinks = {
             link: spans
             for link, spans in self.contacts.items()
@@ -88,11 +94,7 @@ class RunRecords:
         with tempfile.TemporaryDirectory() as temporary:
             path = Path(temporary, "plan.csv")
             run_command("export-contacts", self.directory / "scenario.toml", "--output", path)
-            return [
-                float(row["end_s"]) - float(row["start_s"])
-                for row in csv.DictReader(path.read_text().splitlines())
-                if row["source"].startswith("relay")
-            ]
+            return list_passes_s(read_contacts(path))
 
     def recover_versions(self, satellite_groups):
         """Return, for each group, the versions that `recover` rebuilds from its disks alone."""

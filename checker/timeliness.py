@@ -418,17 +418,20 @@ def list_exemptions(run):
     return exemptions
 
 
+def list_passes_s(contacts):
+    """Return the length of each relay's passes. W is their median, and at most a day."""
+    return [
+        min(span[1] - span[0], 86_400)
+        for (source, _), spans in contacts.items()
+        if source.startswith("relay")
+        for span in spans
+    ]
+
+
 def check_commit_gaps(run):
     """P4, rules 1 and 2: until training stops, every eligible interval of 3W holds a commit."""
     window_s, coverage = run.window_s, Coverage(run)
-    median_s = np.median(
-        [
-            span[1] - span[0]
-            for (source, _), spans in run.contacts.items()
-            if source.startswith("relay")
-            for span in spans
-        ]
-    )
+    median_s = np.median(list_passes_s(run.contacts))
     if abs(median_s - window_s) > WINDOW_TOLERANCE * window_s:
         planned_s = np.median(
             run.read_planned_passes_s()

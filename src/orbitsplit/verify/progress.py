@@ -208,8 +208,13 @@ def _check_pass_window(records: RunRecords, check: Check, contacts: Contacts) ->
     A job can end within those hours, so the median itself cannot be recomputed.
     """
     scenario, satellite_count = records.scenario, records.names.satellite_count
-    uplinks = contacts.select_rows((contacts.source >= satellite_count) & (contacts.start_us > 0))
-    durations_us = uplinks.end_us - uplinks.start_us
+    rows = contacts.select_rows(contacts.source >= satellite_count)
+    is_last = np.ones(len(rows.source), bool)  # of a pass, which may have several adjacent rows
+    is_last[:-1] = (np.diff(rows.source) != 0) | (np.diff(rows.destination) != 0)
+    is_last[:-1] |= rows.start_us[1:] != rows.end_us[:-1]
+    uplinks = rows.select_rows(np.roll(is_last, 1))
+    durations_us = (rows.end_us[is_last] - uplinks.start_us)[uplinks.start_us > 0]
+    uplinks = uplinks.select_rows(uplinks.start_us > 0)
     if len(durations_us) == 0:
         return
     check.measures["median_pass_s"] = to_seconds(float(np.median(durations_us)))
