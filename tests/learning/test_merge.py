@@ -204,6 +204,9 @@ def test_custom_strategy_has_no_hidden_state_and_cannot_modify_the_sum(write_fac
     result = "{'weight': parameters['weight'] + self.call_count}, {'count': summary.version}"
     merger = create_custom_merger(write_factory, result=result)
     merged_sum = np.array([5, 7])
+    with pytest.raises(JobError, match="update_parameters gave two results"):
+        merger.commit(VERSION_0, merger.initial_state, merged_sum, create_entries(1), 9)
+    merger = create_custom_merger(write_factory, result=result.replace("self.call_count", "1"))
     for _ in range(2):
         version, state = merger.commit(
             VERSION_0, merger.initial_state, merged_sum, create_entries(1), 9

@@ -1,4 +1,4 @@
-"""Valid plug-ins that use every method, the global generators, and state that must not persist."""
+"""Valid plug-ins that use every method, the global generators, and state that has no effect."""
 
 import random
 import zlib
@@ -7,13 +7,12 @@ import numpy as np
 import torch
 
 CALLS = []
-TRIAL_CALL_COUNT = 32  # The state has no effect in the trial rounds, which would refuse it.
 
 
-def draw_noise(trial_count=TRIAL_CALL_COUNT):
+def draw_noise():
     CALLS.append(None)
     noise = random.random() + np.random.random() + float(torch.rand(()))
-    return 1e-3 * (noise + max(len(CALLS) - trial_count, 0) / 9)
+    return 1e-3 * noise
 
 
 class Algorithm:
@@ -27,8 +26,7 @@ class Algorithm:
     def draw_factor(self):
         Algorithm.call_count += 1
         self.history.append(None)
-        excess_count = max(Algorithm.call_count + len(self.history) - 2 * TRIAL_CALL_COUNT, 0)
-        return 1 + self.noise_factor * draw_noise() * (1 + excess_count / 9)
+        return 1 + self.noise_factor * draw_noise()
 
     def create_broadcast(self, parameters):
         return {"total": np.zeros(1)} | {name: 0 * value for name, value in parameters.items()}
@@ -58,8 +56,7 @@ class Algorithm:
 
     def update_broadcast(self, broadcast, mean_extras, summary):
         CALLS.append(None)
-        factor = max(len(CALLS) - TRIAL_CALL_COUNT, 1)
-        broadcast["total"] += mean_extras["count"] * factor / summary.version
+        broadcast["total"] += mean_extras["count"] / summary.version
         return broadcast
 
 
@@ -95,5 +92,5 @@ class Strategy:
         return {"noise": np.random.random(1)}
 
     def update_parameters(self, parameters, mean_change, state, summary):
-        factor = 1 + draw_noise(trial_count=2) + state["noise"][0]
+        factor = 1 + draw_noise() + state["noise"][0]
         return {name: parameters[name] + factor * mean_change[name] for name in parameters}, state

@@ -6,7 +6,6 @@ import sys
 import textwrap
 
 import pytest
-from tests.experiment.interruptions import assert_same_record
 from tests.plugins.test_rounds import (  # noqa: F401
     FLOAT_CODEC,
     assert_same_change,
@@ -69,7 +68,7 @@ def test_module_without_source_is_shared(write_package, write_plugin, tmp_path):
     assert [factory.create_isolated_object(ModuleCopies()) for _ in range(2)] == [1, 2]
 
 
-def test_late_state_of_an_imported_module_changes_no_record(write_package, write_plugin, run_tiny):
+def test_late_state_of_an_imported_module_ends_the_job(write_package, write_plugin, run_tiny):
     source = f"""
         from {write_package(counter=COUNTER)}.counter import count_calls
 
@@ -78,7 +77,11 @@ def test_late_state_of_an_imported_module_changes_no_record(write_package, write
                 return gradient / (1 + count_calls() // 100)
     """
     overrides = {"training.algorithm_factory": write_plugin(source)}
-    assert_same_record(run_tiny("one", overrides).path, run_tiny("many", overrides, 6).path)
+    for name, process_limit in (("one", 1), ("many", 6)):
+        error = run_tiny(name, overrides | {"stop.max_versions": 40}, process_limit).summary[
+            "reason"
+        ]
+        assert "training.algorithm_factory: correct_gradient gave two results" in error
 
 
 @pytest.mark.parametrize("name", ["activation_codec", "update_codec"])

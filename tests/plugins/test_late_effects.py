@@ -1,15 +1,18 @@
 """State and randomness that a plug-in passes between nodes, or that acts only after the trial."""
 
+import gc
+import tracemalloc
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
+from tests.experiment.interruptions import assert_same_record
 from tests.plugins.test_rounds import FLOAT_CODEC, define_class
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.simulation.world import build_world
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the dependence is not found")
 SCALED_CODEC = FLOAT_CODEC.replace(
     "return tensor.tobytes()",
     """self.scale = float(np.abs(tensor).max()) or 1.0
@@ -70,7 +73,7 @@ def define_change(factor):
     ids=["update_scale", "activation_scale", "mixup", "initial_parameters"],
 )
 def test_attribute_for_another_node_is_refused(load_tiny, write_plugin, key, source):
-    with pytest.raises(InputError, match=f"{key} = .* gave two results"):
+    with pytest.raises(InputError, match=f"{key}: .* gave two results"):
         build_world(load_tiny({key: write_plugin(source)}))
 
 
@@ -93,11 +96,10 @@ def test_late_dependence_ends_the_job(run_tiny, write_plugin, source):
 
 @pytest.mark.parametrize(
     "source",
-    [define_strategy("0.1 ** (self.count // 50)", 1), define_strategy("1 + next(COUNTER) // 50")],
+    [define_strategy("0.1 ** (self.count // 50)", 1), define_strategy("1 + next(COUNTER) // 200")],
     ids=["attribute", "global"],
 )
 def test_new_aggregator_finds_a_strategys_counter(load_tiny, write_plugin, source):
-    source = source.replace("1 + next(COUNTER) // 50", "1 + next(COUNTER) // 200")
     learner = build_world(load_tiny({"strategy.factory": write_plugin(source)})).learner
     merger = learner.merger
 
@@ -107,5 +109,54 @@ def test_new_aggregator_finds_a_strategys_counter(load_tiny, write_plugin, sourc
         merger.commit(learner.initial_version, merger.initial_state, merged_sum, [entry], version)
 
     commit(10)
-    with pytest.raises(JobError, match=r"strategy.factory = .* gave two results"):
+    with pytest.raises(JobError, match=r"strategy.factory: .* gave two results"):
         commit(51)
+
+
+def test_state_without_effect_is_accepted_and_printed_once(run_tiny, write_plugin, capfd):
+    source = """
+        import functools
+
+        @functools.cache
+        def create_ones(shape):
+            return np.ones(shape, np.float32)
+
+        class Plugin:
+            context, history, squares = None, [], {}
+
+            def correct_gradient(self, name, gradient, parameter, context):
+                if context is not self.context:
+                    self.context, self.squares = context, {}
+                self.history.append(gradient)
+                self.squares[name] = self.squares.get(name, 1) + gradient**2
+                return create_ones(gradient.shape) * gradient / self.squares[name]
+
+            def correct_change(self, change, context):
+                print(f"round {context.relay} {context.base_version}", flush=True)
+                return change
+    """
+    overrides = {"training.algorithm_factory": write_plugin(source)}
+    run = run_tiny("one", overrides)
+    assert run.summary["status"] == "finished"
+    assert capfd.readouterr().out.count("round 1 0") == 1
+    assert_same_record(run.path, run_tiny("many", overrides, 6).path)
+
+
+def test_history_of_tensors_takes_bounded_memory(load_tiny, write_plugin):
+    source = "HISTORY = []\n" + define_class(
+        "correct_change(self, change, context): HISTORY.append(np.ones(1 << 19)); return change"
+    )
+    learner = build_world(load_tiny({"training.algorithm_factory": write_plugin(source)})).learner
+    tracemalloc.start()
+    try:
+        for _ in range(100):  # of 4 MiB each
+            learner.check_training()
+        gc.collect()
+        assert tracemalloc.get_traced_memory()[0] < 100 << 20
+    finally:
+        tracemalloc.stop()
+
+
+def test_job_of_a_former_format_is_not_refused(load_tiny, write_plugin):
+    scenario = load_tiny({"training.update_codec_factory": write_plugin(SCALED_CODEC)})
+    assert build_world(replace(scenario, former_format_version=3)).learner.update_byte_count > 0

@@ -7,7 +7,6 @@ from tests.plugins.test_rounds import FLOAT_CODEC, build_with, compute_update, d
 import orbitsplit
 from orbitsplit.errors import InputError
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the value is wrong")
 TIED_MODEL = """
     from torch import nn
 

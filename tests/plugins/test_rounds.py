@@ -167,7 +167,7 @@ def test_invalid_algorithm_is_refused_before_the_job(build_with, methods, messag
             "update_codec",
             ".reshape(shape)",
             ".reshape(shape) + np.random.default_rng().random()",
-            "two results for the same bytes",
+            "decode_tensor gave two results",
         ),
     ],
 )

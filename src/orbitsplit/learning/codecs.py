@@ -114,3 +114,22 @@ class Int8PayloadCodec:
         return np.repeat(steps, self._sizes) * np.frombuffer(
             payload, np.int8, offset=4 * len(steps)
         )
+
+
+class MixedPayloadCodec:
+    """An `Int8PayloadCodec` of the other segments, then those of the range `exact` as int32."""
+
+    def __init__(self, segment_sizes: Sequence[int], exact: slice) -> None:
+        before, after = segment_sizes[: exact.start], segment_sizes[exact.stop :]
+        self._codec = Int8PayloadCodec([*before, *after])
+        self._exact = slice(sum(before), sum(segment_sizes[: exact.stop]))
+        self.byte_count = self._codec.byte_count + 4 * sum(segment_sizes[exact])
+
+    def encode_values(self, values: Array) -> bytes:
+        exact_bytes: bytes = values[self._exact].astype("<i4").tobytes()
+        return self._codec.encode_values(np.delete(values, self._exact)) + exact_bytes
+
+    def decode_values(self, payload: Buffer) -> Array:
+        values = self._codec.decode_values(payload[: self._codec.byte_count])
+        exact_values = np.frombuffer(payload[self._codec.byte_count :], "<i4")
+        return np.insert(values, self._exact.start, exact_values)

@@ -1,6 +1,5 @@
 """The interface between the protocol and the model: buffers in, buffers out."""
 
-import contextlib
 import dataclasses
 import functools
 import hashlib
@@ -24,7 +23,7 @@ from orbitsplit.learning.models.building import build_split_model, rebuild_built
 from orbitsplit.learning.models.portability import pickle_model
 from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel
 from orbitsplit.learning.plugins.algorithm import add_prefix, load_algorithm
-from orbitsplit.learning.plugins.instances import PluginError, share_plugin
+from orbitsplit.learning.plugins.instances import HiddenStateError, PluginError
 from orbitsplit.learning.step_times import compute_step_times
 from orbitsplit.learning.training.fused import fuse_chain, plan_back
 from orbitsplit.learning.training.losses import encode_labels
@@ -45,6 +44,7 @@ __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "bu
 
 BatchMapper = Callable[[Callable[[FloatArray], FloatArray], list[FloatArray]], Iterable[FloatArray]]
 LINK_LABEL_BYTE_COUNT = 2  # that a link carries for one clip's label
+TRIAL_ROUND_COUNT = 3
 _ROUND_FACTORY_KEYS = (
     "training.algorithm_factory",
     "training.activation_codec_factory",
@@ -71,6 +71,14 @@ class Learner:
         )
         frozen_names = model.division.frozen_names if model.division else ()
         tensors, untrained_names = model.initial_tensors, {*model.buffer_names, *frozen_names}
+        # A job of a former format has merged each name of a tied parameter separately.
+        self.aliases = {
+            alias: name
+            for name, *aliases in model.tied_names
+            for alias in aliases
+            if name not in untrained_names and scenario.former_format_version is None
+        }
+        untrained_names |= self.aliases.keys()
         if algorithm := load_algorithm(scenario.list_phases()[0], tensors, untrained_names):
             tensors = tensors | add_prefix(BROADCAST_PREFIX, algorithm.initial_broadcast)
         self.version_format = VersionFormat(tensors, frozen_names)
@@ -99,7 +107,7 @@ class Learner:
         self.fused_front = (
             fuse_chain(model.front, training) if training.activation_bits == 32 else None
         )
-        self._plugins = PluginSetup(self.setup) if training.has_plugins() else None
+        self._plugins = PluginSetup(scenario, self.setup) if training.has_plugins() else None
         if self._plugins:
             self._apply_plugins(self._plugins)
         self.back_plan = plan_back(
@@ -186,6 +194,7 @@ class Learner:
             self.buffer_names,
             self._relay_count,
             self.version_format,
+            self.aliases,
         )
 
     @functools.cached_property
@@ -341,8 +350,12 @@ class Learner:
         digest.update(update.payload)
         digest.update(update.relay_state)
         if has_commit and (self.merger.algorithm or self._scenario.strategy.factory):
-            with contextlib.suppress(JobError):  # The job's first commit reports it.
-                digest.update(self.merger.compute_trial_commit(self.initial_version, update))
+            del front, back  # The relay's witness now serves the commit, or else a sensor.
+            try:
+                self.merger.compute_trial_commit(self.initial_version, update)
+            except JobError as error:  # The job's first commit reports any other.
+                if isinstance(error, HiddenStateError):
+                    raise InputError(str(error)) from error
         return digest.digest()
 
     def _order_images(self, images: FloatArray) -> FloatArray:
@@ -372,29 +385,11 @@ def build_learner(
     if relay_count is None:
         relay_count = build_relays(scenario).count
     learner = Learner(scenario, dataset, partition, relay_count)
-    learner.check_training()  # A plug-in may import PyTorch in it, before that could be seeded.
-    if keys := [key for key in list_factories(scenario) if key in _ROUND_FACTORY_KEYS]:
-        _check_repeatability(learner, keys)
+    # In the later rounds, each witness has what another round or node left in it.
+    has_plugins = any(key in _ROUND_FACTORY_KEYS for key in list_factories(scenario))
+    for _ in range(TRIAL_ROUND_COUNT if has_plugins else 1):
+        learner.check_training(has_commit=True)
     return learner
-
-
-def _check_repeatability(learner: Learner, keys: list[str]) -> None:
-    """Raise InputError unless the plug-ins at `keys` depend only on their arguments and the seed."""
-    if learner.check_training(has_commit=True) != learner.check_training(has_commit=True):
-        raise InputError(
-            f"a round with {' and '.join(keys)} gave two results for the same inputs. Your code "
-            "may use only its arguments and the global random generators: no clock, unseeded "
-            "generator or file that changes"
-        )
-    for key in keys:
-        with share_plugin(key):
-            if learner.check_training(has_commit=True) != learner.check_training(has_commit=True):
-                raise InputError(
-                    f"{key}: its result depends on an attribute or a global variable from the "
-                    "round before. A job creates the object anew for each round, so that state "
-                    "would be lost. Keep it in an algorithm's relay state or broadcast, or in a "
-                    "strategy's state (docs/extending.md)"
-                )
 
 
 def _describe_torch_path() -> str:

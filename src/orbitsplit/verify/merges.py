@@ -284,6 +284,7 @@ def _load_merger(
                 facts.relay_count,
                 strategy,
                 version_format,
+                facts.parameter_aliases,
             )
         except InputError as error:
             omission = f"{UNLOADED_CODE_OMISSION} ({error})"

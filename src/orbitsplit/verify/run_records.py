@@ -49,6 +49,7 @@ class RunFacts(msgspec.Struct):
     update_byte_count: int
     version_byte_count: int
     frozen_names: list[str] = []
+    parameter_aliases: dict[str, str] = {}
     region_names: list[str] = []
     relay_sensor_counts: list[int] = []  # at the start, when sensors are numbered by relay
     sensors_without_clips: list[int] = []

@@ -79,6 +79,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "round_duration_s": to_seconds(world.timing.round_us),
         "buffer_names": list(learner.buffer_names),
         "frozen_names": learner.version_format.frozen_names,
+        "parameter_aliases": learner.aliases,
         "model": learner.describe_model(),
         "training_duration_s": to_seconds(
             max(phase.timing.training_us for phase in (world, *world.phases))

@@ -6,13 +6,10 @@ docs/learning.md specifies the arithmetic.
 """
 
 import copy
-import functools
-import inspect
 import math
 import operator
-import random
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from types import SimpleNamespace
 from typing import Any, NamedTuple, Protocol
@@ -25,6 +22,7 @@ from orbitsplit.learning.codecs import (
     MAX_FIXED_POINT_VALUE,
     Int8PayloadCodec,
     Int32PayloadCodec,
+    MixedPayloadCodec,
     PayloadCodec,
     add_weighted_values,
 )
@@ -48,14 +46,13 @@ from orbitsplit.learning.plugins.algorithm import (
     load_algorithm,
 )
 from orbitsplit.learning.plugins.codecs import PluginPayloadCodec
-from orbitsplit.learning.plugins.instances import PluginInstance, create_plugin
+from orbitsplit.learning.plugins.instances import HiddenStateError, find_plugin
+from orbitsplit.learning.plugins.strategies import PluginStrategy, list_strategy_methods
 from orbitsplit.learning.process_settings import keep_denormals
-from orbitsplit.learning.seeding import seed_generators
 from orbitsplit.learning.strategies import MergeStrategy, RoundSummary, build_strategy
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records.layout import omit_broadcast
-from orbitsplit.scenario import Factory, Scenario, find_factory
-from orbitsplit.scenario.sections.learning import Training
+from orbitsplit.scenario import Scenario
 from orbitsplit.threads import map_in_threads
 
 BUFFER_SCALE = 2.0**20
@@ -106,11 +103,16 @@ class Merger:
         relay_count: int,
         strategy: MergeStrategy | None = None,
         version_format: VersionFormat | None = None,
+        aliases: Mapping[str, str] | None = None,
     ) -> None:
-        """`strategy` replaces the scenario's, for an audit. By default no tensor is frozen."""
+        """`strategy` replaces the scenario's, for an audit. By default no tensor is frozen.
+
+        `aliases` maps each further name of a tied parameter to its first, which plug-ins see alone.
+        """
+        self.aliases = dict(aliases or {})
         self.version_format = version_format or VersionFormat({}, ())
         tensors = omit_broadcast(self.version_format.parse_version(initial_version_file))
-        self.algorithm = load_algorithm(scenario, tensors, buffer_names)
+        self.algorithm = load_algorithm(scenario, tensors, {*buffer_names, *self.aliases})
         extras = {
             EXTRAS_PREFIX + name: np.zeros(shape, np.float32)
             for name, shape in describe_shapes(self.algorithm)[1].items()
@@ -119,6 +121,7 @@ class Merger:
         self._settings = scenario.strategy
         self._relay_count = relay_count
         self.parameter_names = [name for name in tensors if name not in buffer_names]
+        self.distinct_names = [name for name in self.parameter_names if name not in self.aliases]
         self._buffer_names = [name for name in tensors if name in buffer_names]
         training = scenario.training
         # A buffer's change does not depend on the learning rate, so neither does its scale.
@@ -132,7 +135,7 @@ class Merger:
             self.layout, scales, wide_names if self._settings.revision > 1 else []
         )
         self.word_count = sum(self._format.segment_sizes)
-        self._codec = self._create_codec(training)
+        self._codec = self._create_codec(scenario, slice(len(tensors), len(tensors) + len(extras)))
         self.payload_byte_count = self._codec.byte_count  # with the user's codec, an upper bound
 
         # A round holds at most one contribution for each relay and admissible base version.
@@ -147,13 +150,16 @@ class Merger:
             training.sensors_per_round * training.steps_per_round * training.batch_size
         )
         self._seed = scenario.seed
-        self._strategy_factory = find_factory(scenario.strategy, "strategy.")
-        self._create_strategy = (
-            _check_strategy_factory(self._strategy_factory)
-            if self._strategy_factory
-            else functools.partial(copy.copy, strategy or build_strategy(scenario.strategy))
+        self._strategy_factory = find_plugin(scenario, "strategy.")
+        if self._strategy_factory:
+            self._has_custom_weights = "get_weight" in list_strategy_methods(self._strategy_factory)
+        else:
+            self._builtin_strategy = strategy or build_strategy(scenario.strategy)
+            self._has_custom_weights = False
+        # The built-in strategies give equal tensors equal steps.
+        self._strategy_names = (
+            self.distinct_names if self._strategy_factory else self.parameter_names
         )
-        self._has_custom_weights = hasattr(self._create_strategy(), "get_weight")
         # Runs of format 1, which have no `staleness_scales_step`, may hold this combination.
         is_weighted = self._settings.weighting != "clips" or self._settings.staleness_exponent
         if self._has_custom_weights and is_weighted and self._settings.staleness_scales_step:
@@ -165,7 +171,15 @@ class Merger:
         self.initial_state = self._create_initial_state(tensors)
         self._scenario = scenario
         self._earlier_mergers = [
-            Merger(phase, initial_version_file, buffer_names, relay_count, None, version_format)
+            Merger(
+                phase,
+                initial_version_file,
+                buffer_names,
+                relay_count,
+                None,
+                version_format,
+                aliases,
+            )
             for phase in scenario.list_phases()[:-1]
         ]
         for earlier in self._earlier_mergers:
@@ -175,12 +189,23 @@ class Merger:
                     "broadcast, the extras and the relay state"
                 )
 
-    def _create_codec(self, training: Training) -> PayloadCodec:
-        if factory := find_factory(training, "training.update_codec_"):
+    def _create_codec(self, scenario: Scenario, extras: slice) -> PayloadCodec:
+        """`extras` is the range of their segments."""
+        training, sizes = scenario.training, self._format.segment_sizes
+        if factory := find_plugin(scenario, "training.update_codec_"):
             names, scale = self.parameter_names, 2.0 ** training.get_fixed_point_bits()
-            return PluginPayloadCodec(factory, self.layout, names, self.word_count, scale)
-        codec_class = Int8PayloadCodec if training.update_bits == 8 else Int32PayloadCodec
-        return codec_class(self._format.segment_sizes)
+            return PluginPayloadCodec(
+                factory, self.layout, names, self.word_count, scale, self.aliases
+            )
+        if training.update_bits == 32:
+            return Int32PayloadCodec(sizes)
+        # The disks of a former format may hold payloads whose extras have 8 bits.
+        if sizes[extras] and scenario.former_format_version is None:
+            return MixedPayloadCodec(sizes, extras)
+        return Int8PayloadCodec(sizes)
+
+    def add_aliases(self, tensors: Tensors) -> Tensors:
+        return tensors | {alias: tensors[name] for alias, name in self.aliases.items()}
 
     def get_phase(self, base_version: int) -> "Merger":
         """Return the merger of the round after `base_version`: another only before a fork."""
@@ -268,7 +293,7 @@ class Merger:
         )
         state_tensors = parse_tensors(state)
         history = BufferHistory(state_tensors)
-        parameters = {name: tensors[name].astype(np.float64) for name in self.parameter_names}
+        parameters = {name: tensors[name].astype(np.float64) for name in self._strategy_names}
         staleness = sum(entry.weight * (version - 1 - entry.base_version) for entry in entries)
         summary = RoundSummary(
             version, len(entries), total_weight, self._relay_count, staleness / total_weight
@@ -278,7 +303,7 @@ class Merger:
             with np.errstate(all="ignore"):
                 result = self._start_strategy(version).update_parameters(
                     parameters,
-                    {name: change[name] for name in self.parameter_names},
+                    {name: change[name] for name in self._strategy_names},
                     self._select_state(state_tensors, version),
                     summary,
                 )
@@ -286,6 +311,7 @@ class Merger:
                 for name, value in self._convert_parameters(new_parameters).items():
                     parent = tensors[name]
                     tensors[name] = value if discount == 1 else parent + discount * (value - parent)
+            tensors = self.add_aliases(tensors)
             new_state = _convert_finite_tensors(new_state, "state tensor", None)
             if self._buffer_names:
                 fraction = self._compute_buffer_fraction(new_state, len(entries))
@@ -293,6 +319,8 @@ class Merger:
                 max_staleness = self._scenario.round.max_staleness_versions
                 new_state |= history.export_tensors(version - max_staleness)
             state_file = format_tensors(new_state)
+        except HiddenStateError:
+            raise
         except Exception as error:
             raise JobError(
                 f"{self._describe_strategy()} failed at version {version}: "
@@ -310,11 +338,10 @@ class Merger:
         return b"".join(self.commit(initial_file, self.initial_state, merged_sum, [entry], 1))
 
     def _start_strategy(self, version: int) -> MergeStrategy:
-        """Return an instance that depends on no earlier call, and seed the user's generators."""
-        strategy = self._create_strategy()
+        """Return an instance that depends on no earlier call."""
         if self._strategy_factory:
-            seed_generators(random.Random(f"strategy/{self._seed}/{version}").getrandbits(63))
-        return strategy
+            return PluginStrategy(self._strategy_factory, self._seed, version)
+        return copy.copy(self._builtin_strategy)
 
     def _compute_buffer_fraction(self, state: Tensors, contribution_count: int) -> float:
         """Return how far the buffers move to the round's mean: less if the step was reduced too."""
@@ -372,7 +399,7 @@ class Merger:
         ) / max(sum(counts), 1)
 
     def _create_initial_state(self, tensors: Tensors) -> bytes:
-        parameters = {name: tensors[name].astype(np.float64) for name in self.parameter_names}
+        parameters = {name: tensors[name].astype(np.float64) for name in self._strategy_names}
         try:
             state = self._start_strategy(0).create_state(parameters)
             return format_tensors(_convert_finite_tensors(state, "state tensor", None))
@@ -382,7 +409,7 @@ class Merger:
             ) from error
 
     def _convert_parameters(self, parameters: Mapping[str, Array]) -> Tensors:
-        if differing_names := set(parameters) ^ set(self.parameter_names):
+        if differing_names := set(parameters) ^ set(self._strategy_names):
             raise ValueError(f"missing or unknown parameters {sorted(map(str, differing_names))}")
         converted = _convert_finite_tensors(parameters, "parameter", np.float32)
         for name, tensor in converted.items():
@@ -398,11 +425,9 @@ class Merger:
         fields = origin._asdict() if origin else {}
         call += f" for relay-{origin.relay}" if origin else ""
         try:
-            strategy: Any = self._create_strategy()
-            names = list(inspect.signature(strategy.get_weight).parameters)[2:]
-            keywords = {name: fields[name] for name in names if name in fields}
+            strategy: Any = self._start_strategy(0)
             weight, repeated_weight = (
-                float(strategy.get_weight(clip_count, staleness, **keywords)) for _ in range(2)
+                float(strategy.compute_weight(clip_count, staleness, fields)) for _ in range(2)
             )
         except Exception as error:
             raise JobError(f"{call} failed: {format_user_error(error)}") from error
@@ -427,20 +452,12 @@ def build_merger(
     buffer_names: Collection[str],
     relay_count: int,
     version_format: VersionFormat | None = None,
+    aliases: Mapping[str, str] | None = None,
 ) -> Merger:
     """Return the merger of a job. `buffer_names` are the tensors that are not trained."""
-    return Merger(scenario, initial_version_file, buffer_names, relay_count, None, version_format)
-
-
-def _check_strategy_factory(factory: Factory) -> Callable[[], MergeStrategy]:
-    strategy = create_plugin(factory)
-    if not callable(getattr(strategy, "update_parameters", None)):
-        raise InputError(
-            f"{factory.description} returned a {type(strategy).__name__}, "
-            "which has no method update_parameters"
-        )
-    PluginInstance(factory, 0).list_methods(("create_state", "update_parameters", "get_weight"))
-    return functools.partial(create_plugin, factory)
+    return Merger(
+        scenario, initial_version_file, buffer_names, relay_count, None, version_format, aliases
+    )
 
 
 def _is_out_of_range(values: Array) -> bool:

@@ -6,7 +6,7 @@ state* stays on the relay's disk. So replication, audits and checkpoints cover a
 
 import math
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -17,13 +17,14 @@ from orbitsplit.learning.plugins.instances import (
     PluginError,
     PluginInstance,
     convert_tensors,
+    find_plugin,
     get_size_limit,
     require_dictionary,
     require_finite,
 )
 from orbitsplit.learning.strategies import RoundSummary
 from orbitsplit.records.layout import BROADCAST_PREFIX
-from orbitsplit.scenario import Factory, Scenario, find_factory
+from orbitsplit.scenario import Factory, Scenario
 
 EXTRAS_PREFIX = "extras/"  # of their names in a payload
 METHOD_NAMES = (
@@ -49,12 +50,19 @@ class RoundContext:
     base_parameters: Tensors
     broadcast: Tensors
     relay_state: Tensors
+    # By name in `base_parameters`: the optimiser steps of that tensor. The default is `step_count`.
+    step_counts: dict[str, int] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        if not self.step_counts:
+            self.step_counts.update(dict.fromkeys(self.base_parameters, self.step_count))
 
 
 class Algorithm:
     def __init__(self, factory: Factory, scenario: Scenario, parameters: Tensors) -> None:
         """`parameters` are the trained tensors of version 0. Raise InputError if a method fails."""
         self.factory, self._seed = factory, scenario.seed
+        self.is_former = scenario.former_format_version is not None
         self._max_byte_count = get_size_limit(sum(value.size for value in parameters.values()))
         self._instance = PluginInstance(factory, scenario.seed)
         self.methods = self._instance.list_methods(METHOD_NAMES)
@@ -62,9 +70,11 @@ class Algorithm:
         self.initial_broadcast = self._create_tensors("create_broadcast", copy_tensors(parameters))
         relay_state = self._create_tensors("create_relay_state", copy_tensors(parameters))
         training = scenario.training
-        dictionaries = map(copy_tensors, (parameters, self.initial_broadcast, relay_state))
+        base, broadcast, state = map(
+            copy_tensors, (parameters, self.initial_broadcast, relay_state)
+        )
         context = RoundContext(
-            0, 0, training.steps_per_round, training.learning_rate, *dictionaries
+            0, 0, training.steps_per_round, training.learning_rate, base, broadcast, state
         )
         change = {name: np.zeros_like(value) for name, value in parameters.items()}
         extras = self._create_tensors("compute_extras", change, context)
@@ -73,6 +83,7 @@ class Algorithm:
             for tensors in (self.initial_broadcast, extras, relay_state)
         )
         self._initial_relay_state = relay_state
+        del self._instance  # Its witness now serves the rounds.
 
     def list_sensor_layouts(self, back_names: Collection[str]) -> list[Layout]:
         """Return the parts of the broadcast and of the relay state that an invitation carries."""
@@ -98,7 +109,10 @@ class Algorithm:
         """Return the next version's broadcast, given its parent's tensors and the mean payload."""
         if "update_broadcast" not in self.methods:
             return {}
-        broadcast = PluginInstance(self.factory, f"{self._seed}/{summary.version}").call_method(
+        instance = PluginInstance(
+            self.factory, f"{self._seed}/{summary.version}", summary.version - 1
+        )
+        broadcast = instance.call_method(
             "update_broadcast",
             lambda result: require_finite(convert_tensors(result, self.broadcast_layout.shapes)),
             copy_tensors(self.read_broadcast(parent)),
@@ -144,7 +158,7 @@ def load_algorithm(
     scenario: Scenario, tensors: Tensors, untrained_names: Collection[str]
 ) -> Algorithm | None:
     """Return the scenario's algorithm, if it has one, for a model with the initial `tensors`."""
-    factory = find_factory(scenario.training, "training.algorithm_")
+    factory = find_plugin(scenario, "training.algorithm_")
     if factory is None:
         return None
     parameters = {name: tensors[name] for name in sorted(tensors) if name not in untrained_names}

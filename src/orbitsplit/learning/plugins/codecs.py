@@ -5,7 +5,7 @@ import itertools
 import math
 import operator
 import struct
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -108,9 +108,19 @@ class PluginPayloadCodec:
     """
 
     def __init__(
-        self, factory: Factory, layout: Layout, names: list[str], word_count: int, scale: float
+        self,
+        factory: Factory,
+        layout: Layout,
+        names: list[str],
+        word_count: int,
+        scale: float,
+        aliases: Mapping[str, str],
     ) -> None:
-        """`names` are the parameters in `layout`, whose words are `scale` times their change."""
+        """`names` are the parameters in `layout`, whose words are `scale` times their change.
+
+        Each of `aliases` repeats the bytes and the words of the name that it maps to.
+        """
+        self._aliases = aliases
         self._factory, self._layout, self._names, self._scale = factory, layout, names, scale
         self._limits = count_encoded_bytes(factory, [layout.shapes[name] for name in names])
         self._is_plain = np.ones(word_count, bool)
@@ -124,10 +134,13 @@ class PluginPayloadCodec:
             return bytes(_CHECKSUMS.size)
         instance = PluginInstance(self._factory, compute_checksums(values)[0])
         changes = (values / self._scale).astype(np.float32)
-        parts = [
-            _encode_tensor(instance, self._layout.view_tensor(changes, name), limit, False)
+        encoded = {
+            name: _encode_tensor(instance, self._layout.view_tensor(changes, name), limit, False)
             for name, limit in zip(self._names, self._limits, strict=True)
-        ]
+            if name not in self._aliases
+        }
+        del instance  # Its witness now decodes.
+        parts = [encoded[self._aliases.get(name, name)] for name in self._names]
         lengths = np.array([len(part) for part in parts], "<u4").tobytes()
         body = b"".join([lengths, *parts, values[self._is_plain].astype("<i4").tobytes()])
         return _CHECKSUMS.pack(*compute_checksums(self._decode_body(body))) + body
@@ -148,6 +161,8 @@ class PluginPayloadCodec:
         offsets = list(itertools.accumulate(lengths, initial=4 * len(lengths)))
         instance = PluginInstance(self._factory, 0)
         for name, (start, end) in zip(self._names, itertools.pairwise(offsets), strict=True):
+            if name in self._aliases:
+                continue
             change = _decode_tensor(instance, body[start:end], self._layout.shapes[name])
             scaled = np.rint(change.astype(np.float64) * self._scale).ravel()
             if not np.all(np.abs(scaled) <= MAX_FIXED_POINT_VALUE):
@@ -156,5 +171,7 @@ class PluginPayloadCodec:
                     f"out-of-range value for the finite change of {name!r}"
                 )
             words[self._layout.slices[name]] = scaled
+        for alias, name in self._aliases.items():
+            words[self._layout.slices[alias]] = words[self._layout.slices[name]]
         words[self._is_plain] = np.frombuffer(body, "<i4", offset=offsets[-1])
         return words

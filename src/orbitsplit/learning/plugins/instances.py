@@ -4,14 +4,16 @@ Each object has its own copies of the user's modules, and the global generators 
 each call. So it does not matter which process makes the calls, or what that process did before.
 """
 
-import contextlib
-import contextvars
+import copy
+import dataclasses
 import difflib
+import functools
 import inspect
 import random
 import re
 import sys
-from collections.abc import Callable, Collection, Iterator, Mapping
+import weakref
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -19,9 +21,15 @@ import numpy as np
 
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.plugins.witnesses import (
+    Witness,
+    discard_output,
+    is_same_result,
+    iterate_state,
+)
 from orbitsplit.learning.process_settings import seed_late_import
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
-from orbitsplit.scenario import Factory
+from orbitsplit.scenario import Factory, Scenario, find_factory
 from orbitsplit.scenario.module_copies import ModuleCopies
 
 Result = TypeVar("Result")
@@ -29,52 +37,127 @@ Result = TypeVar("Result")
 MAX_SIZE_FACTOR = 16
 MAX_EXTRA_BYTE_COUNT = 1 << 20
 MISSPELLING_SIMILARITY = 0.85
-_shared_objects = contextvars.ContextVar[dict[str, list[Any]]]("shared_objects")
+_idle_witnesses = weakref.WeakKeyDictionary[Factory, list[Witness]]()
 
 
 class PluginError(JobError):
     """A plug-in's method has raised an exception or returned an invalid result."""
 
 
+class HiddenStateError(PluginError):
+    """A method's result depends on more than its arguments and the global generators."""
+
+
+def find_plugin(scenario: Scenario, key_prefix: str) -> Factory | None:
+    """Like `find_factory`. Witnesses repeat its objects' calls, unless the job predates them."""
+    factory = find_factory(getattr(scenario, key_prefix.partition(".")[0]), key_prefix)
+    if factory and scenario.former_format_version is None:
+        _idle_witnesses[factory] = []
+    return factory
+
+
 def create_plugin(factory: Factory, copies: ModuleCopies | None = None) -> Any:
     """Return a new object of `factory`, which is equal in all processes and rounds."""
-    shared_objects = _shared_objects.get({}).get(factory.key, [])
-    if not shared_objects:
-        # With two seeds, a decoder would not have its encoder's random projection.
-        seed_generators(CONSTRUCTION_SEED)
-        copies = copies or ModuleCopies()
-        copies.enclose_late_import = seed_late_import
-        shared_objects.append(factory.create_isolated_object(copies))
-    return shared_objects[0]
-
-
-@contextlib.contextmanager
-def share_plugin(key: str) -> Iterator[None]:
-    """Keep one object of the factory at `key`, as a plain training loop would, to expose its state."""
-    token = _shared_objects.set({key: []})
-    try:
-        yield
-    finally:
-        _shared_objects.reset(token)
+    # With two seeds, a decoder would not have its encoder's random projection.
+    seed_generators(CONSTRUCTION_SEED)
+    copies = copies or ModuleCopies()
+    copies.enclose_late_import = seed_late_import
+    return factory.create_isolated_object(copies)
 
 
 class PluginInstance:
-    def __init__(self, factory: Factory, seed: int | str) -> None:
+    def __init__(
+        self,
+        factory: Factory,
+        seed: int | str,
+        earlier_call_count: int = 0,
+        seed_prefix: str = "plugin",
+    ) -> None:
+        """A plain loop would already have made `earlier_call_count` calls of each called method."""
+        self._factory, self._earlier_call_count = factory, earlier_call_count
         self._description, self._sources = factory.description, factory.modules.sources
-        self._seeds = random.Random(f"plugin/{seed}")
+        self._seeds = random.Random(f"{seed_prefix}/{seed}")
         self._copies = ModuleCopies()
         self._object = create_plugin(factory, self._copies)
+        self._contexts: dict[int, tuple[object, object]] = {}  # as those of a `Witness`
 
     def call_method(self, name: str, convert: Callable[[Any], Result], *values: object) -> Result:
         """Return the method's result after `convert`, which raises an exception if it is invalid."""
-        seed_generators(self._seeds.getrandbits(63))
         try:
-            with np.errstate(all="ignore"), self._copies.activate():
-                return convert(getattr(self._object, name)(*values))
+            return self.compute_result(name, convert, *values)
+        except HiddenStateError:
+            raise
         except (Exception, SystemExit) as error:
             raise PluginError(
                 f"{self._description}: {name} failed: {format_user_error(error)}"
             ) from error
+
+    def compute_result(
+        self, name: str, convert: Callable[[Any], Result], *values: object, **keywords: object
+    ) -> Result:
+        """Like `call_method`, but it passes on the exceptions of the method and of `convert`."""
+        seed, witness = self._seeds.getrandbits(63), self._witness
+
+        def call_object(plugin: Any, copies: ModuleCopies, arguments: Sequence[object]) -> Result:
+            seed_generators(seed)
+            with np.errstate(all="ignore"), copies.activate():
+                return convert(getattr(plugin, name)(*arguments, **keywords))
+
+        if witness is None or not witness.is_usable:
+            return call_object(self._object, self._copies, values)
+        had_torch = "torch" in sys.modules
+        result = call_object(self._object, self._copies, self._copy_arguments(values, False))
+        repeated: Result | None = witness.repeat_call(
+            name,
+            lambda: call_object(witness.plugin, witness.copies, self._copy_arguments(values, True)),
+            self._earlier_call_count,
+        )
+        if repeated is None:
+            return result
+        if not had_torch and "torch" in sys.modules:  # The first call could not seed its generator.
+            return repeated
+        if not is_same_result(result, repeated):
+            raise HiddenStateError(
+                f"{self._factory.key}: {name} gave two results for the same inputs. It may use only "
+                "its arguments and the global random generators: no clock, unseeded generator or "
+                "file that changes, and no attribute or global variable from another node or "
+                "round. A job creates the object anew for each, so that state would be lost. Keep "
+                "it in a codec's bytes, an algorithm's targets, relay state or broadcast, or a "
+                "strategy's state, or reset it whenever `context` is another object "
+                "(docs/extending.md)"
+            )
+        return result
+
+    def list_parameter_names(self, method_name: str) -> list[str]:
+        return list(inspect.signature(getattr(self._object, method_name)).parameters)
+
+    @functools.cached_property
+    def _witness(self) -> Witness | None:
+        """It serves no other object for as long as this one exists."""
+        if (idle_witnesses := _idle_witnesses.get(self._factory)) is None:
+            return None
+        witness = None
+        while idle_witnesses and not (witness and witness.is_usable):
+            (witness := idle_witnesses.pop()).count_session()
+        if witness is None or not witness.is_usable:
+            copies = ModuleCopies()
+            with discard_output():
+                witness = Witness(create_plugin(self._factory, copies), copies)
+        weakref.finalize(self, idle_witnesses.append, witness)
+        return witness
+
+    def _copy_arguments(self, values: Sequence[object], is_for_witness: bool) -> list[object]:
+        """A method may modify its arguments. Each object gets one context in all its calls."""
+        arguments: list[object] = []
+        for value in values:
+            if dataclasses.is_dataclass(value):
+                if id(value) not in self._contexts and self._witness:
+                    self._contexts[id(value)] = value, copy.deepcopy(value)
+                    self._witness.contexts = self._contexts
+                arguments.append(self._contexts[id(value)][is_for_witness])
+            else:
+                arguments.append(value.clone() if hasattr(value, "clone") else copy.deepcopy(value))
+        return arguments
 
     def list_methods(self, known_names: Collection[str]) -> frozenset[str]:
         """Return which of `known_names` the object has. Raise InputError for a misnamed one."""
@@ -102,25 +185,12 @@ class PluginInstance:
         types: list[type] = [np.random.Generator, np.random.RandomState, random.Random]
         if torch := sys.modules.get("torch"):
             types.append(torch.Generator)
-        modules, visited_ids = self._copies.modules, set()
-        pending = [("self", self._object), ("class", type(self._object)), *modules.items()]
-        while pending:
-            name, value = pending.pop()
-            if id(value) in visited_ids or name == "__builtins__":
-                continue
-            visited_ids.add(id(value))
+        for name, value, _ in iterate_state(self._object, self._copies):
             if isinstance(value, tuple(types)):
                 raise InputError(
                     f"{self._description}: the random generator {name!r} would start anew in every "
                     "round; use the global generators of PyTorch, NumPy or random, which are seeded"
                 )
-            owner = value if isinstance(value, type) else type(value)
-            if isinstance(value, dict):
-                pending += ((str(key), item) for key, item in value.items())
-            elif isinstance(value, list | tuple):
-                pending += ((name, item) for item in value)
-            elif name == "self" or name in modules or owner.__module__ in modules:
-                pending += getattr(value, "__dict__", {}).items()
 
 
 def get_size_limit(value_count: int) -> int:

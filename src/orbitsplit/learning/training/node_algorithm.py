@@ -2,6 +2,8 @@
 
 import functools
 from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
 
@@ -11,6 +13,33 @@ from orbitsplit.learning.plugins.algorithm import Algorithm, RoundContext, copy_
 from orbitsplit.learning.plugins.instances import PluginInstance, convert_tensor, convert_tensors
 from orbitsplit.learning.training.losses import compute_target_gradient, is_multilabel
 from orbitsplit.learning.training.sessions import TrainingSetup
+
+
+class _SharedFlag:
+    """A witness's copy of the context has the same one."""
+
+    is_set = False
+
+    def __deepcopy__(self, memo: object) -> "_SharedFlag":
+        return self
+
+
+@dataclass(frozen=True, repr=False)
+class _SequentialContext(RoundContext):
+    """A relay's context if the back half takes more steps than the front."""
+
+    steps_ended: _SharedFlag = field(default_factory=_SharedFlag)
+
+    def __getattribute__(self, name: str) -> Any:
+        if name == "step_count" and self.steps_ended.is_set:
+            raise ValueError(
+                'with training.scheme = "splitfed_v2", the back half takes a step for each sensor, '
+                "so no context.step_count fits the whole change; use context.step_counts[name]"
+            )
+        return super().__getattribute__(name)
+
+    def __repr__(self) -> str:
+        return f"RoundContext({vars(self)})"
 
 
 class NodeAlgorithm:
@@ -51,16 +80,23 @@ class NodeAlgorithm:
     def correct_gradient(self, chain: Chain, gradient: FloatArray, parameters: FloatArray) -> None:
         """Replace `gradient` of the `parameters` of `chain`, tensor by tensor."""
         values = chain.parameter_layout.view_tensors(parameters)
-        for name, view in chain.parameter_layout.view_tensors(gradient).items():
+        views, aliases = chain.parameter_layout.view_tensors(gradient), self._setup.merger.aliases
+        for name, view in views.items():
+            if name in aliases:
+                continue
             convert = functools.partial(
                 convert_tensor, shape=view.shape, subject=f"the gradient of {name!r}"
             )
             view[...] = self._instance.call_method(
                 "correct_gradient", convert, name, view.copy(), values[name].copy(), self._context
             )
+        for name in views.keys() & aliases.keys():
+            views[name][...] = views[aliases[name]]
 
     def compute_tensors(self, method_name: str, layout: Layout, *inputs: Tensors) -> Tensors:
         """Return the result of a method from dictionaries to a dictionary with `layout`."""
+        if isinstance(self._context, _SequentialContext):
+            self._context.steps_ended.is_set = True
         convert = functools.partial(convert_tensors, shapes=layout.shapes)
         return self._instance.call_method(
             method_name, convert, *map(copy_tensors, inputs), self._context
@@ -68,12 +104,37 @@ class NodeAlgorithm:
 
 
 def start_algorithm(
-    setup: TrainingSetup, seed: int, position: tuple[int, int, int], dictionaries: Sequence[Tensors]
+    setup: TrainingSetup,
+    seed: int,
+    position: tuple[int, int, int],
+    dictionaries: Sequence[Tensors],
+    back_step_count: int | None = None,
 ) -> NodeAlgorithm | None:
-    """`position` is the context's relay, base version and step count, and `dictionaries` the rest."""
+    """`position` is the context's relay, base version and step count, and `dictionaries` the rest.
+
+    `back_step_count` is for a relay whose back half takes a step for each sensor.
+    """
     if (algorithm := setup.merger.algorithm) is None:
         return None
-    context = RoundContext(
-        *position, setup.settings.learning_rate, *map(copy_tensors, dictionaries)
+    (relay, base_version, step_count), aliases = position, setup.merger.aliases
+    parameters, broadcast, relay_state = map(copy_tensors, dictionaries)
+    parameters = {name: value for name, value in parameters.items() if name not in aliases}
+    step_counts = dict.fromkeys(parameters, step_count)
+    context_class = RoundContext
+    if back_step_count is not None and not algorithm.is_former:
+        step_count = back_step_count
+        back_names = parameters.keys() & setup.model.back.parameter_layout.shapes.keys()
+        step_counts |= dict.fromkeys(back_names, step_count)
+        if set(step_counts.values()) != {step_count}:
+            context_class = _SequentialContext
+    context = context_class(
+        relay,
+        base_version,
+        step_count,
+        setup.settings.learning_rate,
+        parameters,
+        broadcast,
+        relay_state,
+        step_counts,
     )
     return NodeAlgorithm(setup, algorithm, seed, context)

@@ -14,11 +14,12 @@ from orbitsplit.learning.layout import Array, Buffer, FloatArray, Layout, Tensor
 from orbitsplit.learning.merge.merger import Update
 from orbitsplit.learning.plugins.algorithm import EXTRAS_PREFIX, add_prefix
 from orbitsplit.learning.plugins.codecs import PluginActivationCodec, count_encoded_bytes
+from orbitsplit.learning.plugins.instances import find_plugin
 from orbitsplit.learning.training.losses import compute_target_offsets, expand_labels, is_multilabel
 from orbitsplit.learning.training.node_algorithm import NodeAlgorithm, start_algorithm
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.learning.training.sessions import BackSession, FrontSession, TrainingSetup
-from orbitsplit.scenario import find_factory
+from orbitsplit.scenario import Scenario
 
 _STEP_METHODS = {"augment_batch", "compute_loss", "correct_gradient"}
 
@@ -26,11 +27,11 @@ _STEP_METHODS = {"augment_batch", "compute_loss", "correct_gradient"}
 class PluginSetup:
     """What the plug-ins' sessions of a job share."""
 
-    def __init__(self, setup: TrainingSetup) -> None:
+    def __init__(self, scenario: Scenario, setup: TrainingSetup) -> None:
         model, settings = setup.model, setup.settings
         self.algorithm = algorithm = setup.merger.algorithm
         self.methods = algorithm.methods if algorithm else frozenset()
-        self._codec_factory = find_factory(settings, "training.activation_codec_")
+        self._codec_factory = find_plugin(scenario, "training.activation_codec_")
         self._activation_shape = (settings.batch_size, *model.activation_shape)
         self._is_channels_last = model.has_channels_last_activations
         self.activation_byte_count = (
@@ -57,11 +58,18 @@ class PluginSetup:
 
 
 def _start_algorithm(
-    setup: TrainingSetup, plan: RoundPlan | None, seed: int, dictionaries: Sequence[Tensors]
+    setup: TrainingSetup,
+    plan: RoundPlan | None,
+    seed: int,
+    dictionaries: Sequence[Tensors],
+    is_relay: bool,
 ) -> NodeAlgorithm | None:
     """`dictionaries` are the context's. Without a `plan`, the round is relay 0's first."""
     position = (plan.relay, plan.base_version, len(plan.steps)) if plan else (0, 0, 1)
-    return start_algorithm(setup, seed, position, dictionaries)
+    back_step_count = None
+    if is_relay and setup.settings.scheme == "splitfed_v2":
+        back_step_count = sum(map(len, plan.steps)) if plan else setup.settings.sensors_per_round
+    return start_algorithm(setup, seed, position, dictionaries, back_step_count)
 
 
 class PluginFrontSession(FrontSession):
@@ -81,7 +89,7 @@ class PluginFrontSession(FrontSession):
         self._codec, self._plugins = plugins.create_codec(seed) or setup.codec, plugins
         dictionaries = [chain.parameter_layout.view_tensors(front)]
         dictionaries += map(Layout.view_tensors, layouts, vectors)
-        self._algorithm = _start_algorithm(setup, plan, seed, dictionaries)
+        self._algorithm = _start_algorithm(setup, plan, seed, dictionaries, is_relay=False)
         if self._algorithm and "correct_gradient" in plugins.methods:
             self._half.correct_gradient = self._algorithm.correct_gradient
 
@@ -110,7 +118,7 @@ class PluginBackSession(BackSession):
         if (algorithm := plugins.algorithm) is None:
             return
         tensors = parse_tensors(version_file)
-        self._parameter_layout = Layout(tensors, setup.merger.parameter_names)
+        self._parameter_layout = Layout(tensors, setup.merger.distinct_names)
         dictionaries = [
             algorithm.read_broadcast(tensors),
             algorithm.read_relay_state(plan.relay_state if plan else b""),
@@ -118,7 +126,9 @@ class PluginBackSession(BackSession):
         vectors = map(Layout.flatten_tensors, plugins.sensor_layouts, dictionaries)
         self.invitation = b"".join([self.front, *(vector.tobytes() for vector in vectors)])
         parameters = {name: tensors[name] for name in self._parameter_layout.shapes}
-        self._algorithm = _start_algorithm(setup, plan, seed, [parameters, *dictionaries])
+        self._algorithm = _start_algorithm(
+            setup, plan, seed, [parameters, *dictionaries], is_relay=True
+        )
         if self._algorithm and "correct_gradient" in plugins.methods:
             self._correct_gradient = self._algorithm.correct_gradient
 
@@ -146,7 +156,7 @@ class PluginBackSession(BackSession):
         if "compute_extras" in algorithm.methods:
             extras = node.compute_tensors("compute_extras", algorithm.extras_layout, change)
             changes = changes | add_prefix(EXTRAS_PREFIX, extras)
-        update = super()._encode_changes(changes | change)
+        update = super()._encode_changes(changes | merger.add_aliases(change))
         if update.defect or "update_relay_state" not in algorithm.methods:
             return update
         decoded, state_layout = merger.decode_change(update.payload), algorithm.relay_state_layout
