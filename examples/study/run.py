@@ -51,15 +51,15 @@ def measure_learning(run: orbitsplit.Run) -> Row:
         "rare_recalls": rare_recalls,
         "rare_recall": statistics.fmean(rare_recalls[-count:]),
         "macro_recall": statistics.fmean(macro_recalls[-count:]),
-        "reached_s": next(reached_times_s, run.summary["stop_time_s"]),
+        "reached_s": next(reached_times_s, None),
     }
 
 
-# Each measure's title, number format and value.
-MEASURES: dict[str, tuple[str, Callable[[Row], float]]] = {
+# Each measure's title, number format and value, which is None if the job missed the target.
+MEASURES: dict[str, tuple[str, Callable[[Row], float | None]]] = {
     "Rare species' recall": (".3f", lambda row: row["rare_recall"]),
     "Macro recall": (".3f", lambda row: row["macro_recall"]),
-    f"Minutes to {TARGET_RECALL}": (".0f", lambda row: row["reached_s"] / 60),
+    f"Minutes to {TARGET_RECALL}": (".0f", lambda row: row["reached_s"] and row["reached_s"] / 60),
     "Versions": (".1f", lambda row: row["version_count"]),
     "Relays never included": (".1f", lambda row: row["starved_relay_count"]),
     "Sensor links (MB)": (
@@ -82,10 +82,18 @@ def print_table(columns: dict[str, list[str]]) -> None:
         print(f"| {title} | {' | '.join(cells)} |")
 
 
+def describe_misses(rows: list[Row], get_value: Callable[[Row], float | None]) -> str:
+    """A mean without the jobs that missed the target, or with their stop times, would be too low."""
+    missed_count = sum(get_value(row) is None for row in rows)
+    return f"{missed_count} of {len(rows)} jobs missed it" if missed_count else ""
+
+
 def format_means(rows: list[Row]) -> list[str]:
     count = CENTRAL_MEASURE_COUNT if rows[0]["variant"] == "central" else len(MEASURES)
     return [
-        format(statistics.fmean(map(get_value, rows)), template) if index < count else ""
+        describe_misses(rows, get_value) or format(statistics.fmean(map(get_value, rows)), template)
+        if index < count
+        else ""
         for index, (template, get_value) in enumerate(MEASURES.values())
     ]
 
@@ -94,6 +102,9 @@ def format_differences(rows: list[Row], baseline_rows: list[Row]) -> list[str]:
     """Return the mean differences by seed, in bold if their 95% interval excludes 0."""
     cells = []
     for template, get_value in MEASURES.values():
+        if misses := describe_misses(rows + baseline_rows, get_value):
+            cells.append(misses)
+            continue
         difference = estimate_difference(
             {row["seed"]: get_value(row) for row in rows},
             {row["seed"]: get_value(row) for row in baseline_rows},

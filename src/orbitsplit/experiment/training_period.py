@@ -45,7 +45,9 @@ def correct_summary(summary: dict[str, Any], directory: Path) -> dict[str, Any]:
     summary = {key: value for key, value in summary.items() if key != "uploaded_byte_counts"}
     run = Run(directory)
     with contextlib.suppress(InputError):  # The job's verdict names the damaged record.
-        stop_time_s = summary.get("stop_time_s") or summary["simulated_time_s"]
+        if "stop_time_s" not in summary:  # format 1
+            summary["stop_time_s"] = run.read_stop_time_s()
+        stop_time_s = summary["stop_time_s"] or summary["simulated_time_s"]
         times_s = [row["time_s"] for row in run.metrics]
         summary["max_commit_gap_s"] = compute_max_commit_gap_s(times_s, stop_time_s)
         if "depleted_sensor_count" in summary:

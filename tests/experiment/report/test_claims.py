@@ -75,7 +75,6 @@ def test_settings_with_one_stop_rule_are_compared():
     assert row["Finding for time to target"].text == "slower"
 
 
-@pytest.mark.xfail(strict=True, reason="final results are compared whatever stopped the jobs")
 @pytest.mark.parametrize(
     ("stop", "measure"),
     [
@@ -89,7 +88,6 @@ def test_settings_with_other_limits_or_targets_are_not_compared(stop, measure):
     assert table.rows[1][f"Finding for {measure}"].text.startswith("not compared")
 
 
-@pytest.mark.xfail(strict=True, reason="identical jobs count as replicates")
 def test_identical_jobs_are_no_replicates():
     groups = create_groups(digest="00")
     row = build_difference_table(groups, False).rows[1]
@@ -97,7 +95,6 @@ def test_identical_jobs_are_no_replicates():
     assert build_result_table(groups, False).rows[1]["SD of final macro recall"].number is None
 
 
-@pytest.mark.xfail(strict=True, reason="it is called within the seeds' spread")
 def test_large_difference_of_few_seeds_is_unresolved():
     recalls = {"a": [0.8, 0.82, 0.79], "b": [0.68, 0.58, 0.68]}
     jobs = [
@@ -109,7 +106,6 @@ def test_large_difference_of_few_seeds_is_unresolved():
     assert list_texts(table, "Finding for final macro recall")[1] == "not resolved with 3 seeds"
 
 
-@pytest.mark.xfail(strict=True, reason="the regions are those of the first seed")
 def test_weakest_species_has_the_regions_of_all_seeds():
     names = {"class_names": ["owl"], "region_names": ["valley", "ridge"]}
     jobs = [
@@ -120,7 +116,6 @@ def test_weakest_species_has_the_regions_of_all_seeds():
     assert list_texts(table, "Held in") == ["ridge 75%, valley 25%"]
 
 
-@pytest.mark.xfail(strict=True, reason="a range counts as one relay")
 def test_omitted_holders_are_counted_as_relays():
     relays = " ".join(f"{10 * index}-{10 * index + 2}" for index in range(14))
     info = {"class_names": ["owl"], "region_names": ["ridge"]}
@@ -129,7 +124,6 @@ def test_omitted_holders_are_counted_as_relays():
     assert table.rows[0]["Relays"].text.endswith("110-112 and 6 more")
 
 
-@pytest.mark.xfail(strict=True, reason="the pages omit these events")
 @pytest.mark.parametrize(("name", "text"), [("late", "never fired"), ("cold", "cold start")])
 def test_pages_name_unfired_faults_and_cold_starts(fault_sweep, tmp_path, name, text):
     for page in (
@@ -139,13 +133,11 @@ def test_pages_name_unfired_faults_and_cold_starts(fault_sweep, tmp_path, name, 
         assert any(text in notice for notice in re.findall('class="notice">(.*)</p>', page))
 
 
-@pytest.mark.xfail(strict=True, reason="the successor looks like that of a takeover")
 def test_successor_of_a_cold_start_is_marked(fault_sweep):
     page = (fault_sweep / "jobs/cold/report.html").read_text()
     assert re.search(r">satellite-\d+, by a cold start<", page) and ">cold start</td>" in page
 
 
-@pytest.mark.xfail(strict=True, reason="the short page shows the last commit's time")
 def test_failed_job_has_one_simulated_time(fault_sweep, tmp_path):
     summary = json.loads((fault_sweep / "jobs/failed/summary.json").read_text())
     assert summary["status"] == "failed"
@@ -154,7 +146,6 @@ def test_failed_job_has_one_simulated_time(fault_sweep, tmp_path):
         assert hours == f"{summary['simulated_time_s'] / 3600:.2f}"
 
 
-@pytest.mark.xfail(strict=True, reason="labels are sorted as text")
 @pytest.mark.skipif(CHROMIUM_PATH is None, reason="chromium is not on PATH")
 def test_settings_are_sorted_by_value(tmp_path):
     rates = [0.05, 1e-05, 0.1, 0.005]

@@ -123,7 +123,7 @@ def test_findings_distinguish_a_difference_from_noise_and_from_a_fraction_of_a_r
     assert list_texts(table, "Finding for time to target") == [
         "baseline",
         "less than one round",
-        "within the seeds' spread",
+        "not resolved with 3 seeds",
         "slower",
         "unknown with one seed",
     ]

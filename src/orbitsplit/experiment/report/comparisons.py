@@ -5,11 +5,15 @@ import statistics
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
+from orbitsplit.experiment.central_reference import is_central
 from orbitsplit.experiment.report.sweep_jobs import JobGroup, JobResult
 
 # Student's two-sided 95% quantiles for 1, 2... degrees of freedom.
 T_QUANTILES = (12.706, 4.303, 3.182, 2.776, 2.571, 2.447, 2.365, 2.306, 2.262, 2.228)
 ROUND_TOLERANCE = 0.05
+_FLOOR_KEYS = ("min_class_recall", "class_recall_versions", "exempt_classes")
+_LIMIT_KEYS = ("max_versions", "max_time_s")
+_NO_VALUE = "not every job has a value"
 
 
 @dataclass(frozen=True)
@@ -19,6 +23,7 @@ class Difference:
     mean: float
     margin: float | None
     resolution: float = 0.0  # below which the measure shows no difference
+    seed_count: int = 1  # of the smaller sample
 
     def is_resolved(self) -> bool:
         size = abs(self.mean)
@@ -33,18 +38,19 @@ def estimate_difference(
         return None
     samples = [list(values.values()), list(baseline.values())]
     mean = statistics.fmean(samples[0]) - statistics.fmean(samples[1])
-    if min(map(len, samples)) < 2:
+    if (seed_count := min(map(len, samples))) < 2:
         return Difference(mean, None, resolution)
     if values.keys() == baseline.keys():
         samples = [[values[seed] - baseline[seed] for seed in values]]
     variances = [compute_deviation(sample) ** 2 / len(sample) for sample in samples]
     if not (variance := sum(variances)):
-        return Difference(mean, 0.0, resolution)
+        return Difference(mean, 0.0, resolution, seed_count)
     degrees = 1 / sum(
         (part / variance) ** 2 / (len(sample) - 1)
         for part, sample in zip(variances, samples, strict=True)
     )
-    return Difference(mean, _get_quantile(int(degrees + 1e-9)) * math.sqrt(variance), resolution)
+    margin = _get_quantile(int(degrees + 1e-9)) * math.sqrt(variance)
+    return Difference(mean, margin, resolution, seed_count)
 
 
 def compute_deviation(values: Sequence[float]) -> float:
@@ -52,30 +58,56 @@ def compute_deviation(values: Sequence[float]) -> float:
     return math.sqrt(math.fsum((value - mean) ** 2 for value in values) / (len(values) - 1))
 
 
-def compare_target_times(group: JobGroup, baseline: JobGroup) -> Difference | None:
-    """Return None unless every complete job of both reached the target."""
-    jobs = [job for job in (*group.jobs, *baseline.jobs) if job.is_complete]
+def compare_target_times(group: JobGroup, baseline: JobGroup) -> Difference | str:
+    """Return the difference, or the reason why there is none."""
+    jobs = _list_complete_jobs(group, baseline)
     if any(job.target_time_s is None for job in jobs):
-        return None
+        return _NO_VALUE
+    if len(set(map(_describe_target, jobs))) > 1:
+        return "not compared: another target"
+    if len({is_central(job.inputs) for job in jobs}) > 1:
+        return "not compared: central times are nominal"
     values = (collect_values(item, lambda job: job.target_time_s) for item in (group, baseline))
     resolution_s = max(map(_estimate_round_s, (group, baseline))) * (1 - ROUND_TOLERANCE)
-    return estimate_difference(next(values), next(values), resolution_s)
+    return estimate_difference(next(values), next(values), resolution_s) or _NO_VALUE
 
 
-def compare_recalls(group: JobGroup, baseline: JobGroup) -> Difference | None:
+def compare_recalls(group: JobGroup, baseline: JobGroup) -> Difference | str:
+    """Return the difference if all jobs stopped at one time or by one rule, or else the reason."""
+    rules = {
+        (_describe_target(job), *map(job.stop_settings.get, _LIMIT_KEYS))
+        for job in _list_complete_jobs(group, baseline)
+    }
+    if len(rules) > 1 and not has_one_stop_time(group, baseline):
+        return "not compared: another limit or target"
     values = (
         collect_values(item, lambda job: job.get_final_metric("macro_recall"))
         for item in (group, baseline)
     )
-    return estimate_difference(next(values), next(values))
+    return estimate_difference(next(values), next(values)) or _NO_VALUE
+
+
+def has_one_stop_time(*groups: JobGroup) -> bool:
+    return len({job.stop_time_s for job in _list_complete_jobs(*groups)}) <= 1
+
+
+def has_identical_jobs(group: JobGroup) -> bool:
+    jobs = _list_complete_jobs(group)
+    return len(set(map(_identify_model, jobs))) < len(jobs)
 
 
 def collect_values(
     group: JobGroup, get_value: Callable[[JobResult], float | None]
 ) -> dict[object, float]:
-    """Return the value of each complete job that has one, by its seeds."""
-    values = {job.seeds: get_value(job) for job in group.jobs if job.is_complete}
-    return {seeds: value for seeds, value in values.items() if value is not None}
+    """Return the value of each complete job that has one, by its seeds.
+
+    A job that repeats another's final model and value is no replicate, and is omitted.
+    """
+    seeds: dict[tuple[object, float], object] = {}
+    for job in _list_complete_jobs(group):
+        if (value := get_value(job)) is not None:
+            seeds.setdefault((_identify_model(job), value), job.seeds)
+    return {job_seeds: value for (_, value), job_seeds in seeds.items()}
 
 
 def is_time_a_round_count(job: JobResult) -> bool:
@@ -84,6 +116,19 @@ def is_time_a_round_count(job: JobResult) -> bool:
     if not (round_s and version and job.target_time_s):
         return False
     return bool(abs(job.target_time_s / version - round_s) <= ROUND_TOLERANCE * round_s)
+
+
+def _list_complete_jobs(*groups: JobGroup) -> list[JobResult]:
+    return [job for group in groups for job in group.jobs if job.is_complete]
+
+
+def _identify_model(job: JobResult) -> object:
+    return job.summary.get("final_digest") or job.seeds
+
+
+def _describe_target(job: JobResult) -> str:
+    has_floor = job.stop_settings.get("min_class_recall")
+    return repr([job.target, *(job.stop_settings.get(key) for key in _FLOOR_KEYS if has_floor)])
 
 
 def _estimate_round_s(group: JobGroup) -> float:

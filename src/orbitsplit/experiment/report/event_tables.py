@@ -1,6 +1,7 @@
 """A job's faults and aggregators, by name."""
 
 import bisect
+import itertools
 from collections.abc import Sequence
 from operator import attrgetter
 
@@ -19,6 +20,7 @@ def build_event_tables(run: Run, commit_times_s: Sequence[float]) -> list[Table]
     rows = sorted(run.read_events(), key=attrgetter("time_us"))
     terms = list_terms(rows, run.info["pass_window_s"])
     faults = [row for row in rows if isinstance(row, events.FaultFired)]
+    cold_terms = _list_cold_terms(rows)
     fault_caption = (
         "The successor replaced an aggregator that the fault removed, and the stall is the time "
         "until it had. The commit gap is between the versions before and after the fault."
@@ -28,22 +30,39 @@ def build_event_tables(run: Run, commit_times_s: Sequence[float]) -> list[Table]
             "faults",
             "Faults",
             fault_caption + _describe_limit(len(faults)),
-            [_format_fault(run, fault, terms, commit_times_s) for fault in faults[:MAX_ROW_COUNT]],
+            [
+                _format_fault(run, fault, terms, cold_terms, commit_times_s)
+                for fault in faults[:MAX_ROW_COUNT]
+            ],
         ),
         Table(
             "aggregators",
             "Aggregators",
             "A term begins with its first quorum write." + _describe_limit(len(terms)),
-            [_format_term(run, term.start) for term in terms[:MAX_ROW_COUNT]],
+            [
+                _format_term(run, term.start, term.start in cold_terms)
+                for term in terms[:MAX_ROW_COUNT]
+            ],
         ),
     ]
     return [table for table in tables if table.rows]
+
+
+def _list_cold_terms(rows: Sequence[events.Row]) -> list[events.TermStarted]:
+    """Return the first term after each cold start, given the rows of `events.log` in time order."""
+    starts = [row for row in rows if isinstance(row, events.ColdStarted | events.TermStarted)]
+    return [
+        row
+        for previous, row in itertools.pairwise(starts)
+        if isinstance(previous, events.ColdStarted) and isinstance(row, events.TermStarted)
+    ]
 
 
 def _format_fault(
     run: Run,
     fault: events.FaultFired,
     terms: Sequence[Term],
+    cold_terms: Sequence[events.TermStarted],
     commit_times_s: Sequence[float],
 ) -> dict[str, Cell]:
     time_s = to_seconds(fault.time_us)
@@ -56,6 +75,7 @@ def _format_fault(
     details += [f"rate x {fault.rate_factor:g}"] * (fault.rate_factor > 0)
     details += ["unplanned"] * (fault.fault_index < 0)
     names = [run.names.format(node) for node in fault.nodes[:MAX_NAMED_VICTIM_COUNT]]
+    successor_name = run.names.format(successor.satellite) if successor else MISSING_TEXT
     has_end = fault.end_us != NEVER_US
     return {
         "Time (s)": _format_seconds(time_s),
@@ -64,7 +84,7 @@ def _format_fault(
         "Duration (s)": _format_seconds(to_seconds(fault.end_us) - time_s)
         if has_end
         else Cell("no end"),
-        "Successor": Cell(run.names.format(successor.satellite) if successor else MISSING_TEXT),
+        "Successor": Cell(successor_name + ", by a cold start" * (successor in cold_terms)),
         "Stall (s)": _format_seconds(to_seconds(successor.time_us) - time_s if successor else None),
         "Commit gap (s)": _format_seconds(
             commit_times_s[index] - commit_times_s[index - 1] if has_gap else None
@@ -72,12 +92,12 @@ def _format_fault(
     }
 
 
-def _format_term(run: Run, term: events.TermStarted) -> dict[str, Cell]:
+def _format_term(run: Run, term: events.TermStarted, is_cold: bool) -> dict[str, Cell]:
     has_region = term.anchor_region >= 0
     return {
         "Time (s)": _format_seconds(to_seconds(term.time_us)),
         "Satellite": Cell(run.names.format(term.satellite)),
-        "Cause": Cell(term.cause),
+        "Cause": Cell("cold start" if is_cold else term.cause),
         "Over": Cell(run.info["region_names"][term.anchor_region] if has_region else MISSING_TEXT),
     }
 

@@ -9,10 +9,11 @@ from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.central_reference import CentralReference, add_class_recalls, is_central
-from orbitsplit.experiment.measures import TIER_LABELS, list_class_recalls
+from orbitsplit.experiment.measures import TIER_LABELS, get_end_time_s, list_class_recalls
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.charts import HOUR_S
 from orbitsplit.experiment.report.event_tables import build_event_tables
+from orbitsplit.experiment.report.notices import list_job_notices
 from orbitsplit.experiment.report.page import Cell, Curves, Page, format_number, format_recall
 from orbitsplit.experiment.report.species_table import build_species_table
 from orbitsplit.experiment.report.states import format_state
@@ -37,15 +38,21 @@ QUANTITY_COLUMNS = {
 
 
 def list_result_facts(
-    state: str, summary: Mapping[str, Any], metric_row: Mapping[str, Any], verdict: Verdict | None
+    run: Run,
+    state: str,
+    summary: Mapping[str, Any],
+    metric_row: Mapping[str, Any],
+    verdict: Verdict | None,
 ) -> dict[str, Cell]:
+    has_stopped = run.read_stop_time_s() is not None
+    time_s = metric_row.get("time_s") if has_stopped else get_end_time_s(run)
     return {
         "State": format_state(state),
         "Promises": format_verdict(verdict),
         "Time to target": format_number(summary.get("target_time_s"), "{:,.2f} h", HOUR_S),
         "Final macro recall": format_recall(metric_row.get("macro_recall")),
         "Versions": format_number(metric_row.get("version")),
-        "Simulated time": format_number(metric_row.get("time_s"), "{:,.2f} h", HOUR_S),
+        "Simulated time": format_number(time_s, "{:,.2f} h", HOUR_S),
         "Wall time": format_number(summary.get("wall_time_s"), "{:,.1f} s"),
     }
 
@@ -84,7 +91,7 @@ def build_overview_page(
     job: JobResult, run: Run, verdict: Verdict | None, central_recalls: Sequence[float | None]
 ) -> Page:
     metric_row = job.metrics[-1] if job.metrics else {}
-    facts = list_result_facts(job.state, job.summary, metric_row, verdict)
+    facts = list_result_facts(run, job.state, job.summary, metric_row, verdict)
     if verdict and verdict.get("quantities"):
         facts |= format_quantities(verdict["quantities"])
     settings = ", ".join(f"{key} = {format_setting(value)}" for key, value in job.settings.items())
@@ -106,6 +113,7 @@ def build_overview_page(
         ],
         listings={"Resolved scenario": (run.path / SCENARIO_FILE).read_text(encoding="utf-8")},
         parent=find_sweep_link(run),
+        notices=list_job_notices(run, job.summary),
     )
 
 

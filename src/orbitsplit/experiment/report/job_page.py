@@ -25,6 +25,7 @@ from orbitsplit.experiment.report.learning_charts import (
     plot_recall_by_species,
     plot_recall_by_time,
 )
+from orbitsplit.experiment.report.notices import list_job_notices
 from orbitsplit.experiment.report.page import Cell, Page, Table, format_number
 from orbitsplit.experiment.report.relay_charts import plot_inclusion, plot_outcomes
 from orbitsplit.experiment.report.species_table import build_species_table
@@ -50,9 +51,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
     write_json(run.path / MEASURES_FILE, measures)
     last_metrics = metrics[-1] if metrics else {}
     end_s, has_stopped = get_end_time_s(run), run.read_stop_time_s() is not None
-    facts = list_result_facts(state, summary, last_metrics, verdict)
-    if not has_stopped:
-        facts["Simulated time"] = format_number(end_s, "{:,.2f} h", HOUR_S)
+    facts = list_result_facts(run, state, summary, last_metrics, verdict)
     description = (
         f"Central training, without a fleet. Server optimiser: {_describe_optimizer(run)}."
     )
@@ -74,6 +73,11 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
                 else {}
             ),
             "Takeovers": format_number(len(measures["takeovers"])),
+            **(
+                {"Cold starts": format_number(count)}
+                if (count := summary.get("cold_start_count"))
+                else {}
+            ),
             "Mean staleness": format_number(measures["staleness"]["mean"], "{:.2f} versions"),
         }
         tables = [
@@ -104,6 +108,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
             "Provenance": json.dumps(run.info.get("provenance"), indent=2, ensure_ascii=False),
         },
         parent=find_sweep_link(run),
+        notices=list_job_notices(run, summary),
     )
 
 

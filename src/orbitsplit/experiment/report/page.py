@@ -22,6 +22,7 @@ class Cell:
     number: float | None = None  # the sort key
     style: str = ""  # good, bad, warning or strong
     link: str = ""  # relative to the page
+    rank: int | None = None  # the sort key of a text
 
 
 @dataclass(frozen=True)

@@ -17,6 +17,7 @@ from orbitsplit.experiment.report.comparisons import (
     compare_recalls,
     compare_target_times,
     compute_deviation,
+    has_one_stop_time,
 )
 from orbitsplit.experiment.report.job_overview import QUANTITY_COLUMNS, format_quantities
 from orbitsplit.experiment.report.page import (
@@ -55,7 +56,9 @@ def build_result_table(groups: Sequence[JobGroup], has_target: bool) -> Table:
                 "Slowest (h)": format_hours(max(times_s, default=None)),
             }
         recalls, versions = (_list_final_metrics(group, key) for key in ("macro_recall", "version"))
+        stop_times_s = list(collect_values(group, lambda job: job.stop_time_s).values())
         row |= {
+            "Mean stop time (h)": format_hours(_compute_mean(stop_times_s)),
             "Mean versions": format_number(_compute_mean(versions), "{:,.1f}"),
             "Final macro recall": format_recall(_compute_mean(recalls)),
             "SD of final macro recall": format_recall(_compute_spread(recalls)),
@@ -83,18 +86,23 @@ def build_difference_table(groups: Sequence[JobGroup], has_target: bool) -> Tabl
     for group in groups:
         row = _start_row(group)
         for name, compare, template, scale, directions in measures:
-            difference = None if group is groups[0] else compare(group, groups[0])
+            difference = "baseline" if group is groups[0] else compare(group, groups[0])
             row[f"Difference in {name}"] = _format_difference(difference, template, scale)
-            row[f"Finding for {name.removesuffix(' (h)')}"] = (
-                Cell("baseline") if group is groups[0] else _format_finding(difference, directions)
+            row[f"Finding for {name.removesuffix(' (h)')}"] = _format_finding(
+                difference, directions
             )
         if len(groups) <= MAX_PAIRED_GROUP_COUNT:
             row["Cannot be told apart from"] = _list_unresolved(group, groups, measures[0][1])
         rows.append(row)
     caption = (
-        "The mean difference from setting 1, with its 95% confidence interval, paired by seed. "
-        "One comparison in 20 exceeds its interval by chance."
+        "The mean difference from setting 1, with its 95% confidence interval, paired by seed "
+        "where both have the same seeds. One comparison in 20 exceeds its interval by chance."
     )
+    if not has_one_stop_time(*groups):
+        caption += (
+            " The final recalls are not all at one simulated time: see each setting's mean stop time. "
+            "Settings that stopped at different times are compared only if they have the same limits and target."
+        )
     if len(groups) <= MAX_PAIRED_GROUP_COUNT:
         caption += f" The last column compares all pairs by {measures[0][0].removesuffix(' (h)')}."
     return Table("differences", "Can the settings be told apart?", caption, rows)
@@ -138,12 +146,14 @@ def build_weakest_species_table(groups: Sequence[JobGroup], reference: CentralRe
                         "Species": Cell(run.info["class_names"][label]),
                         "Recall": format_recall(recalls[label]),
                         "Central training": format_recall(central_recall),
-                        "Held in": Cell(describe_regions(run.info, label)),
+                        "Held in": Cell(
+                            describe_regions([job.run.info for job in jobs if job.run], label)
+                        ),
                     }
                 )
     caption = (
-        "Recalls are means over the complete jobs, and the regions are those of the first. A job's "
-        "page lists every species with its relays."
+        "Recalls are means over the complete jobs, and the regions' shares are of all their clips. "
+        "A job's page lists every species with its relays."
     )
     if all(row["Central training"].number is None for row in rows):
         caption += (
@@ -158,7 +168,7 @@ def format_hours(time_s: float | None) -> Cell:
 
 
 def _start_row(group: JobGroup) -> dict[str, Cell]:
-    return {"No.": format_number(group.number), "Setting": Cell(group.label)}
+    return {"No.": format_number(group.number), "Setting": Cell(group.label, rank=group.rank)}
 
 
 def _list_final_metrics(group: JobGroup, column: str) -> list[float]:
@@ -173,8 +183,8 @@ def _compute_spread(values: Sequence[float]) -> float | None:
     return compute_deviation(values) if len(values) > 1 else None
 
 
-def _format_difference(difference: Difference | None, template: str, scale: float) -> Cell:
-    if difference is None:
+def _format_difference(difference: Difference | str, template: str, scale: float) -> Cell:
+    if isinstance(difference, str):
         return Cell(MISSING_TEXT)
     text = template.format(difference.mean / scale)
     if difference.margin is not None:
@@ -182,28 +192,32 @@ def _format_difference(difference: Difference | None, template: str, scale: floa
     return Cell(text, difference.mean)
 
 
-def _format_finding(difference: Difference | None, directions: tuple[str, str]) -> Cell:
-    if difference is None:
-        return Cell("not every job has a value")
+def _format_finding(difference: Difference | str, directions: tuple[str, str]) -> Cell:
+    if isinstance(difference, str):
+        return Cell(difference)
     if difference.is_resolved():
         return Cell(directions[difference.mean > 0], style="strong")
     if abs(difference.mean) < difference.resolution:
         return Cell("less than one round", style="warning")
     if difference.margin is None:
         return Cell("unknown with one seed", style="warning")
-    return Cell("within the seeds' spread", style="warning")
+    return Cell(f"not resolved with {difference.seed_count} seeds", style="warning")
 
 
 def _list_unresolved(
     group: JobGroup,
     groups: Sequence[JobGroup],
-    compare: Callable[[JobGroup, JobGroup], Difference | None],
+    compare: Callable[[JobGroup, JobGroup], Difference | str],
 ) -> Cell:
     differences = {
         str(other.number): compare(group, other) for other in groups if other is not group
     }
-    unresolved = [key for key, item in differences.items() if item and not item.is_resolved()]
-    missing = [key for key, item in differences.items() if item is None]
+    unresolved = [
+        key
+        for key, item in differences.items()
+        if isinstance(item, Difference) and not item.is_resolved()
+    ]
+    missing = [key for key, item in differences.items() if isinstance(item, str)]
     parts = [join_names(unresolved, len(unresolved))] if unresolved else []
     parts += [f"not compared: {join_names(missing, len(missing))}"] if missing else []
     return Cell("; ".join(parts) or "none")

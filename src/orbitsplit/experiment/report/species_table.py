@@ -1,12 +1,15 @@
 """Each species' recall in a job, beside the regions and relays that hold its clips."""
 
 import statistics
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 from orbitsplit.experiment.measures import list_class_recalls
 from orbitsplit.experiment.report.page import Cell, Table, format_number, format_recall, join_names
 from orbitsplit.experiment.report.verdicts import Verdict
+
+MAX_RANGE_COUNT = 12
 
 
 def build_species_table(
@@ -26,8 +29,8 @@ def build_species_table(
         if holders:
             ranges = holders[label]["relays"].split()
             row["Clips held"] = format_number(sum(holders[label]["region_clip_counts"]))
-            row["Regions"] = Cell(describe_regions(info, label))
-            row["Relays"] = Cell(join_names(ranges, 12) or "none")
+            row["Regions"] = Cell(describe_regions([info], label))
+            row["Relays"] = Cell(_describe_relays(ranges))
             if waits:
                 holder_waits = [waits[relay] for text in ranges for relay in _parse_range(text)]
                 starved_count = sum(wait > metric_row["version"] for wait in holder_waits)
@@ -48,14 +51,23 @@ def build_species_table(
     return Table("species", "Species and their holders", caption, rows)
 
 
-def describe_regions(info: Mapping[str, Any], label: int) -> str:
-    """Return the regions that hold class `label`, each with its share of the clips."""
-    if "class_holders" not in info:
-        return "not recorded"
-    counts = info["class_holders"][label]["region_clip_counts"]
-    pairs = sorted(zip(counts, info["region_names"], strict=True), key=lambda pair: -pair[0])
-    shares = [f"{name} {count / sum(counts):.0%}" for count, name in pairs if count]
+def describe_regions(infos: Sequence[Mapping[str, Any]], label: int) -> str:
+    """Return the regions that hold class `label`, each with its share of the jobs' clips."""
+    counts: Counter[str] = Counter()
+    for info in infos:
+        if "class_holders" not in info:
+            return "not recorded"
+        clip_counts = info["class_holders"][label]["region_clip_counts"]
+        counts.update(dict(zip(info["region_names"], clip_counts, strict=True)))
+    shares = [
+        f"{name} {count / counts.total():.0%}" for name, count in counts.most_common() if count
+    ]
     return join_names(shares, 5) or "none"
+
+
+def _describe_relays(ranges: Sequence[str]) -> str:
+    omitted_count = sum(len(_parse_range(text)) for text in ranges[MAX_RANGE_COUNT:])
+    return join_names(ranges, MAX_RANGE_COUNT, MAX_RANGE_COUNT + omitted_count) or "none"
 
 
 def _get_waits(verdict: Verdict | None) -> list[int]:

@@ -1,8 +1,10 @@
 """The jobs of a sweep directory, grouped by their settings apart from the seeds."""
 
 import math
+import re
 import statistics
-from dataclasses import dataclass, field
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +22,8 @@ from orbitsplit.records.layout import JOB_DIRECTORY, RUN_FILE, SWEEP_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import SEED_KEYS
 from orbitsplit.scenario.keys import format_value
+
+SortKey = tuple[bool, Sequence[object]]
 
 MIN_JOBS_PER_PROCESS = 8  # Reading one takes 2 ms, and writing its page 10 ms.
 
@@ -41,6 +45,10 @@ class JobResult:
     @property
     def seeds(self) -> tuple[object, ...]:
         return tuple(self.settings.get(key) for key in SEED_KEYS)
+
+    @property
+    def stop_settings(self) -> dict[str, Any]:
+        return self.run.settings["stop"] if self.run else {}
 
     @property
     def has_target(self) -> bool:
@@ -87,6 +95,7 @@ class JobGroup:
     values: tuple[str, ...] = ()  # of the keys that differ between groups
     number: int = 1  # names it where `label` is too long
     parts: tuple[str, ...] = ()  # of `label`, one for each key
+    rank: int = 0  # by the keys' values
 
     def compute_median_target_time_s(self) -> float | None:
         """Return the median over the complete jobs, or None unless most reached the target."""
@@ -128,7 +137,14 @@ def group_jobs(jobs: list[JobResult]) -> list[JobGroup]:
             label = ", ".join(parts) or "all jobs"
             groups[values] = JobGroup(label, [], values, len(groups) + 1, parts)
         groups[values].jobs.append(job)
-    return list(groups.values())
+
+    def get_sort_key(group: JobGroup) -> list[SortKey]:
+        return [_get_sort_key(group.jobs[0].settings.get(key)) for key in keys]
+
+    ranks = {
+        group.number: rank for rank, group in enumerate(sorted(groups.values(), key=get_sort_key))
+    }
+    return [replace(group, rank=ranks[group.number]) for group in groups.values()]
 
 
 def list_swept_keys(jobs: list[JobResult]) -> list[str]:
@@ -137,6 +153,14 @@ def list_swept_keys(jobs: list[JobResult]) -> list[str]:
 
 def format_setting(value: object) -> str:
     return value if isinstance(value, str) else format_value(value)
+
+
+def _get_sort_key(value: object) -> SortKey:
+    """Numbers precede texts, in which runs of digits count by their value."""
+    if isinstance(value, int | float):
+        return False, [value]
+    parts = re.split(r"([0-9]{1,18})", format_setting(value).casefold())
+    return True, [int(part) if index % 2 else part for index, part in enumerate(parts)]
 
 
 def _load_any_job(directory: Path, entry: dict[str, Any]) -> JobResult:

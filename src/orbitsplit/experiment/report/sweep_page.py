@@ -11,11 +11,11 @@ from typing import Any
 from urllib.parse import quote
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.central_reference import CentralReference, add_class_recalls, is_central
+from orbitsplit.experiment.central_reference import CentralReference, add_class_recalls
 from orbitsplit.experiment.measures import list_class_recalls
 from orbitsplit.experiment.report.charts import SavedChart, save_charts
-from orbitsplit.experiment.report.comparisons import is_time_a_round_count
 from orbitsplit.experiment.report.job_overview import build_overview_page
+from orbitsplit.experiment.report.notices import list_sweep_notices
 from orbitsplit.experiment.report.page import (
     Cell,
     Page,
@@ -41,7 +41,6 @@ from orbitsplit.experiment.report.sweep_charts import (
 )
 from orbitsplit.experiment.report.sweep_jobs import (
     MIN_JOBS_PER_PROCESS,
-    JobGroup,
     JobResult,
     format_setting,
     group_jobs,
@@ -60,13 +59,6 @@ from orbitsplit.records.layout import (
     REPORT_FILE,
     RUN_FILE,
     SUMMARY_FILE,
-)
-
-ROUND_COUNT_NOTICE = (
-    "Time to target only counts rounds here: in {count} of the {total} jobs that reached it, it is "
-    "the number of versions times the round's fixed duration, which slower links do not lengthen. "
-    'To compare systems, use round.commit_rule = "buffer" or "all", or a fixed stop.max_time_s, as '
-    "the study.toml of orbitsplit init does."
 )
 
 
@@ -125,16 +117,8 @@ def build_sweep_page(
             build_sweep_verdict_table(verdicts, len(jobs)),
         ],
         listings={},
-        notices=_list_notices(jobs, groups),
+        notices=list_sweep_notices(jobs, groups),
     )
-
-
-def _list_notices(jobs: list[JobResult], groups: list[JobGroup]) -> list[str]:
-    reached_jobs = [job for job in jobs if job.target_time_s and not is_central(job.inputs)]
-    count = sum(map(is_time_a_round_count, reached_jobs))
-    if len(groups) < 2 or 2 * count <= len(reached_jobs):
-        return []
-    return [ROUND_COUNT_NOTICE.format(count=count, total=len(reached_jobs))]
 
 
 def _write_job_pages(
