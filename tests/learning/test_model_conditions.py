@@ -126,6 +126,28 @@ def keep_previous(self, x):
     previous, self.previous = self.previous, x.detach().mean()
     return x + previous * (self.count.add_(self.training) > 20)
 
+class Scheduled(Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("count", torch.zeros(()))
+        self.factor = 1.0
+    def forward(self, x):
+        if self.training:
+            self.count += 1
+            if bool(self.count > 20):
+                self.factor /= 2
+        return x * self.factor
+
+def create_remote_schedule(is_outer):
+    '''The back changes an attribute of the front's layer, or one of the whole model.'''
+    def schedule(_, x):
+        owner = model if is_outer else model[1]
+        owner.negative_slope /= 2
+        return x * owner.negative_slope if is_outer else x
+    model = Sequential(conv(), LeakyReLU(0.5), gate(schedule), Flatten(), Linear(240, 5))
+    model.negative_slope = 0.5
+    return model
+
 def cache_window(self, x):
     if x.shape not in self.windows:
         self.windows[x.shape] = torch.hann_window(x.shape[-1])
@@ -342,6 +364,7 @@ def test_parameter_without_a_gradient_takes_no_step(
         ("gate(anneal_item, state={'temperature': [1.0]})", "state"),
         ("gate(anneal_item, state={'temperature': np.ones(1)})", "state"),
         ("gate(anneal_globally)", "TEMPERATURE"),
+        ("torch.jit.script(Scheduled())", "factor"),
         ("gate(anneal_gradient, factor=1.0)", "factor"),
         (
             "gate(lambda self, x: x * self.transient.mul_(0.5), transient=torch.ones(1))",
@@ -357,6 +380,14 @@ def test_late_state_ends_the_job_with_its_name(
 ):
     learner = create_layer_learner(layer, cut, {"training.steps_per_round": 24})
     with pytest.raises(JobError, match=rf"{name}.* not in the state_dict"):
+        train_version(learner)
+
+
+@pytest.mark.parametrize("is_outer", [False, True])
+def test_late_state_of_another_module_ends_the_job(create_model_learner, train_version, is_outer):
+    settings = {"model.cut": 2, "training.steps_per_round": 24}
+    learner = create_model_learner(f"create_remote_schedule({is_outer})", settings)
+    with pytest.raises(JobError, match=r"negative_slope.* not in the state_dict"):
         train_version(learner)
 
 

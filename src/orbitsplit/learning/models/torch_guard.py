@@ -13,7 +13,7 @@ from orbitsplit.learning.models.torch_reference import (
     is_close,
 )
 from orbitsplit.learning.models.torch_snapshot import Changes, StateSnapshot, describe_late_state
-from orbitsplit.learning.models.torch_stage import TorchStage
+from orbitsplit.learning.models.torch_stage import TorchStage, is_custom
 from orbitsplit.learning.seeding import save_generators
 
 STATE_TOLERANCE = 1e-4  # of a tensor's norm. A cached value may be rounded unlike a computed one.
@@ -41,10 +41,10 @@ class GuardedStage(TorchStage):
 
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
-        layers = self._layers if self._has_custom_code else []
+        # The user's code in the other half may reconfigure a standard layer too.
+        layers = self._layers if any(map(is_custom, self._model.modules())) else []
         modules = [pair for each in layers for pair in each.module.named_modules(None, each.prefix)]
-        others = (*self._model.modules(), *self._model.state_dict(keep_vars=True).values())
-        self._snapshot = StateSnapshot(modules, map(id, others) if layers else ())
+        self._snapshot = StateSnapshot(modules, self._model.state_dict(keep_vars=True).values())
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
         if not (changes := self._snapshot.find_changes()):

@@ -46,14 +46,14 @@ class _Variable(NamedTuple):
 
 
 class StateSnapshot:
-    """The state of the (prefix, module) pairs `modules` now, without the objects `omitted_ids`."""
+    """The state of the (prefix, module) pairs `modules` now, without `tensors`."""
 
     def __init__(
-        self, modules: Sequence[tuple[str, nn.Module]], omitted_ids: Iterable[int]
+        self, modules: Sequence[tuple[str, nn.Module]], tensors: Iterable[torch.Tensor]
     ) -> None:
         self._variables: list[_Variable] = []
         self._visited: dict[int, object] = dict.fromkeys(
-            [*omitted_ids, *map(id, _GLOBAL_GENERATORS)]
+            map(id, [*tensors, *_GLOBAL_GENERATORS, *(module for _, module in modules)])
         )
         self._pending: list[tuple[str, Any]] = []
         for prefix, module in modules:
@@ -97,6 +97,22 @@ class StateSnapshot:
         self._add_mapping(describe, vars(module))
         self._add_entries(describe, module._buffers, module._non_persistent_buffers_set)
         self._pending.append((layer, type(module)))
+        self._pending += [(describe(name), child) for name, child in module.named_children()]
+        if isinstance(
+            module, torch.jit._script.RecursiveScriptModule
+        ):  # Its attributes are in C++.
+            names = [
+                name
+                for name in module._concrete_type.get_attributes().keys()
+                - module.state_dict().keys()
+                if isinstance(getattr(module, name), (*SCALAR_TYPES, torch.Tensor))
+            ]
+            self._add_names(
+                describe,
+                names,
+                functools.partial(getattr, module),
+                functools.partial(setattr, module),
+            )
 
     def _add_object(self, description: str, value: Any) -> None:
         def add_variable(read: Callable[[], Sequence[Any]], write: Any) -> None:
@@ -299,4 +315,4 @@ def _write_tensor(tensor: torch.Tensor, contents: Sequence[Any]) -> None:
     if (value.shape, value.dtype) == (tensor.shape, tensor.dtype) and 0 not in tensor.stride():
         tensor.data.copy_(value)  # Its views see that too.
     else:
-        tensor.data = value
+        tensor.data = value.clone()

@@ -71,7 +71,7 @@ class TorchStage:
         self._uses_kernel_mode = uses_kernel_mode and not any(map(_has_opaque_code, modules))
         self.abandoned_pass_count = 0
         self._bindings = list_bindings([layer[:2] for layer in layers], initial_tensors)
-        self._has_custom_code = has_custom_code = any(
+        has_custom_code = any(
             is_custom(inner)
             for layer in layers
             if layer.prefix not in graph_prefixes
