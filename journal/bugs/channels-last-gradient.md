@@ -20,6 +20,7 @@ convolutions, pooling, padding and interpolation whose input has an axis of leng
 its smallest, and evaluates 64 clips.
 
 With several batch sizes, a cache that only grows would differ between the two instances of the search for state, so both now see every size.
+That first refused an attribute that only training overwrites; both now take the same step last.
 
 Cost: a copy for each converted tensor, and other rounding for such layers. Building the benchmarks' ResNet took 6.0 s of CPU time instead of 3.5 s
 (mean of three seeds, on a busy machine).

@@ -20,10 +20,12 @@ also runs on it, and a different result ends the job with the variable's name. A
 Only restoring the snapshot would give one digest, but not PyTorch's training. Ending the job at any change would refuse a cache for a new batch size. Exempting the attributes that every
 pass overwrites would miss one that is read only after a warm-up.
 
-Cost: a comparison before each pass, and two passes for layers that keep a temporary value in an attribute, as pruning and the hooked `spectral_norm` do. State in an extension or in a TorchScript
+Cost: a comparison before each pass, and two passes for layers that keep a temporary value in an attribute, as pruning and the hooked `spectral_norm` do. Four steps of small models
+of that kind took two to four times as long (single runs on a busy machine). State in an installed package or in a TorchScript
 module's containers is not seen.
 
 The first version watched only the stage's own modules. It missed a schedule kept on the outer model, or applied to a standard layer of the other half.
+It also entered installed packages, and failed on SymPy's caches.
 
 ## Test
 

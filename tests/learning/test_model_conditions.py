@@ -100,6 +100,11 @@ def anneal(self, x):
     self.temperature /= 2
     return x / self.temperature
 
+class Schedule:
+    __slots__ = ("temperature",)
+    def __init__(self):
+        self.temperature = 1.0
+
 def anneal_item(self, x):
     self.state["temperature"][0] /= 2
     return x / self.state["temperature"][0]
@@ -147,6 +152,15 @@ def create_remote_schedule(is_outer):
     model = Sequential(conv(), LeakyReLU(0.5), gate(schedule), Flatten(), Linear(240, 5))
     model.negative_slope = 0.5
     return model
+
+def import_sympy():
+    global sympy
+    import sympy
+
+def keep_noise(self, x):
+    if self.training:
+        self.noise = x.detach().sin()
+    return x + self.noise if self.training else x
 
 def cache_window(self, x):
     if x.shape not in self.windows:
@@ -364,6 +378,7 @@ def test_parameter_without_a_gradient_takes_no_step(
         ("gate(anneal_item, state={'temperature': [1.0]})", "state"),
         ("gate(anneal_item, state={'temperature': np.ones(1)})", "state"),
         ("gate(anneal_globally)", "TEMPERATURE"),
+        ("gate(lambda self, x: anneal(self.slots, x), slots=Schedule())", "slots"),
         ("torch.jit.script(Scheduled())", "factor"),
         ("gate(anneal_gradient, factor=1.0)", "factor"),
         (
@@ -392,7 +407,15 @@ def test_late_state_of_another_module_ends_the_job(create_model_learner, train_v
 
 
 @pytest.mark.parametrize("cut", [1, 2])
-@pytest.mark.parametrize("layer", ["gate(cache_window, windows={})", "gate(keep_mask)"])
+@pytest.mark.parametrize(
+    "layer",
+    [
+        "gate(cache_window, windows={})",
+        "gate(keep_mask)",
+        "Custom(keep_noise)",
+        "import_sympy() or gate(lambda _, x: x * float(sympy.sqrt(2 * len(x))))",
+    ],
+)
 def test_late_cache_is_accepted(create_layer_learner, train_version, layer, cut):
     settings = {"training.steps_per_round": 24, "training.learning_rate": 0.01}
     learner = create_layer_learner(layer, cut, settings)

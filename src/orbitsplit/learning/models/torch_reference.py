@@ -42,7 +42,7 @@ class _Step(NamedTuple):
     tensors: Tensors
     images: FloatArray
     evaluation_images: FloatArray
-    batch_scales: list[float]  # The back steps on a multiple of the activations for each.
+    other_scales: list[float]  # Multiples of the activations stand for other sensors' batches.
     logit_gradient: FloatArray
     front_seed: int
     back_seed: int
@@ -83,6 +83,8 @@ class Reference:
             for earlier_step in reversed(self._steps):
                 self._train_module(other, earlier_step)
             self._evaluate_module(other, self._steps[-1])
+            for module in (self._module, other):  # Evaluation keeps what only training overwrites.
+                self._train_module(module, step)
         except Exception as error:
             raise self._describe_failure(error) from error
         for run_pass in (self._evaluate_module, self._train_module):
@@ -221,19 +223,23 @@ class Reference:
         activations = _run_half(
             module, slice(self._cut), torch.tensor(step.images), step.front_seed
         )
+
+        def start_front(gradient: torch.Tensor) -> torch.Tensor:
+            seed_generators(step.front_seed + 1)
+            return copy_to_default_layout(gradient)
+
         if activations.requires_grad:
-            activations.register_hook(  # type: ignore[no-untyped-call]
-                lambda _: seed_generators(step.front_seed + 1)
-            )
-        merged = torch.cat([activations * scale for scale in step.batch_scales])
+            activations.register_hook(start_front)  # type: ignore[no-untyped-call]
+        others = [activations.detach() * scale for scale in step.other_scales]
+        merged = torch.cat([activations, *others])
         try:
             logits = _run_half(module, slice(self._cut, None), merged, step.back_seed)
         except Exception as error:
-            if len(step.batch_scales) == 1:
+            if not others:
                 raise
             raise InputError(
                 f"model.factory with model.cut = {self._cut} does not train on the merged batches "
-                f"of {len(step.batch_scales)} sensors with training.batch_size = "
+                f"of {len(others) + 1} sensors with training.batch_size = "
                 f"{self._batch_size}: {format_user_error(error)}"
             ) from error
         outputs = {"the output": logits.detach().numpy().copy()}
@@ -290,7 +296,7 @@ def _draw_steps(
             images[generator.integers(len(images), size=size)]
             for size in (clip_count, EVALUATION_BATCH_SIZE)
         ]
-        scales = np.linspace(1, 0.5, batch_count).tolist()
+        scales = np.linspace(1, 0.5, batch_count)[1:].tolist()
         gradient = generator.standard_normal((clip_count * batch_count, class_count), np.float32)
         gradient /= len(gradient)
         seeds = 4 * sensor + 1, 4 * sensor + 3
@@ -316,13 +322,12 @@ def _train_interleaved(model: SplitModel, steps: list[_Step]) -> list[_Outputs]:
         passes[sensor] = front.forward(order_images(step.images), states[sensor], step.front_seed)
     for sensor in sensors:
         step = steps[sensor]
-        batches = [passes[sensor][0] * scale for scale in step.batch_scales]
+        batches = [passes[sensor][0] * scale for scale in (1, *step.other_scales)]
         logits, contexts = back.forward(batches, states[sensor], step.back_seed)
         results[sensor]["the output"] = logits.copy()
         vector, gradient = back.backward(contexts, step.logit_gradient.copy(), True)
         if gradient is not None:
-            parts = concatenate_batch(gradient, [batches[0].size])
-            gradients[sensor] = np.array(step.batch_scales, np.float32) @ parts
+            gradients[sensor] = concatenate_batch(gradient, [batches[0].size])[0]
         results[sensor] |= _name_arrays("gradient", back.parameter_layout.view_tensors(vector))
     tensors = copy_tensors(steps[0])
     activations = front.evaluate(order_images(steps[0].evaluation_images), tensors)

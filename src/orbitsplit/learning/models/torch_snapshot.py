@@ -1,15 +1,19 @@
 """Records what a user's modules hold outside their `state_dict`, so that it can be restored.
 
-`torch_state.py` describes any object, but is too slow for each pass and cannot restore it.
+`torch_state.py` describes any object, but is too slow for each pass and cannot restore it. Installed
+packages keep their own state, such as caches: of their objects, only layers and containers are entered.
 """
 
 import array
 import collections
 import functools
+import inspect
 import operator
 import random
+import sys
 import types
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -149,19 +153,18 @@ class StateSnapshot:
             items = (value.func, value.args, value.keywords)
         elif isinstance(value, property):
             items = (value.fget, value.fset)
-        elif isinstance(value, types.SimpleNamespace) or not is_library(type(value).__module__):
+        elif isinstance(value, types.SimpleNamespace) or _is_user_class(type(value)):
             slot_names = [
                 name
-                for base in type(value).__mro__
-                for name, item in vars(base).items()
-                if isinstance(item, types.MemberDescriptorType) and "__slots__" in vars(base)
+                for name in dir(type(value))
+                if inspect.ismemberdescriptor(inspect.getattr_static(type(value), name, None))
             ]
             self._add_attributes(lambda _: description, value, slot_names)
             items = (getattr(value, "__dict__", None), type(value))
         self._pending += [(description, item) for item in items]
 
     def _add_class(self, kind: type) -> None:
-        if is_library(kind.__module__):
+        if not _is_user_class(kind):
             return
         # A method may assign a class attribute that does not exist yet.
         codes = [item.__code__ for item in vars(kind).values() if type(item) is types.FunctionType]
@@ -178,7 +181,7 @@ class StateSnapshot:
         """Add the variables that `function` names, in its module and in those that it refers to."""
         names, namespaces = set(list_names(function.__code__)), [function.__globals__]
         for namespace in namespaces:
-            if not is_library(namespace.get("__name__", "")):
+            if _is_user_namespace(namespace):
                 self._add_entries(lambda name: f"global variable {name!r}", namespace, names)
                 namespaces += [
                     vars(value)
@@ -252,6 +255,17 @@ def describe_late_state(descriptions: list[str]) -> JobError:
         "changed but is not in the state_dict, so it cannot follow the model between nodes; keep "
         "it in a persistent buffer, and draw random numbers from the global generators"
     )
+
+
+def _is_user_namespace(namespace: dict[str, Any]) -> bool:
+    directories = Path(namespace.get("__file__") or "").parts
+    is_installed = "site-packages" in directories or "dist-packages" in directories
+    return not (is_installed or is_library(namespace.get("__name__", "")))
+
+
+def _is_user_class(kind: type) -> bool:
+    module = sys.modules.get(kind.__module__)
+    return _is_user_namespace(vars(module) if module else {"__name__": kind.__module__})
 
 
 def _is_same(first: Sequence[Any], second: Sequence[Any]) -> bool:
