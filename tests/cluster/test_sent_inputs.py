@@ -52,6 +52,26 @@ def test_worker_gets_every_file_that_a_factory_reads(cluster, tmp_path, monkeypa
     assert [check["omissions"] for check in checks if check["promise"] == "P2"] == [[]]
 
 
+@pytest.mark.xfail(strict=True, reason="a worker gets a copy in place of a symbolic link")
+def test_linked_module_finds_the_files_beside_its_target(cluster, tmp_path):
+    module = "import pathlib\nGAIN = float(pathlib.Path(__file__).resolve().with_name('gain').read_text())"
+    shared = write_files(tmp_path / "shared", {"gains.py": module, "gain": "0.5"})
+    files = {
+        "strategy.py": format_strategy("from gains import GAIN"),
+        "sweep.toml": 'base = "scenario.toml"\ngrid.seed = [1]',
+    }
+    study = write_study(tmp_path / "study", 'strategy.factory = "strategy.py:Strategy"', files)
+    (study / "gains.py").symlink_to(shared / "gains.py")
+    launcher = cluster.start_command(
+        "sweep", "sweep.toml", "--output=out", "--processes=1", cwd=study
+    )
+    assert launcher.wait() == 0
+    assert (
+        load_run(study / "out/jobs/seed-1").summary["final_digest"]
+        == run_study(study).summary["final_digest"]
+    )
+
+
 def test_edited_file_is_sent_with_its_recorded_content_or_not_at_all(tmp_path):
     from orbitsplit.experiment.cluster.inputs import read_input, relocate_inputs
 

@@ -239,3 +239,27 @@ def test_file_that_is_first_read_in_a_later_round_is_known_before_the_job(tmp_pa
     source, files, _ = READERS["after the trial"]
     run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source, **files}))
     assert "gain.txt" in (run.path / "inputs.json").read_text()
+
+
+@pytest.mark.xfail(strict=True, reason="a native write raises no audit event")
+def test_file_that_native_code_writes_is_no_input(tmp_path):
+    header = """
+        import tempfile
+        with tempfile.TemporaryDirectory() as directory:
+            torch.save(2.0, f"{directory}/gain.pt")
+            GAIN = torch.load(f"{directory}/gain.pt")
+        """
+    run = run_study(write_study(tmp_path, MODEL_SETTINGS, {"model.py": format_model(header)}))
+    assert run.summary["status"] == "finished"
+    assert run.load_model()[0][0].gain == 2
+
+
+@pytest.mark.xfail(strict=True, reason="it is taken for a file that the trace has missed")
+def test_optional_file_that_appears_during_a_job_stops_it(tmp_path):
+    edit = f"summary.version == 2 and os.system('cd {tmp_path}; mv new.txt gain.txt 2>&-') * 0"
+    header = f"import os\nGAIN = {READ_GAIN} if os.path.exists('{tmp_path}/gain.txt') else 1"
+    source = format_strategy(header, gain=f"(({edit}) + GAIN)")
+    study = write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source, "new.txt": "2"})
+    summary = run_study(study, overrides={"stop.max_versions": 4}).summary
+    assert summary["status"] == "failed"
+    assert "gain.txt" in summary["reason"]
