@@ -52,7 +52,6 @@ def test_worker_gets_every_file_that_a_factory_reads(cluster, tmp_path, monkeypa
     assert [check["omissions"] for check in checks if check["promise"] == "P2"] == [[]]
 
 
-@pytest.mark.xfail(strict=True, reason="a worker gets a copy in place of a symbolic link")
 def test_linked_module_finds_the_files_beside_its_target(cluster, tmp_path):
     module = "import pathlib\nGAIN = float(pathlib.Path(__file__).resolve().with_name('gain').read_text())"
     shared = write_files(tmp_path / "shared", {"gains.py": module, "gain": "0.5"})

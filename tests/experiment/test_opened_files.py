@@ -241,7 +241,6 @@ def test_file_that_is_first_read_in_a_later_round_is_known_before_the_job(tmp_pa
     assert "gain.txt" in (run.path / "inputs.json").read_text()
 
 
-@pytest.mark.xfail(strict=True, reason="a native write raises no audit event")
 def test_file_that_native_code_writes_is_no_input(tmp_path):
     header = """
         import tempfile
@@ -254,7 +253,6 @@ def test_file_that_native_code_writes_is_no_input(tmp_path):
     assert run.load_model()[0][0].gain == 2
 
 
-@pytest.mark.xfail(strict=True, reason="it is taken for a file that the trace has missed")
 def test_optional_file_that_appears_during_a_job_stops_it(tmp_path):
     edit = f"summary.version == 2 and os.system('cd {tmp_path}; mv new.txt gain.txt 2>&-') * 0"
     header = f"import os\nGAIN = {READ_GAIN} if os.path.exists('{tmp_path}/gain.txt') else 1"

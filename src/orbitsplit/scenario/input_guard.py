@@ -4,6 +4,7 @@ import contextlib
 import os
 import sys
 import sysconfig
+import time
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NoReturn
@@ -20,6 +21,7 @@ _SYSTEM_DIRECTORIES = (
     *(sys.prefix, sys.base_prefix, sysconfig.get_path("stdlib"), str(Path(__file__).parents[1])),
 )
 CHANGE_MESSAGE = "is absent or has changed since the job's start"
+_CLOCK_REALTIME_COARSE = 5
 _guards: list["InputGuard"] = []
 
 
@@ -35,6 +37,9 @@ class InputGuard(FileObserver):
         self._factories = factories
         self._sources: dict[str, Sources] = {}
         self._written_paths: set[Path] = set()
+        self._code_start_ns = (
+            read_file_clock_ns()
+        )  # of the user's code that may have written a file
         self._opened_files = [
             file for file in list_opened_files(inputs) if file.factory_key in factories
         ]
@@ -107,7 +112,7 @@ class InputGuard(FileObserver):
             is_expected, keys = path in self.expected_files, self._list_keys(sources)
             if not is_expected and _is_library_file(path, sources.directory):
                 return
-            if is_written:
+            if is_written or (not is_expected and self._is_written_natively(path)):
                 self._handle_write(keys, opened_path, path)
                 return
             if is_expected:
@@ -122,6 +127,12 @@ class InputGuard(FileObserver):
         with file_observer.suspend_observing():
             if path not in self._written_paths:
                 self._handle_read(self._list_keys(sources), str(path), path, digest)
+
+    def _is_written_natively(self, path: Path) -> bool:
+        """`torch.save` and subprocesses raise no audit event, so only the file's time shows them."""
+        with contextlib.suppress(OSError):
+            return self._code_start_ns <= path.stat().st_mtime_ns <= time.time_ns()
+        return False
 
     def _list_keys(self, sources: Sources) -> list[str]:
         return [key for key, source in self._factories.items() if source == sources.source]
@@ -195,6 +206,11 @@ def format_new_input(key: str, path: Path) -> str:
     return (
         f"the code of {key} now reads {path}, which the job has not recorded; move that file away"
     )
+
+
+def read_file_clock_ns() -> int:
+    """Return the time that a file would get now, which lags behind `time.time_ns`."""
+    return time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)
 
 
 def get_guard() -> InputGuard | None:

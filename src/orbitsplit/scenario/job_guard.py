@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,7 +10,14 @@ from orbitsplit.errors import RestartError
 from orbitsplit.scenario import file_observer
 from orbitsplit.scenario.file_digests import FileStamp, read_file_stamp
 from orbitsplit.scenario.files import list_factories, list_input_files
-from orbitsplit.scenario.input_guard import InputGuard, format_change, get_guard, install_guard
+from orbitsplit.scenario.input_guard import (
+    InputGuard,
+    format_change,
+    format_new_input,
+    get_guard,
+    install_guard,
+    read_file_clock_ns,
+)
 from orbitsplit.scenario.mirror import enter_mirror, redirect_path, restore_path
 from orbitsplit.scenario.opened_files import (
     WRITTEN,
@@ -22,23 +30,32 @@ from orbitsplit.scenario.opened_files import (
 from orbitsplit.scenario.schema import Scenario
 from orbitsplit.scenario.sources import Sources
 
+_COMMAND_START_NS = read_file_clock_ns()  # The fork server imports this module as it starts.
+
 
 class JobGuard(InputGuard):
     def __init__(self, scenario: Scenario, directory: Path, is_tracing: bool) -> None:
         self._directory, self._is_tracing = directory.absolute(), is_tracing
         self._stamps: dict[Path, FileStamp | None] = {}  # from before each file's first check
         self._working_directory = os.getcwd()
+        self._has_world = False
         inputs = read_input_digests(self._directory)
         super().__init__(list_input_files(scenario), list_factories(scenario), inputs)
         self.read_code()
 
     def require_unchanged_files(self) -> None:
         """Raise an exception if a file may have had other content since its first check."""
+        self._has_world = True
         self.raise_failure()
         for path, stamp in self._stamps.items():
             if _read_stamp(path) != stamp and not self._is_written(path):
                 self._check_file(path)
                 raise RestartError(f"the input {path} was rewritten while the job read its inputs")
+
+    def check_data_files(self, factory_key: str) -> None:
+        if self._has_world:
+            self._code_start_ns = read_file_clock_ns()
+        super().check_data_files(factory_key)
 
     def _check_file(self, path: Path) -> None:
         if path not in self._stamps:
@@ -65,6 +82,9 @@ class JobGuard(InputGuard):
         for key in keys:
             file = self._describe_file(key, opened_path, digest)
             if file.key not in self.inputs:
+                # Earlier rounds, or other jobs of the sweep, have run without a file that is new.
+                if not (self._is_tracing or path in self.expected_files) and _is_new(path):
+                    self._fail(format_new_input(key, path))
                 self.inputs[file.key] = log_opened_file(self._directory, file)
             if self.inputs[file.key] not in (digest, WRITTEN) and not self._is_written(path):
                 self._fail(format_change(key, path))
@@ -102,6 +122,13 @@ def check_reads() -> Iterator[None]:
     finally:
         if isinstance(guard := get_guard(), JobGuard):
             guard.require_unchanged_files()
+
+
+def _is_new(path: Path) -> bool:
+    """A rename changes only the ctime, but so does a backup by hard links."""
+    stat = path.stat()
+    time_ns = stat.st_ctime_ns if stat.st_nlink == 1 else stat.st_mtime_ns
+    return _COMMAND_START_NS <= time_ns <= time.time_ns()
 
 
 def _read_stamp(path: Path) -> FileStamp | None:

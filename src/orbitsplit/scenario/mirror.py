@@ -1,6 +1,7 @@
 """On a cluster's worker, a job's factories run in a copy of the launcher's directory tree."""
 
 import builtins
+import contextlib
 import functools
 import io
 import os
@@ -22,6 +23,7 @@ class Mirror(msgspec.Struct):
     root: str  # relative to the task's directory
     working_directory: str
     import_directories: list[str]
+    links: dict[str, str]  # the target of each symbolic link
     has_opened_files: bool
 
 
@@ -32,6 +34,10 @@ def enter_mirror(directory: Path) -> None:
         return
     mirror = msgspec.json.decode((directory / MIRROR_FILE).read_bytes(), type=Mirror)
     _root = os.path.realpath(directory / mirror.root)
+    for link, target in mirror.links.items():
+        os.makedirs(os.path.dirname(_root + link), exist_ok=True)
+        with contextlib.suppress(FileExistsError):  # Jobs share a mirror.
+            os.symlink(_root + target, _root + link)
     others = [entry for entry in sys.path if os.path.abspath(entry) != os.getcwd()]
     sys.path[:] = [*(_root + entry for entry in mirror.import_directories), *others]
     os.makedirs(_root + mirror.working_directory, exist_ok=True)

@@ -4,7 +4,7 @@ import contextlib
 import hashlib
 import json
 import os
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -58,17 +58,23 @@ def relocate_inputs(scenario: Scenario, inputs: Mapping[str, str]) -> RelocatedI
             for file in list_opened_files(inputs)
             if file.digest != WRITTEN
         ]
-        mirrored = {file.path: file for file in (*factory_files, *modules, *opened_files)}
-        identity = repr(sorted((str(path), file.digest) for path, file in mirrored.items()))
+        found_files = [*modules, *opened_files]
+        links = {link: target for file in found_files for link, target in _iterate_links(file.path)}
+        # A worker loads the scenario before it creates the links.
+        mirrored = {file.path.resolve(): file for file in found_files}
+        mirrored |= {file.path: file for file in factory_files}
+        identity = repr(
+            (sorted((str(path), file.digest) for path, file in mirrored.items()), links)
+        )
         root = f"../inputs/{hashlib.sha256(identity.encode()).hexdigest()[:32]}"
         files |= {f"{root}{path}": file for path, file in mirrored.items()}
         paths |= {file.key: Path(f"{root}{file.path}") for file in factory_files}
         directories = [
             entry
             for entry in dict.fromkeys([*list_import_directories(), *roots])
-            if any(path.is_relative_to(entry) for path in mirrored)
+            if any(file.path.is_relative_to(entry) for file in (*factory_files, *found_files))
         ]
-        mirror = Mirror(root, os.getcwd(), directories, bool(opened_files))
+        mirror = Mirror(root, os.getcwd(), directories, links, bool(opened_files))
         descriptions[MIRROR_FILE] = msgspec.json.encode(mirror)
     return RelocatedInputs(format_scenario(replace_files(scenario, paths)), files, descriptions)
 
@@ -87,6 +93,13 @@ def read_input(file: InputFile, cache_directory: Path) -> bytes:
                     write_once(copy_path, content)
             return content
     raise InputError(format_change(file.key, file.path))
+
+
+def _iterate_links(path: Path) -> Iterator[tuple[str, str]]:
+    """Yield each symbolic link on the way to `path`, with its final target."""
+    for prefix in (*path.parents, path):
+        if prefix.is_symlink():
+            yield str(prefix.parent.resolve() / prefix.name), str(prefix.resolve())
 
 
 def _list_modules(
