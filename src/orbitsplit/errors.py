@@ -71,3 +71,7 @@ class MachinesLostError(RestartError):
 
 class HostsLostError(RestartError):
     """A process that a job shares with others has died, so the job must start again."""
+
+
+class OtherMachineError(RestartError):
+    """This worker does not compute like the machine that began the job, so another is tried."""

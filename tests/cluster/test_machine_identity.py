@@ -12,8 +12,6 @@ from tests.cluster.loopback import WAIT_TIMEOUT_S, patch_environment, read_json
 
 import orbitsplit
 
-pytestmark = pytest.mark.xfail(strict=True, reason="Only a worker's Dask process is checked.")
-
 # It stands for another PyTorch build. It also looks the largest, so it is the first choice.
 OTHER_ROUNDING = """
 import orbitsplit.data.datasets as datasets

@@ -14,6 +14,11 @@ def _compute_digest(paths: Iterable[Path]) -> str:
     return hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()
 
 
+def compute_source_digest() -> str:
+    """Return the digest of the files as they are now, which a new interpreter would import."""
+    return _compute_digest(sorted(Path(__file__).parents[1].glob("**/*.py")))
+
+
 def _compute_build_digest() -> str:
     native_paths = [Path(kernels.native.__file__)] if kernels.is_available() else []
     parts = (SOURCE_DIGEST, _compute_digest(native_paths), kernels.get_instruction_set())
@@ -21,6 +26,6 @@ def _compute_build_digest() -> str:
 
 
 # Of the Python source. Processes with equal values understand each other's messages.
-SOURCE_DIGEST = _compute_digest(sorted(Path(__file__).parents[1].glob("**/*.py")))
+SOURCE_DIGEST = compute_source_digest()
 # Also of the native module and its instruction set, which determine the rounding.
 BUILD_DIGEST = _compute_build_digest()

@@ -4,6 +4,8 @@ from typing import Literal, Protocol
 
 import msgspec
 
+from orbitsplit.records.machine import MachineIdentity
+
 TaskKind = Literal[
     "contacts",
     "inputs",
@@ -75,6 +77,8 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     process_limit: int | None = None
     encoded_agents: bytes = b""  # The `AgentGroup` of a job whose hosts are spread over machines.
     encoded_pool_access: bytes = b""  # The `PoolAccess` of a pool, or of a job that uses pools.
+    source_digest: str = ""  # On a worker: the launcher's, which the task's process must have.
+    required_machine: MachineIdentity | None = None  # On a worker: a job declines any other.
     pending_count: int = 0  # The jobs that have yet to start, this one included.
     has_current_verdicts: bool = False  # For a report: every job's saved verdict was just checked.
     has_current_figures: bool = False  # For a report: a `figures` task has seen every summary.
@@ -102,6 +106,7 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     is_system_error: bool = False  # For a failed task: a system call failed, such as a write.
     is_machine_lost: bool = False  # For a lost job: its worker has left the cluster, or is silent.
     lost_machine_count: int = 0  # For a lost job that is spread: its machines that were lost.
+    is_declined: bool = False  # For a lost job: its worker is not the `required_machine`.
     has_released_hosts: bool = False  # For a lost job: its standing hosts have closed its files.
     has_current_verdict: bool = False  # For a job: its saved verdict was just checked.
 

@@ -9,10 +9,12 @@ from pathlib import Path
 
 import msgspec
 
+from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, PoolAccess
 from orbitsplit.backends.cluster.pool_server import serve_pool
 from orbitsplit.backends.isolation import build_hosts_world, build_isolated_world, runs_user_code
+from orbitsplit.backends.machine_identity import describe_machine
 from orbitsplit.backends.standing_hosts import run_standing_hosts
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.contacts.plan import build_contact_plan
@@ -21,6 +23,7 @@ from orbitsplit.errors import (
     InputError,
     JobError,
     MachinesLostError,
+    OtherMachineError,
     ReplayDivergedError,
     RestartError,
 )
@@ -41,6 +44,7 @@ from orbitsplit.experiment.saved_verdict import load_saved_verdict, save_verdict
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
 from orbitsplit.records.layout import PLAN_FILE, SCENARIO_FILE
+from orbitsplit.records.machine import record_machine
 from orbitsplit.scenario import Scenario, load_scenario
 from orbitsplit.scenario.job_guard import guard_task
 from orbitsplit.scenario.mirror import enter_mirror
@@ -93,6 +97,10 @@ def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -
         return create_failure(task, str(error), "invalid_input")
     except ReplayDivergedError as error:
         return TaskResult(task=task, outcome="lost", reason=str(error), has_released_hosts=True)
+    except OtherMachineError as error:
+        return TaskResult(
+            task=task, outcome="lost", reason=str(error), is_declined=True, has_released_hosts=True
+        )
     except MachinesLostError as error:
         failure = create_failure(task, str(error), "lost")
         return msgspec.structs.replace(failure, lost_machine_count=error.machine_count)
@@ -110,6 +118,8 @@ def create_failure(task: Task, reason: str, outcome: TaskOutcome = "failed") -> 
 
 
 def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None) -> TaskResult:
+    if task.source_digest not in ("", SOURCE_DIGEST):
+        raise JobError("its worker runs another version of orbitsplit than the launcher")
     directory = Path(task.directory)
     size = report_path = inspection = None
     disk_byte_count = 0
@@ -206,7 +216,12 @@ def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | No
         # The sweep's check may have built another job's model, and reserved no pool for this one.
         if task.has_standing_pool and runs_user_code(world):
             raise RestartError("its factories' code cannot run on hosts that other jobs share")
-        return fit_job(world, task, machine)
+        identity = describe_machine(world)
+        if task.required_machine not in (None, identity):
+            raise OtherMachineError(f"its worker has {identity}, not {task.required_machine}")
+        process_limit = fit_job(world, task, machine)
+        record_machine(Path(task.directory), identity)
+        return process_limit
 
     if task.resume:
         restore_checkpoint_copy(Path(task.directory))

@@ -10,6 +10,7 @@ INPUTS_FILE = "inputs.json"
 OPENED_FILE_LOG = "opened-files.jsonl"  # the inputs that a job has found after its start
 MIRROR_FILE = ".mirror.json"  # on a cluster's worker
 RUN_FILE = "run.json"
+MACHINE_FILE = "machine.json"
 STATUS_FILE = "status.json"
 SUMMARY_FILE = "summary.json"
 VERDICT_FILE = "verdict.json"

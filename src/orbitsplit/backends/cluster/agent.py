@@ -15,14 +15,14 @@ from pathlib import Path
 
 import msgspec
 
-from orbitsplit.backends.build_identity import BUILD_DIGEST
+from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
 from orbitsplit.backends.cluster.remote_host import run_remote_host
 from orbitsplit.backends.cluster.tls import create_context
 from orbitsplit.backends.forking import ChildTable
 from orbitsplit.backends.isolation import build_isolated_world
-from orbitsplit.backends.processes import read_cpu_name
+from orbitsplit.backends.machine_identity import describe_machine
 from orbitsplit.backends.socket_directory import SocketDirectory, open_short_path
 from orbitsplit.backends.transport import Poller, RequestStream
 from orbitsplit.backends.watchdog import Watchdog
@@ -43,6 +43,7 @@ class AgentSettings(msgspec.Struct):
     scenario_path: str
     listener_descriptor: int
     credentials: wire.Credentials
+    source_digest: str  # the launcher's
 
 
 class Agent:
@@ -91,7 +92,7 @@ class Agent:
             case frames.DescribeMachine():
                 core_count = count_cores()
                 return frames.MachineDescription(
-                    directory.name, read_cpu_name(), BUILD_DIGEST, core_count
+                    directory.name, describe_machine(self._world), core_count
                 )
             case frames.StartHosts():
                 return self._start_hosts(request)
@@ -160,6 +161,8 @@ class Agent:
 
 def main() -> None:
     settings = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=AgentSettings)
+    if settings.source_digest != SOURCE_DIGEST:
+        sys.exit("this machine now has another version of orbitsplit than the launcher")
     with socket.socket(fileno=settings.listener_descriptor) as listener:
         agent = Agent(settings, listener.getsockname()[0])
         listener.settimeout(ROOT_TIMEOUT_S)

@@ -1,6 +1,7 @@
 """The frames between the root and the agents, and on each host's log connection to the root."""
 
 from orbitsplit.backends.cluster.archive import Archive
+from orbitsplit.records.machine import MachineIdentity
 from orbitsplit.simulation.control import Command, Frame
 
 
@@ -71,8 +72,7 @@ AgentRequest = (
 
 class MachineDescription(Frame):
     agent_id: str
-    cpu_name: str
-    build_digest: str
+    identity: MachineIdentity
     core_count: int
 
 

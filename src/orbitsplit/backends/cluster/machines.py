@@ -9,7 +9,6 @@ from typing import Any
 
 import msgspec
 
-from orbitsplit.backends.build_identity import BUILD_DIGEST
 from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.agent_pool import MAX_THREAD_COUNT, AgentGroup, AgentPool
 from orbitsplit.backends.cluster.disks import ClusterDisks
@@ -17,7 +16,7 @@ from orbitsplit.backends.cluster.machine_placement import MachinePlacement, plac
 from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import LogFiles
-from orbitsplit.backends.processes import read_cpu_name
+from orbitsplit.backends.machine_identity import describe_machine
 from orbitsplit.backends.transport import MAX_POLL_TIMEOUT_S, Connection, Poller
 from orbitsplit.errors import JobError
 from orbitsplit.simulation.control import CommandLog
@@ -92,13 +91,12 @@ class ClusterSpawner:
     def summarize_machines(self) -> dict[str, Any]:
         """Return the keys of summary.json. The root counts too, because it evaluates."""
         machines = self._agents.descriptions
-        cpu_names = sorted({read_cpu_name(), *(entry.cpu_name for entry in machines.values())})
-        has_other_build = any(entry.build_digest != BUILD_DIGEST for entry in machines.values())
+        identities = {describe_machine(self._world), *(e.identity for e in machines.values())}
         return {
             "machine_count": len(machines),
             "lost_machine_count": self._agents.lost_count,
-            "cpu_types": cpu_names,
-            "digests_may_differ": len(cpu_names) > 1 or has_other_build,
+            "cpu_types": sorted({identity.cpu for identity in identities}),
+            "digests_may_differ": len(identities) > 1,
         }
 
     def get_lost_machine_count(self) -> int:

@@ -1,9 +1,9 @@
 """What a job's root and the pools of other machines exchange, beside `workers/frames.py`."""
 
-import hashlib
 import sys
 
 from orbitsplit.backends.build_identity import BUILD_DIGEST
+from orbitsplit.backends.machine_identity import compute_step_digest
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.simulation.control import Frame
 from orbitsplit.simulation.world import World
@@ -26,11 +26,10 @@ class PoolHeartbeat(Frame):
 
 def describe_identity(world: World) -> dict[str, str]:
     """Return all that is known to change a round's result from one machine to another."""
-    learner = world.learner
-    digest = hashlib.sha256(learner.initial_version + learner.check_training())
+    step_digest = compute_step_digest(world.learner)  # It may import PyTorch.
     return {
         "CPU": read_cpu_name(),
         "build": BUILD_DIGEST[:16],
         **{name: str(getattr(sys.modules.get(name), "__version__", "")) for name in _LIBRARIES},
-        "digest of a training step": digest.hexdigest()[:16],
+        "digest of a training step": step_digest,
     }

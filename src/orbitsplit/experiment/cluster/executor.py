@@ -18,6 +18,7 @@ from orbitsplit.experiment.capacity import (
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.balance import WorkerSpeeds, adjust_machines
 from orbitsplit.experiment.cluster.calls import POLL_INTERVAL_S, WorkerCalls
+from orbitsplit.experiment.cluster.matching import WorkerMatcher
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
 from orbitsplit.experiment.cluster.spanning import SpanningJob
 from orbitsplit.experiment.cluster.workers import WorkerTable
@@ -43,6 +44,7 @@ class ClusterExecutor:
         self._lost_machine_count = 0
         self._workers = WorkerTable(self._client)
         self._calls = WorkerCalls(self._client, self._workers)
+        self._matcher = WorkerMatcher(self._workers)
         self._speeds = WorkerSpeeds()
         self._preload_task: Task | None = None
         self._preloaded_workers: set[str] = set()
@@ -158,6 +160,10 @@ class ClusterExecutor:
 
     def _supervise_job(self, job: RemoteJob) -> None:
         """Keep one copy of `job` on a worker that answers, and the late ones until they are lost."""
+        for declined_worker in job.take_declined_workers():
+            self._matcher.record_mismatch(job.task, declined_worker)
+            if not (job.result or job.list_attempts()):
+                self._start_attempt(job, self._wait_for_worker(job.task))
         for attempt in job.list_attempts():
             if self._calls.is_lost(attempt.worker, job.task):
                 job.handle_lost_worker(attempt, "has left, or is silent")
@@ -171,7 +177,7 @@ class ClusterExecutor:
     def _start_attempt(self, job: RemoteJob, worker: str) -> None:
         self._workers.open_session(worker)
         self._speeds.record_start(worker, time.monotonic())
-        job.start_attempt(worker)
+        job.start_attempt(worker, self._matcher.match_workers(job.task)[1])
 
     def _start_unpacking(self) -> None:
         """Each result gets a process, so that the launcher's own only receives bytes."""
@@ -200,14 +206,15 @@ class ClusterExecutor:
         The last jobs wait for the workers that would end them first.
         """
         machines = self._workers.machines
-        candidates = self._workers.list_timely_workers()
+        candidates = self._list_candidates(task)
         if self._spanning:
             candidates = self._spanning.select_roots(candidates)
         running: dict[str, list[Task]] = {worker: [] for worker in candidates}
         job_times_s: dict[str, list[float]] = {worker: [] for worker in running}
         for job in self._jobs:
             workers = [attempt.worker for attempt in job.list_attempts()]
-            if workers and not is_urgent and running.keys().isdisjoint(workers):
+            is_late = workers and all(map(self._workers.is_late, workers))
+            if is_late and not is_urgent and self._list_candidates(job.task):
                 return None  # Its second copy gets the next room.
             for attempt in job.list_attempts():
                 if attempt.worker in running and not attempt.progress.is_computed:
@@ -231,7 +238,14 @@ class ClusterExecutor:
         return sorted(job_counts, key=rank_worker)
 
     def _wait_for_worker(self, task: Task) -> str:
-        return self._choose_worker(task) or self._workers.wait_for_workers()[0]
+        if worker := self._choose_worker(task):
+            return worker
+        self._workers.wait_for_workers()
+        return min(self._matcher.match_workers(task)[0], key=self._workers.is_late)
+
+    def _list_candidates(self, task: Task) -> list[str]:
+        workers = self._matcher.match_workers(task)[0]
+        return [worker for worker in workers if not self._workers.is_late(worker)]
 
     def _receive_progress(self, event: tuple[float, bytes]) -> None:
         progress = msgspec.msgpack.decode(event[1], type=tasks.Progress)

@@ -19,6 +19,7 @@ from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.executor import TaskOutcome, TaskResult
 from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY
+from orbitsplit.records.machine import MachineIdentity
 from orbitsplit.records.ownership import list_entries
 
 MAX_TRANSFER_COUNT = 8  # of one result's parts at once, which the worker compresses in parallel
@@ -29,9 +30,11 @@ class Attempt:
     """One copy of a job."""
 
     worker: str
+    required_machine: MachineIdentity | None = None
     progress: tasks.Progress = field(default_factory=lambda: tasks.Progress(uuid.uuid4().hex))
     is_ended: bool = False  # from then on, it writes nothing
     is_machine_lost: bool = False
+    is_declined: bool = False  # its worker is not the `required_machine`
     requested_checkpoint_name: str = ""
     has_inputs: bool = False
     pool_list: bytes = b""  # the last one that its worker has stored
@@ -74,8 +77,15 @@ class RemoteJob:
     def count_lost_workers(self) -> int:
         return len({attempt.worker for attempt in self._attempts if attempt.is_machine_lost})
 
-    def start_attempt(self, worker: str) -> None:
-        self._attempts.append(attempt := Attempt(worker))
+    def take_declined_workers(self) -> list[str]:
+        """Forget the attempts that their workers have declined, which are no losses."""
+        with self._lock:
+            declined = [attempt for attempt in self._attempts if attempt.is_declined]
+            self._attempts = [attempt for attempt in self._attempts if not attempt.is_declined]
+        return [attempt.worker for attempt in declined]
+
+    def start_attempt(self, worker: str, required_machine: MachineIdentity | None) -> None:
+        self._attempts.append(attempt := Attempt(worker, required_machine))
         self._all_attempts[attempt.progress.attempt_id] = attempt
         threading.Thread(target=self._run_attempt, args=(attempt,), daemon=True).start()
 
@@ -104,7 +114,9 @@ class RemoteJob:
         except Exception as error:
             self._finish_job(attempt, self._create_failure("failed", repr(error)), None)
         else:
-            if result.outcome == "lost":
+            if result.is_declined:
+                attempt.is_declined = True  # It lasts until the executor has replaced it.
+            elif result.outcome == "lost":
                 self.end_attempt(attempt, self._create_failure("lost", result.reason))
             else:
                 # A worker that refuses a job has at most unpacked the copy, which must stay.
@@ -128,7 +140,9 @@ class RemoteJob:
                 visible_names = [name for name in names if not name.startswith(".")]
                 archive = msgspec.msgpack.encode(pack_files(self._directory, visible_names))
         # Like a sweep's job, it returns to a checkpoint after an unplanned fault.
-        task = msgspec.structs.replace(self.task, resume=resume, is_in_sweep=True)
+        task = msgspec.structs.replace(
+            self.task, resume=resume, is_in_sweep=True, required_machine=attempt.required_machine
+        )
         request = msgspec.structs.replace(
             self._request, task=task, attempt_id=attempt.progress.attempt_id
         )

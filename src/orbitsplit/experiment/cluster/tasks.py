@@ -18,7 +18,7 @@ from typing import Any
 import distributed
 import msgspec
 
-from orbitsplit.backends.build_identity import BUILD_DIGEST, SOURCE_DIGEST
+from orbitsplit.backends.build_identity import BUILD_DIGEST, SOURCE_DIGEST, compute_source_digest
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.archive import Archive, divide_files, pack_files, unpack_files
 from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, POOL_LIST_NAME, PoolAccess
@@ -35,11 +35,13 @@ from orbitsplit.experiment.scheduler import POLL_INTERVAL_S
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import (
     DIVERGENCE_FILE,
+    MACHINE_FILE,
     METRICS_FILE,
     SCENARIO_FILE,
     STATUS_FILE,
     SUMMARY_FILE,
 )
+from orbitsplit.records.machine import read_machine_record
 from orbitsplit.records.run import Run
 
 HEARTBEAT_TOPIC = "orbitsplit-heartbeat"
@@ -49,7 +51,7 @@ PROGRESS_INTERVAL_S = 2.0
 POOL_TOPIC = "orbitsplit-pool"
 SESSION_POLL_INTERVAL_S = 0.01
 WORKER_LOSS_ERRORS = (OSError, KeyError, CancelledError, distributed.KilledWorker)
-PROGRESS_FILE_NAMES = (STATUS_FILE, METRICS_FILE)
+PROGRESS_FILE_NAMES = (STATUS_FILE, METRICS_FILE, MACHINE_FILE)
 MAX_PART_BYTE_COUNT = 32 << 20  # of a result's files in one message, before compression
 
 _sessions: dict[tuple[str, str], Session] = {}  # by worker address and session id
@@ -93,7 +95,8 @@ def prepare_worker(ended_run_ids: list[str]) -> tuple[str, bytes]:
         timeit.repeat("sorted(map(str, range(10_000)))", number=5, repeat=7)
     )
     profile = MachineProfile(measure_machine(), get_machine_type(), loop_time_s)
-    return SOURCE_DIGEST, msgspec.msgpack.encode(profile)
+    is_unchanged = compute_source_digest() == SOURCE_DIGEST  # Jobs run in new interpreters.
+    return SOURCE_DIGEST if is_unchanged else "", msgspec.msgpack.encode(profile)
 
 
 def serve_session(session_id: str) -> None:
@@ -168,7 +171,7 @@ def run_remote_job(
         if result.outcome == "lost" and (directory / DIVERGENCE_FILE).exists():  # the cold start
             result = _run_task(session, task, partial(publish_progress, is_computed=False))
         publish_progress(is_computed=True)
-        if result.outcome == "completed" and request.lost_machine_count is not None:
+        if result.outcome == "completed":
             _summarize_machine(directory, request.lost_machine_count)
         if result.outcome == "completed" and request.verify:
             verify_task = msgspec.structs.replace(task, kind="verify", hosts_key="")
@@ -257,6 +260,7 @@ def start_agent(
             str(directory / "scenario" / SCENARIO_FILE),
             listener.fileno(),
             _create_credentials(secret),
+            SOURCE_DIGEST,
         )
         threading.Thread(
             target=process.communicate, args=(msgspec.msgpack.encode(settings),), daemon=True
@@ -278,6 +282,7 @@ def _relocate_task(task: Task, session: Session, directory: Path, pool_secret: b
         task,
         directory=str(directory),
         cache_directory=str(session.directory),
+        source_digest=SOURCE_DIGEST,
         encoded_pool_access=msgspec.msgpack.encode(access) if pool_secret else b"",
     )
 
@@ -321,17 +326,23 @@ def _move_to_archive(directory: Path, names: list[str]) -> memoryview:
     return memoryview(msgspec.msgpack.encode(archive))
 
 
-def _summarize_machine(directory: Path, lost_machine_count: int) -> None:
-    """Count the root's machines too. The job may have begun on another CPU or build."""
-    run = Run(directory)
-    summary = run.summary or {}
+def _summarize_machine(directory: Path, lost_machine_count: int | None) -> None:
+    """Count the root's machines too, except in a sweep. The job may have begun on another type."""
+    run, record = Run(directory), read_machine_record(directory)
+    summary, is_mixed = run.summary or {}, bool(record and record.is_mixed)
+    if lost_machine_count is None:
+        if is_mixed:
+            write_json(directory / SUMMARY_FILE, summary | {"digests_may_differ": True})
+        return
     provenance = run.info["provenance"]
     cpu_names = sorted({read_cpu_name(), provenance["cpu"]})
     machines = {
         "machine_count": summary.get("machine_count", 0) + 1 + lost_machine_count,
         "lost_machine_count": summary.get("lost_machine_count", 0) + lost_machine_count,
         "cpu_types": cpu_names,
-        "digests_may_differ": len(cpu_names) > 1 or provenance.get("build") != BUILD_DIGEST,
+        "digests_may_differ": is_mixed
+        or len(cpu_names) > 1
+        or provenance.get("build") != BUILD_DIGEST,
     }
     write_json(directory / SUMMARY_FILE, summary | machines)
 
