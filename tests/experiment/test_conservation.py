@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 from pathlib import Path
 
 import pytest
@@ -10,8 +11,12 @@ from tests.experiment.releases import resume_sweep, unpack_directory
 import orbitsplit
 from orbitsplit.experiment.measures import compute_measures
 from orbitsplit.experiment.report.sweep_jobs import load_jobs
+from orbitsplit.protocol.training.batteries import Batteries
+from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.records import events
-from orbitsplit.units import to_microseconds, to_seconds
+from orbitsplit.scenario.conversion import convert_scenario
+from orbitsplit.simulation.world import build_world
+from orbitsplit.units import WATT_HOUR_J, to_microseconds, to_seconds
 
 TINY_SCENARIO = Path(__file__).parents[1] / "scenarios/tiny.toml"
 BATTERIES = {"energy.deplete_batteries": True, "energy.battery_wh": 3e-5}
@@ -104,3 +109,43 @@ def test_summary_of_an_earlier_release_is_corrected(tmp_path):
     expected_s = pytest.approx(check.measures["max_gap_s"], abs=1)
     assert result.rows[0]["max_commit_gap_s"] == job.summary["max_commit_gap_s"] == expected_s
     assert job.metrics[0]["uploaded_byte_count"] == 0 < job.metrics[-1]["uploaded_byte_count"]
+
+
+@pytest.mark.xfail(strict=True, reason="energy is estimated from the relays' finished rounds")
+@pytest.mark.parametrize(
+    "overrides",
+    [
+        {"links.duplicate_fraction": 0.5},
+        {"links.impairments": [{"tier": "sensor", "region": "north", "loss_fraction": 0.4}]},
+        {"sensors.awake_fraction": 0.5, "sensors.duty_period_s": 20},
+    ],
+    ids=["duplicates", "losses", "sleep"],
+)
+def test_energy_is_what_the_batteries_paid(run_tiny, overrides):
+    overrides |= {"training.sensors_per_round": 8, "stop.max_time_s": 1445}
+    run = run_tiny(BATTERIES | overrides | {"energy.battery_wh": 1e-4})
+    batteries = Batteries(build_world(convert_scenario(run.settings)), TrainingEffects())
+    stop_us = to_microseconds(run.summary["stop_time_s"])
+    batteries.apply_history(row for row in run.read_history() if row.time_us <= stop_us)
+    spent_j = [spent_nj * 1e-9 for spent_nj in batteries._spent_nj.values()]
+    quantities, energy = run.verdict.quantities, compute_measures(run)["sensor_energy"]
+    assert quantities["sensor_energy_j"] == energy["total_j"] == pytest.approx(sum(spent_j))
+    assert (
+        quantities["max_sensor_energy_j"] == energy["max_sensor_j"] == pytest.approx(max(spent_j))
+    )
+    assert max(spent_j) <= 1e-4 * WATT_HOUR_J
+
+
+@pytest.mark.xfail(strict=True, reason="the limit is checked late, and with a round added")
+@pytest.mark.parametrize("limit_s", [100, 400])
+def test_job_fails_when_a_commit_gap_exceeds_its_limit(run_tiny, limit_s):
+    summary = run_tiny({"stop.max_commit_gap_s": limit_s}).summary
+    assert summary["status"] == "failed" and "stop.max_commit_gap_s" in summary["reason"]
+    assert limit_s < summary["max_commit_gap_s"] <= limit_s + 1
+
+
+def test_commit_gap_at_its_limit_is_accepted(run_tiny, tmp_path):
+    expected = run_tiny({}).summary
+    shutil.rmtree(tmp_path / "run")
+    summary = run_tiny({"stop.max_commit_gap_s": expected["max_commit_gap_s"]}).summary
+    assert (summary["status"], summary["final_digest"]) == ("finished", expected["final_digest"])
