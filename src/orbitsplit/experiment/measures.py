@@ -18,8 +18,8 @@ from orbitsplit.records.row_tables import RowStore
 from orbitsplit.records.run import Run
 from orbitsplit.scenario.forks import list_forks
 from orbitsplit.units import WATT_HOUR_J, to_microseconds, to_seconds
+from orbitsplit.verify.energy import estimate_energy
 from orbitsplit.verify.measures import compute_inclusion_waits
-from orbitsplit.verify.quantities import estimate_energy
 
 TIER_LABELS = {
     "sensor_uplink": "Sensor to relay",
@@ -245,18 +245,9 @@ def _summarize_regions(relays: list[dict[str, Any]], names: list[str]) -> list[d
 def _estimate_energy(
     run: Run, rows: RowStore, byte_counts: dict[str, int], end_s: float
 ) -> dict[str, Any]:
-    steps = rows.get_table(events.StepSent)
-    is_counted = steps.get_column("time_us") <= to_microseconds(end_s)
-    sensors, base_versions = (
-        steps.get_column(name)[is_counted] for name in ("sensor", "base_version")
-    )
-    repeats = [
-        row for row in rows.get_rows(events.FramesRepeated) if row.time_us <= to_microseconds(end_s)
-    ]
-    energy, model = (
-        estimate_energy(run, sensors, base_versions, byte_counts, repeats),
-        run.settings["energy"],
-    )
+    steps, repeats = rows.get_table(events.StepSent), rows.get_rows(events.FramesRepeated)
+    energy = estimate_energy(run, steps, repeats, byte_counts, to_microseconds(end_s))
+    model = run.settings["energy"]
     fraction = energy["max_sensor_j"] / (model["battery_wh"] * WATT_HOUR_J)
     return {
         **energy,

@@ -75,7 +75,7 @@ def verify_run(
         check_budgets(records, checks["F2"])
         check_inclusion_waits(records, checks["F2"])
         steps.check_gradients(checks["F3"])
-        quantities = compute_quantities(records, steps.tables.sent)
+        quantities = compute_quantities(records)
     _report_log_gaps(records, list(checks.values()))
     return Verdict(str(path), records.state, list(checks.values()), quantities)
 

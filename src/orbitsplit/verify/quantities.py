@@ -5,72 +5,24 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.records import events
-from orbitsplit.records.run import Run
 from orbitsplit.units import to_seconds
-from orbitsplit.verify.links import IntArray
+from orbitsplit.verify.energy import estimate_energy
 from orbitsplit.verify.measures import compute_inclusion_waits
 from orbitsplit.verify.run_records import RunRecords
-from orbitsplit.verify.step_tables import Steps
 
 
-def compute_quantities(records: RunRecords, sent_steps: Steps) -> dict[str, Any]:
+def compute_quantities(records: RunRecords) -> dict[str, Any]:
     """Return a job's columns of results.csv. docs/reports.md defines them."""
     byte_counts = _count_bytes(records)
     quantities: dict[str, Any] = {
         f"{tier}_byte_count": count for tier, count in byte_counts.items()
     }
     if "model" in records.run.info:
-        is_counted = sent_steps.time_us <= records.stop_us
-        energy = estimate_energy(
-            records.run,
-            sent_steps.sensor[is_counted],
-            sent_steps.base_version[is_counted],
-            byte_counts,
-            [
-                row
-                for row in records.get_rows(events.FramesRepeated)
-                if row.time_us <= records.stop_us
-            ],
-        )
+        steps, repeats = records.get_table(events.StepSent), records.get_rows(events.FramesRepeated)
+        energy = estimate_energy(records.run, steps, repeats, byte_counts, records.stop_us)
         quantities["sensor_energy_j"] = energy["total_j"]
         quantities["max_sensor_energy_j"] = energy["max_sensor_j"]
     return quantities | _measure_inclusions(records)
-
-
-def estimate_energy(
-    run: Run,
-    sensors: IntArray,
-    base_versions: IntArray,
-    byte_counts: dict[str, int],
-    repeats: list[events.FramesRepeated],
-) -> dict[str, float]:
-    """Apply `[energy]` to the steps that `sensors` sent.
-
-    A sensor is charged its own `repeats`, and of the rest the share of its steps.
-    """
-    model, forks = run.settings["energy"], run.settings.get("before_fork", [])
-    batch_sizes = np.array([phase["training"]["batch_size"] for phase in (*forks, run.settings)])
-    phases = np.searchsorted([fork["version"] for fork in forks], base_versions, side="right")
-    flop_count = int(batch_sizes[phases].sum()) * run.info["model"]["front_flops_per_clip"]
-    parts_j = {
-        "transmit_j": byte_counts["sensor_uplink"] * 8e-9 * model["transmit_nj_per_bit"],
-        "receive_j": byte_counts["sensor_downlink"] * 8e-9 * model["receive_nj_per_bit"],
-        "compute_j": flop_count * 1e-9 * model["compute_nj_per_flop"],
-    }
-    total_j = sum(parts_j.values())
-    step_counts = np.bincount(sensors, minlength=run.names.sensor_count)
-    spent_j = np.zeros(len(step_counts))
-    for row in repeats:
-        spent_j[row.sensor] += 8e-9 * (
-            row.sent_byte_count * model["transmit_nj_per_bit"]
-            + row.received_byte_count * model["receive_nj_per_bit"]
-        )
-    spent_j += (total_j - spent_j.sum()) * step_counts / max(len(sensors), 1)
-    return parts_j | {
-        "total_j": total_j,
-        "mean_sensor_j": total_j / run.names.sensor_count,
-        "max_sensor_j": float(spent_j.max()),
-    }
 
 
 def _count_bytes(records: RunRecords) -> dict[str, int]:

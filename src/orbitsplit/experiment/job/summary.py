@@ -20,6 +20,7 @@ from orbitsplit.experiment.training_period import (
     summarize_depletions,
 )
 from orbitsplit.protocol.timing import describe_round_limit
+from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import FORMAT_VERSION
@@ -84,6 +85,10 @@ def describe_run(world: World) -> dict[str, Any]:
         "training_duration_s": to_seconds(
             max(phase.timing.training_us for phase in (world, *world.phases))
         ),
+        "step_message_byte_counts": [
+            measure_round_messages(StepTag(0, version, 0, 0), world)._asdict()
+            for version in (0, *(fork.version for fork in world.scenario.before_fork))
+        ],
         "update_byte_count": learner.update_byte_count,
         "version_byte_count": learner.version_byte_count,
         "provenance": describe_provenance(world),
