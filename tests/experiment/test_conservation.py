@@ -111,7 +111,6 @@ def test_summary_of_an_earlier_release_is_corrected(tmp_path):
     assert job.metrics[0]["uploaded_byte_count"] == 0 < job.metrics[-1]["uploaded_byte_count"]
 
 
-@pytest.mark.xfail(strict=True, reason="energy is estimated from the relays' finished rounds")
 @pytest.mark.parametrize(
     "overrides",
     [
@@ -136,7 +135,6 @@ def test_energy_is_what_the_batteries_paid(run_tiny, overrides):
     assert max(spent_j) <= 1e-4 * WATT_HOUR_J
 
 
-@pytest.mark.xfail(strict=True, reason="the limit is checked late, and with a round added")
 @pytest.mark.parametrize("limit_s", [100, 400])
 def test_job_fails_when_a_commit_gap_exceeds_its_limit(run_tiny, limit_s):
     summary = run_tiny({"stop.max_commit_gap_s": limit_s}).summary

@@ -1,10 +1,13 @@
 """Fails a job that no longer commits versions, and names the cause."""
 
 from orbitsplit.errors import JobError
+from orbitsplit.scenario.sections.control import Stop
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.supervisor import Supervisor
 from orbitsplit.simulation.world import World
-from orbitsplit.units import to_microseconds, to_seconds
+from orbitsplit.units import round_up, to_microseconds, to_seconds
+
+_DEFAULT_LIMIT_S = Stop().max_commit_gap_s
 
 
 class LivenessMonitor:
@@ -13,12 +16,24 @@ class LivenessMonitor:
         self._progress = progress
         self._supervisor = supervisor
 
+    def compute_timeout_us(self, since_us: int, is_stopped: bool) -> int:
+        """Return the first slot at which the time without a commit exceeds its limit.
+
+        Version 0 is not a commit. The drain also gets the time that its last round needs to close.
+        """
+        progress, timing = self._progress, self._world.timing
+        start_us = max(progress.commit_us if progress.version > 0 else 0, since_us)
+        limit_s = self._world.scenario.stop.max_commit_gap_s
+        limit_us = to_microseconds(limit_s)
+        if limit_s == _DEFAULT_LIMIT_S:  # A default must not end a job because its rounds are long.
+            limit_us = max(limit_us, 2 * timing.round_us)
+        return round_up(start_us + limit_us + timing.round_us * is_stopped + 1, timing.slot_us)
+
     def check_commit_gap(self, now_us: int, since_us: int, is_stopped: bool) -> None:
         """Raise JobError on divergence or a timeout. Time before `since_us` does not count."""
         progress = self._progress
-        gap_us = now_us - max(progress.commit_us, since_us)
         limit_s = self._world.scenario.stop.max_commit_gap_s
-        has_timed_out = gap_us > to_microseconds(limit_s) + self._world.timing.round_us
+        has_timed_out = now_us >= self.compute_timeout_us(since_us, is_stopped)
         # A relay trains once per version, so nothing can commit once every relay has diverged.
         diverged_count = len(progress.diverged_relays)
         if (

@@ -135,6 +135,7 @@ class Simulation:
             self.supervisor.get_next_us(),
             self._cold_start_us,
             self._check_us,
+            self._get_timeout_us(),
             self._get_pending_stop_us(),
         )
         self.now_us = max(min(self.backend.get_wake_us(), scheduled_us), self.now_us)
@@ -171,6 +172,12 @@ class Simulation:
             return NEVER_US if self._is_stopped else self._stop_us
         return min(self._stop_us, round_up(to_microseconds(max_time_s), self._timing.slot_us))
 
+    def _get_timeout_us(self) -> int:
+        """Return when training fails unless a version commits first. The drain is polled."""
+        if self.stop_reason is not None:
+            return NEVER_US
+        return self._liveness.compute_timeout_us(self._fault_end_us, is_stopped=False)
+
     def _get_horizon_us(self) -> int:
         """Return a time before which nothing outside a cell can affect it, or end the job."""
         now_us, scenario = self.now_us, self.world.scenario
@@ -204,7 +211,7 @@ class Simulation:
 
     def _run_scheduled_actions(self) -> None:
         now_us = self.now_us
-        if now_us >= self._check_us:
+        if now_us >= min(self._check_us, self._get_timeout_us()):
             self._schedule_check()
             since_us = max(self._fault_end_us, self._drain.empty_round_us)
             self._liveness.check_commit_gap(now_us, since_us, self._is_stopped)
