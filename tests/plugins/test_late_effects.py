@@ -8,9 +8,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 from tests.experiment.interruptions import assert_same_record
-from tests.plugins.test_rounds import FLOAT_CODEC, define_class
+from tests.plugins.test_rounds import FLOAT_CODEC, PLAN, define_class
 
 from orbitsplit.errors import InputError, JobError
+from orbitsplit.learning.training.rounds import (
+    compute_round,
+    divide_memory,
+    iterate_fronts,
+    measure_memory,
+)
 from orbitsplit.simulation.world import build_world
 
 SCALED_CODEC = FLOAT_CODEC.replace(
@@ -160,3 +166,18 @@ def test_history_of_tensors_takes_bounded_memory(load_tiny, write_plugin):
 def test_job_of_a_former_format_is_not_refused(load_tiny, write_plugin):
     scenario = load_tiny({"training.update_codec_factory": write_plugin(SCALED_CODEC)})
     assert build_world(replace(scenario, former_format_version=3)).learner.update_byte_count > 0
+
+
+@pytest.mark.xfail(strict=True, reason="no witness serves both halves")
+def test_relay_in_another_process_finds_a_sensors_late_attribute(load_tiny, write_plugin):
+    """The weight is 1 in the trial rounds."""
+    source = write_plugin(MIXUP.replace("FIRST_VERSION", "2"))
+    sensors, relay = (
+        build_world(load_tiny({"training.algorithm_factory": source})).learner for _ in range(2)
+    )
+    plan = replace(PLAN, base_version=2)
+    buffers = divide_memory(memoryview(bytearray(measure_memory(relay, plan))), relay, plan)
+    with pytest.raises(JobError, match="compute_loss gave two results"):
+        compute_round(
+            relay, relay.initial_version, plan, buffers, iterate_fronts(sensors, plan, buffers)
+        )
