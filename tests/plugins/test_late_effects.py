@@ -168,7 +168,6 @@ def test_job_of_a_former_format_is_not_refused(load_tiny, write_plugin):
     assert build_world(replace(scenario, former_format_version=3)).learner.update_byte_count > 0
 
 
-@pytest.mark.xfail(strict=True, reason="no witness serves both halves")
 def test_relay_in_another_process_finds_a_sensors_late_attribute(load_tiny, write_plugin):
     """The weight is 1 in the trial rounds."""
     source = write_plugin(MIXUP.replace("FIRST_VERSION", "2"))

@@ -22,8 +22,13 @@ def augment_batch(
             convert_tensor(result[1], targets.shape, "targets"),
         )
 
-    tensors = torch.tensor(clips).contiguous(), torch.tensor(targets)
-    return instance.call_method("augment_batch", convert_pair, *tensors, context)
+    return instance.call_method(
+        "augment_batch", convert_pair, *convert_batch(clips, targets), context
+    )
+
+
+def convert_batch(clips: FloatArray, targets: FloatArray) -> tuple[torch.Tensor, torch.Tensor]:
+    return torch.tensor(clips).contiguous(), torch.tensor(targets)
 
 
 @torch.enable_grad()

@@ -128,6 +128,17 @@ class PluginInstance:
             )
         return result
 
+    def prepare_witness(self, name: str, *values: object) -> None:
+        """Leave in the witness what a call on another node would. It gets `values` themselves."""
+        if witness := self._witness:
+
+            def call_witness() -> None:
+                seed_generators(copy.copy(self._seeds).getrandbits(63))
+                with np.errstate(all="ignore"), witness.copies.activate():
+                    getattr(witness.plugin, name)(*values)
+
+            witness.repeat_call(name, call_witness, 0)
+
     def list_parameter_names(self, method_name: str) -> list[str]:
         return list(inspect.signature(getattr(self._object, method_name)).parameters)
 

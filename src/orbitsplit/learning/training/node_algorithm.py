@@ -1,5 +1,6 @@
 """One node's instance of the user's algorithm in one round, with its context."""
 
+import copy
 import functools
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -11,7 +12,11 @@ from orbitsplit.learning.layout import FloatArray, Layout, Tensors
 from orbitsplit.learning.models.stages import Chain
 from orbitsplit.learning.plugins.algorithm import Algorithm, RoundContext, copy_tensors
 from orbitsplit.learning.plugins.instances import PluginInstance, convert_tensor, convert_tensors
-from orbitsplit.learning.training.losses import compute_target_gradient, is_multilabel
+from orbitsplit.learning.training.losses import (
+    compute_target_gradient,
+    expand_labels,
+    is_multilabel,
+)
 from orbitsplit.learning.training.sessions import TrainingSetup
 
 
@@ -60,10 +65,27 @@ class NodeAlgorithm:
         from orbitsplit.learning.plugins.batches import augment_batch
 
         is_channels_last = self._setup.model.has_channels_last_input
-        clips = images.transpose(0, 3, 1, 2) if is_channels_last else images
-        clips, targets = augment_batch(self._instance, clips, targets, self._context)
+        clips, targets = augment_batch(
+            self._instance, self._view_clips(images), targets, self._context
+        )
         images = clips.transpose(0, 2, 3, 1) if is_channels_last else clips
         return np.ascontiguousarray(images), targets
+
+    def prepare_relay_witness(self) -> None:
+        """Let it augment a batch first, because the sensors' witnesses may be in another process."""
+        if "augment_batch" not in self._methods or len(self._methods) == 1:
+            return
+        from orbitsplit.learning.plugins.batches import convert_batch
+
+        setup = self._setup
+        indices = np.arange(setup.settings.batch_size) % len(setup.images)
+        targets = expand_labels(setup.labels[indices], setup.class_count)
+        batch = convert_batch(self._view_clips(setup.images[indices]), targets)
+        self._sensor_context = copy.deepcopy(self._context)  # kept, so that no other gets its id
+        self._instance.prepare_witness("augment_batch", *batch, self._sensor_context)
+
+    def _view_clips(self, images: FloatArray) -> FloatArray:
+        return images.transpose(0, 3, 1, 2) if self._setup.model.has_channels_last_input else images
 
     def compute_logit_gradient(
         self, logits: FloatArray, targets: FloatArray, batch_size: int

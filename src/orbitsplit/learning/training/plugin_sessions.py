@@ -129,6 +129,8 @@ class PluginBackSession(BackSession):
         self._algorithm = _start_algorithm(
             setup, plan, seed, [parameters, *dictionaries], is_relay=True
         )
+        if self._algorithm:
+            self._algorithm.prepare_relay_witness()
         if self._algorithm and "correct_gradient" in plugins.methods:
             self._correct_gradient = self._algorithm.correct_gradient
 
