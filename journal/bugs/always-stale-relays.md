@@ -25,7 +25,7 @@ reserving at the aggregator's refusal, which misses the replaced downloads and t
 The first version estimated an abandoned training by the fleet's median, so only the last round waited, and a training of 4W stayed out. `plan` made the same assumption.
 
 Cost: rounds are longer while a reservation is due, under `timer` too. A relay that dies with a reservation delays rounds until it expires. Two attempts in three of
-an always-slow relay are still wasted: with sensor links of 3 kbit/s it is in 1 of 25 versions. One whose cycle exceeds `max_staleness_versions` + 1 of the longest rounds that
+an always-slow relay are still wasted: with sensor links of 3 kbit/s it is in 2 of 25 versions. One whose cycle exceeds `max_staleness_versions` + 1 of the longest rounds that
 P4 allows stays out, and `plan` names it. With 200 relays, the FedBuff example's longest wait is 74 of 300 versions.
 
 ## Test
