@@ -49,7 +49,7 @@ A second reader wrote plug-ins from the manual alone. Each of these had a verdic
 ## Limits
 
 - State in an installed package persists. It is found only if it changes the trial round.
-- State that has no effect in two trial rounds is discarded without a message.
+- State that had no effect in two trial rounds was discarded without a message, until [witnesses](bugs/plugin-hidden-state.md) replaced that check.
 - A relay's disk is not replicated, so SCAFFOLD's c drifts from the mean of the c_i when one is lost. Replicating it would put a model's size for each relay into the record.
 - A job with a plug-in forks its own hosts, like one with a policy.
 - A loose `count_bytes` makes the gateways' schedules and the forecast of a round's first merge assume larger uploads than there are.

@@ -180,3 +180,14 @@ def test_relay_in_another_process_finds_a_sensors_late_attribute(load_tiny, writ
         compute_round(
             relay, relay.initial_version, plan, buffers, iterate_fronts(sensors, plan, buffers)
         )
+
+
+@pytest.mark.xfail(strict=True, reason="a round's witness counts only the calls of its process")
+def test_new_worker_finds_an_algorithms_counter(load_tiny, write_plugin):
+    source = write_plugin(define_change("0.5 if len(CALLS) > 40 else 1"))
+    learner = build_world(load_tiny({"training.algorithm_factory": source})).learner
+    plan = replace(PLAN, base_version=50)
+    buffers = divide_memory(memoryview(bytearray(measure_memory(learner, plan))), learner, plan)
+    fronts = iterate_fronts(learner, plan, buffers)
+    with pytest.raises(JobError, match="correct_change gave two results"):
+        compute_round(learner, learner.initial_version, plan, buffers, fronts)
