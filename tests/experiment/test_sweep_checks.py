@@ -1,0 +1,63 @@
+"""A sweep checks each job with its own settings, before any is trained."""
+
+import shutil
+
+import pytest
+from tests.experiment.releases import resume_sweep
+
+from orbitsplit import InputError
+
+CENTRAL_JOBS = 'training.scheme = "central"\nmodel.hidden_units = [2048]\n[grid]\nseed = [1, 2]\n'
+
+
+def limit_free_space(monkeypatch, byte_count):
+    """Only the launcher, which checks the sweep's total, sees the limit."""
+    usage = shutil.disk_usage(".")._replace(free=byte_count)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+
+
+def count_version_bytes(directory):
+    return sum(path.stat().st_size for path in directory.glob("jobs/*/versions/*.safetensors"))
+
+
+@pytest.mark.xfail(strict=True, reason="only a sample of the jobs is checked")
+@pytest.mark.parametrize(
+    "tables",
+    [
+        'energy.deplete_batteries = true\ngrid."energy.battery_wh" = [1, 1e-9]\n',
+        'stop.target_value = 0.01\ngrid."stop.target_metric" = ["auroc_1", "auroc_2"]\n',
+        'links.crosslink_kbit_s = 1000\ngrid."links.crosslink_range_km" = [9000, 100]\n',
+    ],
+    ids=["energy", "stop", "replica_set"],
+)
+def test_invalid_job_refuses_the_sweep_before_any_training(tables, tmp_path):
+    with pytest.raises(InputError, match=r"^job "):
+        resume_sweep(tmp_path / "sweep", tables=tables)
+    assert not (tmp_path / "sweep").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="sizes are shared by jobs with one [model] table")
+def test_each_job_has_its_own_model_size(tmp_path):
+    tables = "stop.max_versions = 1\n[variants.small]\n"
+    tables += "[variants.large]\ndata.synthetic.image_shape = [32, 32]\n"
+    small, large = resume_sweep(tmp_path / "sweep", tables=tables).jobs
+    assert small.size.version_byte_count < large.size.version_byte_count
+
+
+@pytest.mark.xfail(strict=True, reason="the stored versions are counted again")
+def test_extension_needs_space_only_for_its_new_versions(tmp_path, monkeypatch):
+    directory = tmp_path / "sweep"
+    resume_sweep(directory, {"stop.max_versions": 20}, CENTRAL_JOBS)
+    limit_free_space(monkeypatch, count_version_bytes(directory) // 2)
+    with pytest.raises(InputError, match="of disk"):
+        resume_sweep(directory, {"stop.max_versions": 60}, CENTRAL_JOBS)
+    rows = resume_sweep(directory, {"stop.max_versions": 21}, CENTRAL_JOBS).rows
+    assert [row["version_count"] for row in rows] == [21, 21]
+
+
+@pytest.mark.xfail(strict=True, reason="every job counts as the smallest")
+def test_disk_space_covers_the_sum_of_all_jobs(tmp_path, monkeypatch):
+    resume_sweep(tmp_path / "short", {"stop.max_versions": 1}, CENTRAL_JOBS)
+    limit_free_space(monkeypatch, 10 * count_version_bytes(tmp_path / "short"))
+    with pytest.raises(InputError, match="of disk"):
+        resume_sweep(tmp_path / "sweep", tables=f'{CENTRAL_JOBS}"stop.max_versions" = [1, 30]\n')
