@@ -329,6 +329,12 @@ def test_infinite_buffer_that_becomes_finite_is_named(create_layer_learner, trai
         train_version(learner)
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the merge has no mean for such a buffer")
+def test_new_observer_trains(create_layer_learner, train_version):
+    tensors = parse_tensors(train_version(create_layer_learner("FakeQuantize()"))[0])
+    assert np.isfinite(tensors["1.0.activation_post_process.min_val"])
+
+
 def test_constant_nan_buffer_is_no_defect(create_layer_learner, train_version):
     learner = create_layer_learner("Custom(lambda _, x: x, threshold=torch.tensor(torch.nan))")
     assert train_version(learner)[1].defect is None
@@ -395,6 +401,15 @@ def test_late_state_ends_the_job_with_its_name(
 ):
     learner = create_layer_learner(layer, cut, {"training.steps_per_round": 24})
     with pytest.raises(JobError, match=rf"{name}.* not in the state_dict"):
+        train_version(learner)
+
+
+@pytest.mark.xfail(strict=True, reason="only the check repeats a pass")
+@pytest.mark.parametrize("cut", [1, 2])
+def test_late_unseeded_generator_ends_the_job(create_layer_learner, train_version, cut):
+    layer = "gate(lambda _, x: x * np.random.default_rng().random())"
+    learner = create_layer_learner(layer, cut, {"training.steps_per_round": 37})
+    with pytest.raises(JobError, match=r"1\.0 \(Custom\) gave two results"):
         train_version(learner)
 
 
