@@ -404,7 +404,6 @@ def test_late_state_ends_the_job_with_its_name(
         train_version(learner)
 
 
-@pytest.mark.xfail(strict=True, reason="only the check repeats a pass")
 @pytest.mark.parametrize("cut", [1, 2])
 def test_late_unseeded_generator_ends_the_job(create_layer_learner, train_version, cut):
     layer = "gate(lambda _, x: x * np.random.default_rng().random())"

@@ -5,6 +5,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
+from orbitsplit.errors import JobError
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.stages import Batch
 from orbitsplit.learning.models.torch_reference import (
@@ -17,12 +18,13 @@ from orbitsplit.learning.models.torch_stage import TorchStage, is_custom
 from orbitsplit.learning.seeding import save_generators
 
 STATE_TOLERANCE = 1e-4  # of a tensor's norm. A cached value may be rounded unlike a computed one.
+REPETITION_PERIOD = 16  # A half's seed advances by an odd number, so one step in 16 is repeated.
 
 _Result = TypeVar("_Result")
 
 
 class _Comparison(NamedTuple):
-    """The two forward passes of a step that found changed state."""
+    """The two forward passes of a step that is repeated."""
 
     initial_context: Any
     carried_context: Any
@@ -36,7 +38,8 @@ class GuardedStage(TorchStage):
 
     So no result depends on what a process computed earlier. PyTorch would instead carry the state
     from pass to pass. While the two states differ, each pass runs on both, and different results
-    raise `JobError`. A cache or a temporary value therefore costs time, but is accepted.
+    raise `JobError`. A cache or a temporary value therefore costs time, but is accepted. Some
+    steps of the user's code run twice in any case, which finds the clock and unseeded generators.
     """
 
     def __init__(self, *arguments: Any) -> None:
@@ -44,10 +47,16 @@ class GuardedStage(TorchStage):
         # The user's code in the other half may reconfigure a standard layer too.
         layers = self._layers if any(map(is_custom, self._model.modules())) else []
         modules = [pair for each in layers for pair in each.module.named_modules(None, each.prefix)]
+        self._custom_layers = [
+            f"layer {prefix} ({type(module).__name__})"
+            for prefix, module in modules
+            if is_custom(module)
+        ]
         self._snapshot = StateSnapshot(modules, self._model.state_dict(keep_vars=True).values())
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
-        if not (changes := self._snapshot.find_changes()):
+        is_repeated = self._custom_layers and seed % REPETITION_PERIOD == 0
+        if not ((changes := self._snapshot.find_changes()) or is_repeated):
             return super().forward(inputs, tensors, seed)
         copies, forward = self._copy_tensors(tensors), super().forward
         (carried_output, carried_context), (output, context), initial_changes = self._run_twice(
@@ -81,7 +90,7 @@ class GuardedStage(TorchStage):
         if (result is None) != (carried_result is None) or not all(
             is_close(*pair, context.tolerance, float(np.nan_to_num(noise))) for pair in pairs
         ):
-            raise describe_late_state(self._snapshot.describe_changes(context.carried_changes))
+            raise self._describe_difference(context.carried_changes)
         return result
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
@@ -125,4 +134,13 @@ class GuardedStage(TorchStage):
         if not all(
             is_close(*pair, STATE_TOLERANCE, 0) for pair in [(carried_output, output), *pairs]
         ):
-            raise describe_late_state(self._snapshot.describe_changes(changes))
+            raise self._describe_difference(changes)
+
+    def _describe_difference(self, changes: Changes) -> JobError:
+        if changes:
+            return describe_late_state(self._snapshot.describe_changes(changes))
+        return JobError(
+            f"model.factory: {' or '.join(self._custom_layers)} gave two results for the same "
+            "step; a layer may use only its input, its half's state_dict and the global random "
+            "generators, and no clock or unseeded generator"
+        )

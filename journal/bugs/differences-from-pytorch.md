@@ -1,0 +1,33 @@
+# Contributions that differ from PyTorch's by 1e-3 or more
+
+## Found by
+
+Earlier comparisons with independent oracles (two contributions, at up to 7e-4), and the independent test of the clients (one contribution at 0.75%, and two random models at 3% and 15% on one bias).
+
+## Symptom
+
+A tensor's change differs from plain PyTorch's by far more than float32 rounding, in a few rounds.
+
+## Cause
+
+Ties: rounding puts a value on the other side of a ReLU's threshold, or selects another maximum of a pooling window. The inputs of those five were not kept, so this is inferred from new cases.
+
+1,581 random models, cuts and batch sizes, over half of them with one clip, each took a round of two steps. The reference was PyTorch in float64.
+
+| Count | Result |
+|---|---|
+| 1,561 | Each tensor's change is within 5e-4, or 5 times the error of PyTorch's own float32. 43 of these ran without some kernels. |
+| 6 | Errors of 0.2% to 1.1%. The reference itself reaches the same result, to a fifth of the error, when clips and weights move by a relative 1e-7 to 3e-6. |
+| 3 | Errors of 0.1% to 0.2%. Such a move changes the reference by over twice as much. |
+| 3 | Refused as `out_of_range`, rightly: the changes exceed 8, the limit at the 28 fixed-point bits of the comparison. |
+| 8 | Refused, because PyTorch cannot differentiate their in-place operations. |
+
+Two other effects looked like errors in an earlier campaign. A buffer's change is rounded to 2^-20, which is 0.1% of a small one. A bias before BatchNorm has no true gradient, so its change is rounding noise alone.
+
+## Fix
+
+None is needed. The check before a job now measures ties in the same way ([kernel-tolerance.md](kernel-tolerance.md)).
+
+## Test
+
+`test_a_step_equals_autograd_and_ignores_the_division_into_buffers` in `tests/learning/test_generated_models.py`.
