@@ -20,7 +20,6 @@ def test_job_with_short_wakes_keeps_the_promises(tmp_path):
     assert len(trial.versions) >= 8
 
 
-@pytest.mark.xfail(strict=True, reason="a training with a result counts as one without a sensor")
 def test_withheld_results_of_short_wakes_violate_rule_1(tmp_path, monkeypatch):
     create_request = Relay._create_request
 

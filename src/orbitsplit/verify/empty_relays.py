@@ -1,5 +1,6 @@
 """When a relay had no sensor to train with, by its own rows and as far as the sensors' rows agree."""
 
+import bisect
 import itertools
 from collections import defaultdict
 from collections.abc import Iterator
@@ -16,6 +17,7 @@ from orbitsplit.records.events import (
     SensorMoved,
     StepApplied,
     StepSent,
+    TrainingFinished,
     TrainingStarted,
 )
 from orbitsplit.units import NEVER_US, to_microseconds
@@ -47,9 +49,11 @@ def list_empty_periods(records: RunRecords) -> list[list[Interval]]:
     """
     periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
     attempts = _omit_depleted_invitees(records)
-    # An invited sensor can fall asleep before its first step, so then only the duty cycles count.
-    has_duty_cycles = bool(records.facts.sensor_duty_cycles_us)
-    relays = {row.relay for row in attempts if row.sensor_count == 0 or has_duty_cycles}
+    empty_attempts = {(row.relay, row.time_us) for row in attempts if row.sensor_count == 0}
+    if records.facts.sensor_duty_cycles_us:  # An invited sensor can fall asleep before its step.
+        completed = {(relay, period[0]) for relay, period in iterate_completed_trainings(records)}
+        empty_attempts |= {(row.relay, row.time_us) for row in attempts} - completed
+    relays = {relay for relay, _ in empty_attempts}
     if not relays:
         return periods
     stays: defaultdict[int, list[_Stay]] = defaultdict(list)
@@ -76,7 +80,7 @@ def list_empty_periods(records: RunRecords) -> list[list[Interval]]:
     depletion_times_us = set(depletions_us.values())
     next_rows_us: dict[int, int] = {}
     for row in sorted(rows, key=attrgetter("time_us"))[::-1]:
-        if isinstance(row, TrainingStarted) and (row.sensor_count == 0 or has_duty_cycles):
+        if isinstance(row, TrainingStarted) and (row.relay, row.time_us) in empty_attempts:
             end_us = min(
                 next_rows_us.get(row.relay, records.end_us),
                 find_time_inside(awake_periods[row.relay], row.time_us + sleep_us),
@@ -88,6 +92,16 @@ def list_empty_periods(records: RunRecords) -> list[list[Interval]]:
                 periods[row.relay].append((start_us, end_us))
         next_rows_us[row.relay] = row.time_us
     return periods
+
+
+def iterate_completed_trainings(records: RunRecords) -> Iterator[tuple[int, Interval]]:
+    """Yield the relay and the period of each training with a result."""
+    starts_us: defaultdict[int, list[int]] = defaultdict(list)
+    for started in records.get_rows(TrainingStarted):
+        bisect.insort(starts_us[started.relay], started.time_us)
+    for row in records.get_rows(TrainingFinished):
+        if row.clip_count and (index := bisect.bisect_left(starts_us[row.relay], row.time_us)):
+            yield row.relay, (starts_us[row.relay][index - 1], row.time_us)
 
 
 def _iterate_awake_periods(records: RunRecords, stay: _Stay) -> Iterator[Interval]:

@@ -18,7 +18,11 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.units import SECOND_US, to_microseconds, to_seconds
 from orbitsplit.verify.cycle import compute_loss_factor
 from orbitsplit.verify.deadlines import measure_cycle_costs
-from orbitsplit.verify.empty_relays import list_empty_periods, list_silent_periods
+from orbitsplit.verify.empty_relays import (
+    iterate_completed_trainings,
+    list_empty_periods,
+    list_silent_periods,
+)
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
 from orbitsplit.verify.ground_links import GroundLinks
 from orbitsplit.verify.inclusion_bound import (
@@ -180,11 +184,6 @@ class _WaitChecker:
 def _measure_trainings_s(records: RunRecords) -> list[float]:
     """Return by relay the planned training's duration, or that of its longest completed one."""
     durations_s = [records.facts.training_duration_s] * records.names.relay_count
-    starts_us: defaultdict[int, list[int]] = defaultdict(list)
-    for started in records.get_rows(events.TrainingStarted):
-        bisect.insort(starts_us[started.relay], started.time_us)
-    for row in records.get_rows(events.TrainingFinished):
-        if row.clip_count and (index := bisect.bisect_left(starts_us[row.relay], row.time_us)):
-            duration_s = to_seconds(row.time_us - starts_us[row.relay][index - 1])
-            durations_s[row.relay] = max(durations_s[row.relay], duration_s)
+    for relay, (start_us, end_us) in iterate_completed_trainings(records):
+        durations_s[relay] = max(durations_s[relay], to_seconds(end_us - start_us))
     return durations_s
