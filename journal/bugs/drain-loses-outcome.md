@@ -16,7 +16,7 @@ contact at any rate, and 48 h even if the plan listed a later contact.
 ## Fix
 
 The timeout restarts at each commit. The contact must also suffice for two uploads, and a plan's file is followed to the relay's
-last contact. Orbits keep the 48 h, because they have no end.
+last contact. Orbits kept the 48 h until [a later fix](drain-ends-during-upload.md).
 
 ## Test
 

@@ -1,6 +1,5 @@
 """Orbits have no last contact, so the drain's timeout must restart at each of a relay's contacts."""
 
-import pytest
 from tests.seeded.scenarios import COMMON_SETTINGS
 from tests.simulation.test_drain import start_trial
 
@@ -14,7 +13,7 @@ TIMEOUT_S = 3600
 
 def run_drain(monkeypatch, faults):
     """Return the types of the outcomes of one relay, whose upload takes over `TIMEOUT_S`."""
-    monkeypatch.setattr(drain, "MAX_DRAIN_US", TIMEOUT_S * SECOND_US)
+    monkeypatch.setattr(drain, "MAX_DRAIN_GAP_US", TIMEOUT_S * SECOND_US)
     overrides = COMMON_SETTINGS | {
         "stop.max_time_s": 1500,
         "stop.max_commit_gap_s": TIMEOUT_S,
@@ -37,12 +36,10 @@ def run_drain(monkeypatch, faults):
     return [type(row) for row in trial.read_history() if isinstance(row, outcome_types)]
 
 
-@pytest.mark.xfail(strict=True, reason="the drain ends at MAX_DRAIN_US, despite further contacts")
 def test_drain_waits_for_an_upload_that_outlasts_its_timeout(monkeypatch):
     assert run_drain(monkeypatch, []) == [ContributionAcknowledged]
 
 
-@pytest.mark.xfail(strict=True, reason="the drain ends at MAX_DRAIN_US, despite further contacts")
 def test_drain_ends_although_a_permanent_outage_blocks_the_contacts(monkeypatch):
     outage = {"kind": "link_outage", "at_s": 1400, "targets": ["relay-0"]}
     assert run_drain(monkeypatch, [outage]) == [ContributionLost]

@@ -1,8 +1,8 @@
 """The end of a job: after training stops, every contribution needs an outcome and every copy a holder."""
 
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 
-from orbitsplit.contacts.rows import Rows
 from orbitsplit.protocol.archive.layout import compute_hop_us
 from orbitsplit.protocol.consensus.record import Member
 from orbitsplit.simulation.progress import Progress
@@ -13,7 +13,18 @@ from orbitsplit.units import NEVER_US, SECOND_US, compute_transmission_us, to_mi
 REPAIR_WINDOW_COUNT = 6  # how long the end of a job waits for a repair that makes no progress
 # A drain continues beyond stop.max_commit_gap_s, in steps, for a relay in a coverage gap.
 DRAIN_EXTENSION_US = 3600 * SECOND_US
-MAX_DRAIN_US = 48 * DRAIN_EXTENSION_US  # unless a plan's file lists a later contact
+MAX_DRAIN_GAP_US = 48 * DRAIN_EXTENSION_US  # unless a plan's file lists a later contact
+
+
+@dataclass
+class ContactTotal:
+    """A relay's usable contact from `since_us` to `until_us`."""
+
+    since_us: int
+    until_us: int
+    last_contact_us: int
+    byte_count: float  # of two uploads, less what the contacts can carry
+    spare_us: int = 0  # beyond the time for those uploads
 
 
 class Drain:
@@ -27,6 +38,7 @@ class Drain:
         self._repair_us = 0  # of the last unplanned crash, or the last progress of a repair
         # The last `Holder.version_count`, by shard index, satellite and incarnation.
         self._version_counts: dict[tuple[int, int, int], int] = {}
+        self._contact_totals: dict[int, ContactTotal] = {}  # by node
         self._next_confirmation_us = 0
 
     def record_loss(self, now_us: int) -> None:
@@ -81,43 +93,49 @@ class Drain:
         return True
 
     def _is_awaiting_pass(self, now_us: int, since_us: int) -> bool:
-        """Return whether an undrained relay has had too little usable contact since `since_us`."""
+        """Return whether an undrained relay has had too little usable contact, and may get more."""
         plan, nodes = self._world.plan, list(self._iterate_undrained_nodes())
-        coverage_end_us = plan.get_coverage_end_us()
-        end_us = since_us + MAX_DRAIN_US if coverage_end_us is None else coverage_end_us
-        if not nodes or now_us >= end_us or self._drained_us != NEVER_US:
+        end_us = plan.get_coverage_end_us()
+        if self._drained_us != NEVER_US or (end_us is not None and now_us >= end_us):
             return False
-        if now_us >= since_us + MAX_DRAIN_US:
-            sources = set(plan.list_ground_contacts(now_us, end_us)["source"].tolist())
-            nodes = [node for node in nodes if node in sources]
-        contacts = plan.list_ground_contacts(since_us, now_us)
-        return not all(
-            self._has_enough_contact(contacts[contacts["source"] == node], since_us, now_us)
-            for node in nodes
-        )
+        totals = {node: self._count_contacts(node, since_us, now_us) for node in nodes}
+        awaited = {
+            node: total.last_contact_us
+            for node, total in totals.items()
+            if total.spare_us < 3 * plan.pass_window_us
+        }
+        if any(now_us < last_us + MAX_DRAIN_GAP_US for last_us in awaited.values()):
+            return True
+        if not awaited or end_us is None:
+            return False
+        sources = plan.list_ground_contacts(now_us, end_us)["source"]
+        return not awaited.keys().isdisjoint(sources.tolist())
 
-    def _has_enough_contact(self, contacts: Rows, since_us: int, now_us: int) -> bool:
-        """Return whether `contacts` last 3W beyond the time to upload a payload twice.
+    def _count_contacts(self, node: int, since_us: int, now_us: int) -> ContactTotal:
+        """Add the contacts of `node` since the last call to its total since `since_us`.
 
         A contact in a planned partition does not count: it may not reach the aggregator.
         """
-        world, total_us = self._world, 0.0
-        byte_count = 2.0 * world.get_phase(self._progress.version).learner.update_byte_count
-        for contact in contacts:
-            satellite, start_us = (
-                int(contact["destination"]),
-                max(int(contact["start_us"]), since_us),
-            )
+        world, total = self._world, self._contact_totals.get(node)
+        if total is None or total.since_us != since_us:
+            byte_count = 2.0 * world.get_phase(self._progress.version).learner.update_byte_count
+            total = ContactTotal(since_us, since_us, since_us, byte_count)
+            self._contact_totals[node] = total
+        contacts = world.plan.list_ground_contacts(total.until_us, now_us)
+        for contact in contacts[contacts["source"] == node]:
+            satellite = int(contact["destination"])
+            start_us = max(int(contact["start_us"]), total.until_us)
+            end_us = min(int(contact["end_us"]), now_us)
             others = set(range(world.plan.satellite_count)) - {satellite}
             routes = world.router.find_routes(satellite, others, start_us, 0, horizon_us=0)
             if len(routes) == len(others):
-                duration_us = min(int(contact["end_us"]), now_us) - start_us
-                upload_us = compute_transmission_us(byte_count, float(contact["kbit_s"]))
-                total_us += max(duration_us - upload_us, 0)
-                byte_count *= max(1 - duration_us / max(upload_us, 1), 0)
-            if total_us >= 3 * world.plan.pass_window_us:
-                return True
-        return False
+                duration_us = end_us - start_us
+                upload_us = compute_transmission_us(total.byte_count, float(contact["kbit_s"]))
+                total.spare_us += max(duration_us - upload_us, 0)
+                total.byte_count *= max(1 - duration_us / max(upload_us, 1), 0)
+                total.last_contact_us = max(total.last_contact_us, end_us)
+        total.until_us = now_us
+        return total
 
     def _iterate_undrained_nodes(self) -> Iterator[int]:
         first_relay, activities = self._world.names.satellite_count, self._progress.relay_activities
