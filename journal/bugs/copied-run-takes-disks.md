@@ -16,7 +16,7 @@ A backup of an interrupted spread run was resumed beside its original. The origi
 
 The file also identifies its run directory, by path and inode. Any other directory takes a new name, and only reads the disks
 under the former one. A moved run cannot be told from a copy, so its former disks stay on the workers. A file of format 3 names
-no directory, so the first that resumes with it takes the disks.
+no directory, which needed [another fix](format-3-copy-takes-disks.md).
 
 ## Test
 

@@ -3,13 +3,10 @@
 import shutil
 import uuid
 
-import pytest
-
 from orbitsplit.backends.cluster.run_identity import claim_run_id, read_identity
 from orbitsplit.records.layout import CLUSTER_ID_FILE
 
 
-@pytest.mark.xfail(strict=True, reason="both directories keep the id of format 3")
 def test_copies_of_a_format_3_run_only_read_the_disks_under_its_id(tmp_path):
     former_id, directories = uuid.uuid4().hex, [tmp_path / "run", tmp_path / "copy"]
     directories[0].mkdir()

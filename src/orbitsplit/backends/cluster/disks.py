@@ -64,8 +64,12 @@ class ClusterDisks:
                     self._merge_disk(source, is_current=True)
                 else:  # The original may have continued, so its records are not this run's.
                     self._add_archive(source)
-        for agent_id, source in self._iterate_disks(frames.ReadDisks(True)):
-            self._merge_disk(source, agent_id in current_ids)
+        requests: list[object] = [frames.ReadDisks(True)]
+        if identity and identity.shared_id:
+            requests.append(frames.ReadSourceDisks([identity.shared_id]))
+        for request in requests:
+            for agent_id, source in self._iterate_disks(request):
+                self._merge_disk(source, agent_id in current_ids)
         sync_directory(self._nodes_directory)  # the machines delete their copies next
         self._agents_path.unlink(missing_ok=True)
 

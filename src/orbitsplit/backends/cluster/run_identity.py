@@ -1,7 +1,8 @@
 """`cluster-id`: the name of a spread job's directory on the workers, and who may change that.
 
 A copy of a run directory has the same file. It takes a new name, and only reads the disks under
-the former one, which its original may still need.
+the former one, which its original may still need. A file of format 3 cannot tell a copy from its
+original, so both take new names.
 """
 
 import os
@@ -22,6 +23,7 @@ class RunIdentity(msgspec.Struct):
     run_id: RunId
     owner: str = ""  # identifies the run directory; empty up to format 3
     source_ids: list[RunId] = []  # of the runs that this one is a copy of
+    shared_id: RunId | None = None  # its name in format 3; the disks there are only read
     format_version: int = FORMAT_VERSION
 
 
@@ -42,9 +44,12 @@ def claim_run_id(run_directory: Path) -> str:
     owner = uuid.uuid5(
         uuid.NAMESPACE_URL, f"{run_directory.resolve().as_uri()}#{os.stat(run_directory).st_ino}"
     ).hex
-    identity = read_identity(run_directory) or RunIdentity(uuid.uuid4().hex)
-    if identity.owner not in ("", owner):
-        identity = RunIdentity(uuid.uuid4().hex, "", [*identity.source_ids, identity.run_id])
-    identity.owner = owner
+    new_id = uuid.uuid4().hex
+    identity = read_identity(run_directory) or RunIdentity(new_id, owner)
+    if not identity.owner:
+        identity = RunIdentity(new_id, owner, shared_id=identity.run_id)
+    elif identity.owner != owner:
+        source_ids = [*identity.source_ids, identity.run_id]
+        identity = RunIdentity(new_id, owner, source_ids, identity.shared_id)
     write_atomically(run_directory / CLUSTER_ID_FILE, msgspec.json.encode(identity), sync=True)
     return identity.run_id
