@@ -6,7 +6,7 @@ import pytest
 
 from orbitsplit import load_scenario
 from orbitsplit.contacts.plan import build_contact_plan
-from orbitsplit.experiment.continuation.defaults import FormerDefaults, apply_former_defaults
+from orbitsplit.experiment.continuation.defaults import apply_former_defaults
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.units import SECOND_US
 
@@ -33,7 +33,7 @@ def test_a_fixed_phase_does_not_follow_the_seed(settings):
 def test_a_job_of_an_earlier_release_keeps_its_phase():
     scenario, defaults = (
         load_scenario(None, {"seed": 2}),
-        FormerDefaults(has_zero_node_longitude=True),
+        frozenset({"zero_node_longitude"}),
     )
     continued = apply_former_defaults(scenario, defaults, (), Path())
     assert continued.get_constellation().first_node_longitude_deg == 0

@@ -27,7 +27,6 @@ def added_job(tmp_path_factory):
     return directory / "jobs/seed-2"
 
 
-@pytest.mark.xfail(strict=True, reason="the defaults are inferred from the job's own format")
 def test_unchanged_fork_of_a_job_added_to_a_format_1_sweep_equals_it(added_job, tmp_path):
     source = shutil.copytree(added_job, tmp_path / "source")
     fork = resume_run(tmp_path / "fork", {"seed": 2}, fork=source, at_version=2)
@@ -37,14 +36,12 @@ def test_unchanged_fork_of_a_job_added_to_a_format_1_sweep_equals_it(added_job, 
     assert resume_run(fork.path, {"seed": 2, "stop.max_versions": 5}).final_version == 5
 
 
-@pytest.mark.xfail(strict=True, reason="the defaults are inferred from the job's own format")
 def test_fork_of_an_added_job_changes_only_the_assigned_key(added_job, tmp_path):
     overrides = {"seed": 2, "strategy.logit_smoothing": 0.5}
     fork = resume_run(tmp_path / "fork", overrides, fork=added_job, at_version=2)
     assert list(fork.summary["forks"][0]["changes"]) == ["strategy.logit_smoothing"]
 
 
-@pytest.mark.xfail(strict=True, reason="a new run.json always selects the validation split")
 def test_added_jobs_and_forks_of_format_2_stop_on_the_test_split(tmp_path):
     images, labels = np.random.default_rng(0).standard_normal((3, 16, 8, 8)), np.arange(16) % 2
     splits = ("train", "test", "validation")
@@ -61,7 +58,6 @@ def test_added_jobs_and_forks_of_format_2_stop_on_the_test_split(tmp_path):
     assert new_run.info["stop_split"] == "validation"
 
 
-@pytest.mark.xfail(strict=True, reason="a former default is inferred from its value")
 @pytest.mark.parametrize(
     ("key", "value"),
     [
@@ -79,7 +75,6 @@ def test_removal_of_an_assigned_former_default_is_refused(key, value, format_ver
         resume_run(run.path, overrides | {"stop.max_versions": 2})
 
 
-@pytest.mark.xfail(strict=True, reason="the new inputs.json is read with the former scenario.toml")
 def test_extension_of_format_1_continues_after_only_its_inputs_were_written(tmp_path, monkeypatch):
     def interrupt_write(*arguments):
         raise KeyboardInterrupt

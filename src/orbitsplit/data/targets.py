@@ -4,6 +4,7 @@ import difflib
 
 from orbitsplit.data.datasets import Dataset, count_class_clips
 from orbitsplit.errors import InputError
+from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.control import Stop
 from orbitsplit.tables.names import normalize_name
 
@@ -22,13 +23,20 @@ def find_exempt_labels(stop: Stop, dataset: Dataset) -> list[int]:
     return [labels[normalize_name(name)] for name in stop.exempt_classes]
 
 
-def check_target(stop: Stop, dataset: Dataset) -> None:
+def get_stop_split(scenario: Scenario, dataset: Dataset) -> str:
+    """Return the split on which a new job judges `[stop]`."""
+    keeps_test_split = "test_split" in (scenario.former_defaults or ())
+    return "validation" if dataset.validation and not keeps_test_split else "test"
+
+
+def check_target(scenario: Scenario, dataset: Dataset) -> None:
     """Raise `InputError` if `stop` names a class whose metric does not exist."""
+    stop = scenario.stop
     find_exempt_labels(stop, dataset)
     suffix = stop.get_target()[0].rpartition("_")[2]
     if not suffix.isdecimal():
         return
-    split, counts = _count_judged_clips(dataset)
+    split, counts = _count_judged_clips(scenario, dataset)
     if int(suffix) >= dataset.class_count or counts[int(suffix)] == 0:
         raise InputError(
             f"stop.target_metric = {stop.target_metric!r}: {split}_labels has no clip of class "
@@ -36,11 +44,13 @@ def check_target(stop: Stop, dataset: Dataset) -> None:
         )
 
 
-def check_recall_floor(stop: Stop, dataset: Dataset) -> None:
+def check_recall_floor(scenario: Scenario, dataset: Dataset) -> None:
     """Raise `InputError` if `stop.min_class_recall` applies to a class that has no recall."""
+    stop = scenario.stop
     if not (stop.min_class_recall and stop.has_target()):
         return
-    (split, counts), exempt_labels = _count_judged_clips(dataset), find_exempt_labels(stop, dataset)
+    split, counts = _count_judged_clips(scenario, dataset)
+    exempt_labels = find_exempt_labels(stop, dataset)
     if names := [
         name
         for label, name in enumerate(dataset.class_names)
@@ -53,8 +63,9 @@ def check_recall_floor(stop: Stop, dataset: Dataset) -> None:
         )
 
 
-def _count_judged_clips(dataset: Dataset) -> tuple[str, list[int]]:
+def _count_judged_clips(scenario: Scenario, dataset: Dataset) -> tuple[str, list[int]]:
     """Return the split on which `[stop]` is judged, and its clip count of each class."""
-    split = "validation" if dataset.validation else "test"
-    labels = dataset.validation.labels if dataset.validation else dataset.test_labels
+    split = get_stop_split(scenario, dataset)
+    validation = dataset.validation if split == "validation" else None
+    labels = validation.labels if validation else dataset.test_labels
     return split, count_class_clips(labels, dataset.class_count).tolist()

@@ -32,6 +32,7 @@ from orbitsplit.scenario.table_cache import cache_by_table
 MAX_LISTED_DIFFERENCE_COUNT = 5
 TARGET_KEYS = ("stop.target_macro_recall", "stop.target_value", "stop.min_class_recall")
 LIMIT_KEYS = ("stop.max_versions", "stop.max_time_s", "stop.max_commit_gap_s", *TARGET_KEYS)
+_ORIGIN_KEYS = ("former_format_version", "former_defaults")  # They are not settings.
 
 
 def describe_inputs(scenario: Scenario) -> dict[str, str]:
@@ -200,7 +201,7 @@ def _remove_path(description: Mapping[str, str], key: str) -> str | None:
 
 
 def describe_settings(scenario: Scenario) -> dict[str, str]:
-    return {key: value for key, value in _list_settings(scenario) if key != "former_format_version"}
+    return {key: value for key, value in _list_settings(scenario) if key not in _ORIGIN_KEYS}
 
 
 @cache_by_table

@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from msgspec.structs import replace
+
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.continuation.defaults import (
     apply_former_defaults,
@@ -96,6 +98,8 @@ def run_job(
         assigned_keys = {item.key for item in read_assignments(path, overrides)}
         defaults = read_former_defaults(stored_directory)
         scenario = apply_former_defaults(scenario, defaults, assigned_keys, stored_directory)
+    else:
+        scenario = replace(scenario, former_defaults=None)
     scenario = inherit_format_version(scenario, Path(fork or directory))
     if (fork is None) != (at_version is None):
         raise InputError("--fork RUN and --at-version K must be given together")

@@ -18,8 +18,8 @@ from orbitsplit.experiment.capacity import (
     measure_machine,
 )
 from orbitsplit.experiment.continuation.defaults import (
-    FormerDefaults,
     apply_former_defaults,
+    get_format_defaults,
     inherit_format_version,
 )
 from orbitsplit.experiment.executor import JobSize
@@ -70,10 +70,6 @@ class SweepRecord(msgspec.Struct):
 
     jobs: dict[str, JobRecord]
     format_version: int = 1  # of the release that started the sweep, whose defaults it keeps
-
-    def get_former_defaults(self) -> FormerDefaults:
-        is_former = self.format_version < 3
-        return FormerDefaults(self.format_version == 1, is_former, is_former, is_former)
 
     def list_former_inputs(self) -> set[tuple[str, str]]:
         """Return the settings of a sweep from before format 4, which refuses some of them."""
@@ -194,7 +190,7 @@ def _load_jobs(
         sweep = apply_sweep_overrides(sweep, overrides)
     else:
         sweep = read_sweep(Path(sweep), overrides, record.list_former_inputs())
-    defaults = record.get_former_defaults()
+    defaults = get_format_defaults(record.format_version)
     scenarios = [
         apply_former_defaults(job.scenario, defaults, job.assigned_keys, directory)
         for job in sweep.jobs

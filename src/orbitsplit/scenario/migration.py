@@ -13,6 +13,7 @@ from orbitsplit.scenario.schema import Scenario, convert_to_toml
 from orbitsplit.scenario.sections.learning import BASE_FIXED_POINT_BITS
 from orbitsplit.scenario.sections.sensors import UNLIMITED_DISTANCE_KM, Mobility
 
+FORMAT_1_TABLES = ("model", "training", "strategy")  # in which format 1 has other defaults
 # Every resolved scenario has these keys.
 _RESOLVED_KEYS = {
     "strategy": {"optimizer", "weighting"},
@@ -95,7 +96,7 @@ def _list_edits(table: dict[str, Any], scenario: Scenario) -> dict[tuple[str, st
     original, replaced = convert_to_toml(scenario), convert_to_toml(_replace_defaults(scenario))
     return {
         (name, key): value
-        for name in ("model", "training", "strategy")
+        for name in FORMAT_1_TABLES
         for key, value in table.get(name, {}).items()
         if original[name].get(key) != replaced[name].get(key) or key in _STEP_RATE_KEYS
     }

@@ -1,7 +1,7 @@
 """The top level of a scenario."""
 
 import os
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
@@ -19,6 +19,15 @@ Seed = Annotated[int, Meta(ge=0)]
 # In turns, as a ratio of Fibonacci numbers, so that a seed of any size keeps its precision.
 GOLDEN_ANGLE_NUMERATOR, GOLDEN_ANGLE_DENOMINATOR = 514_229, 1_346_269
 _SCALAR_TYPES = frozenset((bool, int, float, str))
+
+# What a job keeps of an earlier release, for the keys that are not assigned.
+FormerDefault = Literal[
+    "format_1",  # the training settings of `migration.apply_format_1_defaults`
+    "revision_1",  # of `strategy.revision`
+    "unlimited_moves",  # of `mobility.max_distance_km`
+    "zero_node_longitude",  # of `constellation.first_node_longitude_deg`
+    "test_split",  # `[stop]` is judged on it, even if the data set has a validation split
+]
 
 
 class BeforeFork(Section):
@@ -49,6 +58,12 @@ class Scenario(Section):
         int | None,
         Meta(
             description="Not a setting: `run` and `sweep` replace it by the format of the [earlier release](checkpoints.md) in which the job began, if it did."
+        ),
+    ] = None
+    former_defaults: Annotated[
+        tuple[FormerDefault, ...] | None,
+        Meta(
+            description="Not a setting: `run` and `sweep` replace it by the [earlier release's defaults](checkpoints.md#the-decision) that the job keeps, if any."
         ),
     ] = None
     fleet: Fleet = Fleet()

@@ -53,10 +53,10 @@ def build_world(
     sensors = build_sensors(scenario, relays)
     plan = build_contact_plan(scenario, relays, cache_directory)
     dataset = load_dataset(scenario)
-    check_target(scenario.stop, dataset)
+    check_target(scenario, dataset)
     is_current = scenario.former_format_version is None  # Otherwise later refusals do not apply.
     if is_current:
-        check_recall_floor(scenario.stop, dataset)
+        check_recall_floor(scenario, dataset)
     partition = build_partition(scenario, dataset, relays, sensors)
     with check_optional_arguments(is_current):
         learner, policies = create_learner(scenario, dataset, partition), load_policies(scenario)

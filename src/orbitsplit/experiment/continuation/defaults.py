@@ -3,7 +3,6 @@
 import contextlib
 import json
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -12,66 +11,72 @@ from msgspec.structs import replace
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.inputs import describe_settings, flatten_table
 from orbitsplit.experiment.output_directory import read_json
-from orbitsplit.records.layout import INPUTS_FILE
+from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, SWEEP_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.conversion import convert_scenario
+from orbitsplit.scenario.exclusions import reset_ignored_keys
 from orbitsplit.scenario.keys import Key, SettingError, format_key, format_value, walk_values
-from orbitsplit.scenario.migration import apply_format_1_defaults, remove_default_move_limit
+from orbitsplit.scenario.migration import (
+    FORMAT_1_TABLES,
+    apply_format_1_defaults,
+    remove_default_move_limit,
+)
 from orbitsplit.scenario.opened_files import is_opened_key, read_opened_log
-from orbitsplit.scenario.schema import convert_to_toml
-from orbitsplit.scenario.sections.sensors import UNLIMITED_DISTANCE_KM
+from orbitsplit.scenario.schema import FormerDefault, convert_to_toml
+
+FormerDefaults = frozenset[FormerDefault]  # If it is empty, the defaults are this release's.
+
+_FORMAT_2_DEFAULTS: FormerDefaults = frozenset(
+    ("revision_1", "unlimited_moves", "zero_node_longitude", "test_split")
+)
 
 
-@dataclass(frozen=True)
-class FormerDefaults:
-    """With no field set, the defaults are this release's."""
-
-    has_format_1: bool = False
-    has_revision_1: bool = False  # of `strategy.revision`
-    has_unlimited_moves: bool = False  # of `mobility.max_distance_km`
-    has_zero_node_longitude: bool = False  # of `constellation.first_node_longitude_deg`
+def get_format_defaults(format_version: int) -> FormerDefaults:
+    """Return the defaults of the release that wrote `format_version`."""
+    if format_version == 1:
+        return _FORMAT_2_DEFAULTS | {"format_1"}
+    return _FORMAT_2_DEFAULTS if format_version == 2 else frozenset()
 
 
 def read_former_defaults(directory: Path) -> FormerDefaults:
-    """Return those of the job in `directory`. A fork has its source's."""
+    """Return those of the job in `directory`. A fork has its source's, and a sweep's job its sweep's."""
     run = Run(directory)
     try:
-        settings = run.settings
+        defaults = frozenset(run.settings.get("former_defaults", ()))
     except InputError:
-        return FormerDefaults()
-    strategy = settings.get("strategy", {})
-    has_format_1 = "logit_smoothing" not in strategy  # For a job that has no run.json yet.
-    distance_km = settings.get("mobility", {}).get("max_distance_km")
-    has_unlimited_moves = distance_km == UNLIMITED_DISTANCE_KM
+        return frozenset()
+    defaults = defaults or get_format_defaults(_infer_defaults_version(run))
     with contextlib.suppress(InputError):
-        has_format_1 = run.initial_format_version == 1
-        has_unlimited_moves |= "max_move_distance_km" not in run.info
-    has_zero_node_longitude = settings.get("constellation", {}).get("first_node_longitude_deg") == 0
-    return FormerDefaults(
-        has_format_1, strategy.get("revision") == 1, has_unlimited_moves, has_zero_node_longitude
-    )
+        if "strategy.revision" not in read_json(directory / INPUTS_FILE, dict[str, str]):
+            defaults |= {"revision_1"}
+        if run.info.get("stop_split") == "validation":  # Format 3 did not keep the split.
+            return defaults - {"test_split"}
+    return defaults
 
 
 def apply_former_defaults(
     scenario: Scenario, defaults: FormerDefaults, assigned_keys: Collection[Key], directory: Path
 ) -> Scenario:
     """Raise InputError if format 1 excludes an assigned value. Other assigned values stay."""
-    if defaults.has_revision_1 and ("strategy", "revision") not in assigned_keys:
+    if "revision_1" in defaults and ("strategy", "revision") not in assigned_keys:
         forks = tuple(
             replace(fork, strategy=replace(fork.strategy, revision=1))
             for fork in scenario.before_fork
         )
         strategy = replace(scenario.strategy, revision=1)
         scenario = replace(scenario, strategy=strategy, before_fork=forks)
-    if defaults.has_format_1:
+    if "format_1" in defaults:
         scenario = _build_format_1_scenario(scenario, assigned_keys, directory)
-    if defaults.has_unlimited_moves and ("mobility", "max_distance_km") not in assigned_keys:
+    if "unlimited_moves" in defaults and ("mobility", "max_distance_km") not in assigned_keys:
         scenario = remove_default_move_limit(scenario)
-    if defaults.has_zero_node_longitude and scenario.constellation.first_node_longitude_deg is None:
+    if (
+        "zero_node_longitude" in defaults
+        and scenario.constellation.first_node_longitude_deg is None
+    ):
         constellation = replace(scenario.constellation, first_node_longitude_deg=0.0)
         scenario = replace(scenario, constellation=constellation)
-    return scenario
+    return replace(scenario, former_defaults=tuple(sorted(defaults)) or None)
 
 
 def inherit_format_version(scenario: Scenario, directory: Path) -> Scenario:
@@ -85,34 +90,72 @@ def inherit_format_version(scenario: Scenario, directory: Path) -> Scenario:
 def read_recorded_inputs(directory: Path) -> dict[str, str]:
     """Return the inputs of the job in `directory`, as this release describes them."""
     recorded = read_json(directory / INPUTS_FILE, dict[str, str]) | read_opened_log(directory)
-    defaults = read_former_defaults(directory)
+    run, has_move_limit = Run(directory), "mobility.max_distance_km" in recorded
     with contextlib.suppress(InputError, SettingError):
+        has_format_1 = _infer_initial_format_version(run) == 1
         scenario = convert_scenario(_revert_edits(Run(directory).settings, recorded))
-        if defaults.has_unlimited_moves and "mobility.max_distance_km" not in recorded:
+        if not has_move_limit:
             scenario = remove_default_move_limit(scenario)
-        if not defaults.has_format_1:
-            return describe_settings(scenario) | recorded
-        digests = {
-            key: value
-            for key, value in recorded.items()
-            if key.startswith("sha256(") or is_opened_key(key)
-        }
-        return describe_settings(apply_format_1_defaults(scenario)) | digests
+        if has_format_1:
+            scenario = apply_format_1_defaults(scenario)
+        # A continuation replaces inputs.json before scenario.toml, so only the former may be current.
+        if has_format_1 and not has_move_limit:
+            recorded = {
+                key: value
+                for key, value in recorded.items()
+                if key.startswith("sha256(") or is_opened_key(key)
+            }
+        return describe_settings(scenario) | recorded
     return recorded
+
+
+def _infer_initial_format_version(run: Run) -> int:
+    """Without run.json, the settings' keys tell formats 1 and 2 from the later ones."""
+    with contextlib.suppress(InputError):
+        if (version := run.initial_format_version) is not None:
+            return version
+    if "logit_smoothing" not in run.settings.get("strategy", {}):
+        return 1
+    return 3 if "max_distance_km" in run.settings.get("mobility", {}) else 2
+
+
+def _infer_defaults_version(run: Run) -> int:
+    """Format 3 does not record that a fork or an added job has an earlier release's defaults."""
+    if (version := _infer_initial_format_version(run)) != 3:
+        return version
+    parent = run.path.resolve().parent
+    if parent.name == JOB_DIRECTORY:
+        with contextlib.suppress(InputError):
+            record = read_json(parent.parent / SWEEP_FILE, dict[str, Any])
+            return int(record.get("format_version", 1))
+    first_phase = (run.settings.get("before_fork") or [run.settings])[0]
+    has_former_values = (
+        first_phase.get("strategy", {}).get("revision") == 1
+        and run.settings.get("constellation", {}).get("first_node_longitude_deg") == 0
+    )
+    return 2 if has_former_values else version
 
 
 def _build_format_1_scenario(
     scenario: Scenario, assigned_keys: Collection[Key], directory: Path
 ) -> Scenario:
+    defaults = dict(walk_values(convert_to_toml(Scenario())))
+    assigned_values = {
+        key: value
+        for key, value in walk_values(convert_to_toml(scenario))
+        if key in assigned_keys or value != defaults.get(key)
+    }
     migrated = apply_format_1_defaults(scenario)
-    values, migrated_values, defaults = (
-        dict(walk_values(convert_to_toml(item))) for item in (scenario, migrated, Scenario())
-    )
-    for key, value in values.items():
-        is_assigned = key in assigned_keys or value != defaults.get(key)
-        if is_assigned and value != migrated_values.get(key):
+    for name, field, *_ in (key for key in assigned_values if key[0] in FORMAT_1_TABLES):
+        value = getattr(getattr(scenario, str(name)), str(field))
+        table = replace(getattr(migrated, str(name)), **{str(field): value})
+        migrated = replace(migrated, **{str(name): table})
+    migrated = reset_ignored_keys(migrated)
+    migrated_values = dict(walk_values(convert_to_toml(migrated)))
+    for key, value in assigned_values.items():
+        if value != migrated_values.get(key):
             raise InputError(
-                f"{directory} has format 1 and keeps that release's arithmetic, which excludes "
+                f"{directory} keeps the defaults of format 1, which exclude "
                 f"{format_key(key)} = {format_value(value)}. "
                 "Remove the setting, or choose another output directory."
             )

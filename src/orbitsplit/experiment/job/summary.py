@@ -13,6 +13,7 @@ from orbitsplit.backends.descriptions import format_ranges
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.data.preprocessing import describe_preprocessing
 from orbitsplit.data.skew import list_class_holders
+from orbitsplit.data.targets import get_stop_split
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.experiment.training_period import (
     compute_max_commit_gap_s,
@@ -75,7 +76,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "class_names": list(world.dataset.class_names),
         "class_holders": list_class_holders(world.dataset, world.partition, relays, world.sensors),
         "preprocessing": msgspec.to_builtins(describe_preprocessing(world.dataset)),
-        "stop_split": "validation" if world.dataset.validation else "test",
+        "stop_split": get_stop_split(world.scenario, world.dataset),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "round_duration_s": to_seconds(world.timing.round_us),
         "buffer_names": list(learner.buffer_names),
