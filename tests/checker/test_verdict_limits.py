@@ -1,0 +1,72 @@
+"""`checker/` on failed jobs, absent sensors, brief intervals and starved relays."""
+
+import importlib
+import subprocess
+import sys
+
+import pytest
+from tests.checker.test_timeliness import END_S, add_fault, create_run
+
+import orbitsplit
+
+
+@pytest.fixture
+def import_module(repository_directory, monkeypatch):
+    monkeypatch.syspath_prepend(repository_directory / "checker")
+    return importlib.import_module
+
+
+@pytest.mark.xfail(strict=True, reason="check_commit_gaps needs the end of training")
+def test_diverged_job_fails_only_the_check_of_its_summary(repository_directory, tmp_path):
+    overrides = {"record.payloads": True, "strategy.optimizer": "fedavg"}
+    overrides |= {"strategy.learning_rate": 1e6, "stop.max_versions": 20}
+    scenario, directory = repository_directory / "tests/scenarios/tiny.toml", tmp_path / "run"
+    run = orbitsplit.run_job(
+        scenario, directory, overrides=overrides, process_limit=1, report=False
+    )
+    assert "diverged" in run.summary["reason"]
+    command = [sys.executable, repository_directory / "checker/check_promises.py", "--run"]
+    result = subprocess.run([*command, directory], capture_output=True, text=True, check=False)
+    assert not result.stderr
+    failures = [line for line in result.stdout.splitlines() if line.startswith("FAIL")]
+    assert [line.partition(":")[0] for line in failures] == ["FAIL Docs"], result.stdout
+
+
+def create_run_with_two_sensors():
+    run = create_run([(0, END_S)])
+    run.info |= {"relay_sensor_counts": [2], "sensors_without_clips": []}
+    run.events["step_sent"] = [
+        {"client": f"sensor-{index}", "relay": "relay-0", "time_s": 1} for index in (0, 1)
+    ]
+    return run
+
+
+@pytest.mark.xfail(strict=True, reason="the cycle ignores the sensors' faults")
+def test_relay_with_a_depleted_and_a_crashed_sensor_has_no_cycle(import_module):
+    run = create_run_with_two_sensors()
+    add_fault(run, "crash", ["sensor-0"], 50, 5000)
+    assert import_module("timeliness").Coverage(run).is_eligible(100)
+    run.events["battery_depleted"].append({"client": "sensor-1", "time_s": 50})
+    coverage = import_module("timeliness").Coverage(run)
+    assert not coverage.is_eligible(100)
+    assert coverage.is_eligible(4000)
+
+
+@pytest.mark.xfail(strict=True, reason="interval starts are sampled every W / 40")
+def test_briefly_eligible_interval_is_found(import_module):
+    """A cycle fits only from 1,000 s, in contacts that end at 1,012 s and begin at 2,908 s."""
+    run = create_run([(1000, 1012), (2908, 2920)])
+    run.window_s, run.read_planned_passes_s = 640, lambda: [640]
+    run.fleet_events["training_stopped"].append({"time_s": 4000})
+    timeliness = import_module("timeliness")
+    assert timeliness.Coverage(run).is_eligible(1000.5)
+    assert list(timeliness.check_commit_gaps(run))
+
+
+@pytest.mark.xfail(strict=True, reason="no check compares a relay's wait with a bound")
+def test_relay_in_contact_that_is_in_only_the_first_of_100_versions_fails(import_module):
+    run = create_run([(0, END_S)])
+    run.manifests = [{"version": number, "time_s": 200 * number} for number in range(101)]
+    run.entries = [(1, {"relay": "relay-0"})]
+    run.get_commit_times = lambda: {item["version"]: item["time_s"] for item in run.manifests}
+    assert list(import_module("promise_checks").check_rates(run))

@@ -1,0 +1,25 @@
+"""`buffer` and `all` commit with too few contributions only when a deadline needs it. W = 100 s."""
+
+import pytest
+
+
+@pytest.fixture
+def short(create_builder):
+    """Each version holds two contributions, and the second round lasts 70 s."""
+    builder = create_builder(round_starts_s=(0, 250, 320, 570))
+    builder.settings = {"round": {"commit_rule": "buffer", "buffer_size": 6}}
+    return builder
+
+
+@pytest.mark.xfail(strict=True, reason="only a version above buffer_size is a violation")
+def test_short_version_of_a_short_round_violates_p2(short):
+    short.assert_violation("P2", "version 2 holds 2 contributions")
+
+
+@pytest.mark.xfail(strict=True, reason="verify does not know which close a coverage gap needs")
+def test_short_version_long_before_a_brief_coverage_gap_violates_p2(short):
+    short.contacts = [row for row in short.contacts if row[2] != 250]
+    for relay in (0, 1):
+        short.add_ground_contact(relay, 1, 250, 700)
+        short.add_ground_contact(relay, 1, 701, 3000)
+    short.assert_violation("P2", "version 2 holds 2 contributions")

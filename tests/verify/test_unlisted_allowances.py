@@ -1,0 +1,171 @@
+"""Violations that only an allowance beyond the promises, or trust in a node's word, would pass.
+
+The constructed runs have W = 100 s.
+"""
+
+import pytest
+from msgspec.structs import replace
+from tests.verify.test_progress import (
+    add_losses,
+    delay_adoptions,
+    list_violated_rules,
+    remove_late_contacts,
+)
+from tests.verify.test_repairs import lose_copy
+
+from orbitsplit.records import events
+from orbitsplit.units import SECOND_US
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.fixture
+def late(create_builder):
+    """Nothing commits between 400 s and 1,200 s."""
+    return create_builder(round_starts_s=(0, 200, 400, 1200, 1400), upload_times_s={2: 1185})
+
+
+@pytest.fixture
+def late_handoff(builder):
+    """The successor's term begins 10 s after the aggregator has set."""
+    builder.events[2].time_us = 310 * SECOND_US
+    return builder
+
+
+def select_rows(builder, row_type, base_version):
+    return [
+        row
+        for row in builder.history
+        if isinstance(row, row_type) and row.base_version == base_version
+    ]
+
+
+@expect_failure("round.handoff = false excuses every late rotation")
+def test_late_rotation_violates_f1(late_handoff):
+    late_handoff.settings = {"round": {"handoff": False}}
+    late_handoff.events[1].mechanism = late_handoff.events[2].cause = "rotation"
+    late_handoff.assert_violation("F1", "set at 300 s")
+
+
+@expect_failure("any links.loss_fraction excuses W/2, whether or not a message was lost")
+def test_late_handoff_on_links_that_hardly_lose_violates_f1(late_handoff):
+    late_handoff.settings = {"links": {"loss_fraction": 1e-9}}
+    late_handoff.assert_violation("F1", "set at 300 s")
+
+
+@expect_failure("a term over no region may hold the round for 3W, also without a fault")
+def test_round_held_over_no_region_without_a_fault_violates_f1(late_handoff):
+    late_handoff.events[0] = events.TermStarted(20 * SECOND_US, 2, "start", -1, 20 * SECOND_US)
+    late_handoff.events[1].satellite = 2
+    late_handoff.assert_violation("F1", "while it held the round")
+
+
+@expect_failure("a pause of any length adds W/2 to the cycle, like a loss")
+def test_brief_pause_adds_no_half_window_to_a_delivery(builder):
+    delay_adoptions(builder, 1, 340)
+    builder.add_fault("pause", [4], 201, 201.5)
+    assert list_violated_rules(builder) == [4]
+
+
+@expect_failure("the search for an eligible interval advances by at least W/256")
+def test_briefly_eligible_interval_is_found(late):
+    """Only an interval that starts from 400.12 s to 400.29 s holds both the fetch and the upload."""
+    remove_late_contacts(late, [0, 1])
+    late.facts["training_duration_s"] = 200.0
+    late.contacts = [(*row[:3], 401.3, row[4]) if row[3] == 460 else row for row in late.contacts]
+    late.add_ground_contact(0, 3, 698.1, 699.2)
+    assert 2 in list_violated_rules(late)
+
+
+@expect_failure("the cycle takes as long as a relay says that its training did")
+def test_relay_that_idles_after_its_last_step_violates_p4(create_builder):
+    late = create_builder(round_starts_s=(0, 200, 400, 1200, 1400), upload_times_s={2: 1199})
+    for row in select_rows(late, events.TrainingFinished | events.ContributionSent, 2):
+        row.time_us = 1199 * SECOND_US  # Its only step was applied at 425 s.
+    assert list_violated_rules(late) == [1]
+
+
+@expect_failure("training_duration_s is taken from run.json")
+def test_planned_training_far_above_every_real_one_hides_no_gap(late):
+    late.facts["training_duration_s"] = 300.0  # Each real training took 30 s.
+    assert not late.verify_files().get_check("P4").passed
+
+
+@expect_failure("pass_window_s is compared only with 30 or more passes of orbits")
+def test_pass_window_far_above_every_pass_hides_no_gap(late):
+    late.facts["pass_window_s"] = 10_000.0
+    assert not late.verify_files().get_check("P4").passed
+
+
+@expect_failure("a control message that is lost during both transfers extends both")
+def test_lost_control_message_is_charged_to_one_transfer(late):
+    """The fetch and the upload take 1 s each, and the loss counts as W/64, or 1.56 s."""
+    remove_late_contacts(late, [0, 1])
+    late.facts["training_duration_s"] = 1.0
+    late.contacts = [(*row[:3], 400, row[4]) if row[3] == 460 else row for row in late.contacts]
+    late.add_ground_contact(0, 2, 600, 605.5)
+    late.contacts = [row for row in late.contacts if row[2] != 1180]
+    for row in select_rows(late, events.TrainingFinished, 2):
+        row.time_us = 411 * SECOND_US
+    add_losses(late, 6, [(600, 605)])
+    assert 2 in list_violated_rules(late)
+
+
+@expect_failure("any slowdown of all holders stops the clock of a repair")
+def test_slightly_slowed_holders_repair_in_time(create_builder):
+    builder = create_builder(round_starts_s=(0, 200, 400, 600, 800, 1000))
+    lose_copy(builder, 900)
+    builder.add_fault("link_outage", [1, 2], 250, 900, rate_factor=0.99)
+    builder.assert_violation("P3", "version 1 was on 2 live satellites' disks")
+
+
+@expect_failure("only the relay's own row names the digest of a training's payload")
+def test_older_payload_under_a_new_id_violates_p2(builder):
+    digest = select_rows(builder, events.ContributionSent, 1)[0].payload_digest
+    for row in select_rows(builder, events.ContributionRow, 2):
+        if row.relay == 0:
+            row.payload_digest = digest
+    builder.manifests[3]["contributions"][0]["payload_digest"] = digest.hex()
+    assert not builder.verify_files().get_check("P2").passed
+
+
+@expect_failure("with a codec, the relay's own byte_count defines a complete upload")
+def test_upload_that_a_relay_with_a_codec_calls_complete_is_compared(builder):
+    builder.settings = {"training": {"update_codec_factory": "codec.py:create"}}
+    for row in builder.history:
+        if isinstance(row, events.ContributionSent | events.UploadSent):
+            row.byte_count = 200
+    builder.assert_clean()
+    for row in select_rows(builder, events.ContributionSent | events.UploadSent, 2):
+        row.byte_count = 1  # The link carried 200 bytes of it.
+    assert not builder.verify_files().get_check("P4").passed
+
+
+def schedule_round(builder, attachments):
+    """Replace relay 0's gradients at 220 s by a schedule, and return the replaced row."""
+    logged = select_rows(builder, events.GradientsSent, 1)[0]
+    builder.history.remove(logged)
+    builder.history += [
+        events.GradientsScheduled(210 * SECOND_US, 0, 1, [logged.time_us], [0, 1]),
+        events.ScheduleAccepted(210 * SECOND_US, 0, [0, 1], attachments),
+    ]
+    return logged
+
+
+@expect_failure("a scheduled round's relay copies the sensors' tags, so none is compared")
+def test_scheduled_round_with_an_attachment_that_never_existed_violates_f3(builder):
+    logged = schedule_round(builder, [7, 0])
+    builder.history.insert(0, replace(logged, attachments=[7, 0]))
+    for row in select_rows(builder, events.StepRow, 1):
+        if row.sensor == 0:
+            row.attachment = 7  # It has attachment 0 before and after, and never moves.
+    assert not builder.verify_files().get_check("F3").passed
+
+
+@expect_failure("a fault up to W later excuses a relay's unlogged gradients")
+def test_planned_fault_after_the_training_excuses_no_unlogged_gradient(builder):
+    schedule_round(builder, [0, 0])
+    builder.add_fault("pause", [8], 310, 311)  # The training finished at 240 s.
+    builder.assert_violation("F3", "but did not log it")
