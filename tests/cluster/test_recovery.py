@@ -1,0 +1,125 @@
+"""A slow job, a restarted scheduler, a full worker or a partition does not end or stall a command."""
+
+import socket
+import ssl
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
+
+import pytest
+
+pytest.importorskip("distributed")
+
+from tests.cli.test_slow_jobs import MODEL
+from tests.cluster.loopback import (
+    WAIT_TIMEOUT_S,
+    patch_environment,
+    read_json,
+)
+
+from orbitsplit.backends.cluster import wire
+from orbitsplit.backends.cluster.tls import TlsSettings
+
+pytestmark = pytest.mark.xfail(strict=True, reason="The command fails or stalls.")
+
+FULL_DISK = """
+import os
+os.statvfs = lambda path, read=os.statvfs: os.statvfs_result((*read(path)[:3], 0, 0, *read(path)[5:]))
+"""
+# No host of this worker reaches another machine's, and nor does its agent.
+PARTITION = """
+import errno, os, socket, sys
+from orbitsplit.backends.cluster import tcp_peers
+
+if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
+    silent = socket.create_server(("127.0.0.1", 0), backlog=0)
+    blocker = socket.create_connection(silent.getsockname())  # It fills the backlog.
+    connect_ex, address = socket.socket.connect_ex, silent.getsockname()
+    socket.socket.connect_ex = lambda self, target: connect_ex(
+        self, address if self.family == socket.AF_INET else target
+    )
+    os.register_at_fork(after_in_child=lambda: (silent.detach(), blocker.detach()))
+"""
+
+
+def start_sweep(cluster, scenario_path, directory, settings):
+    (directory / "sweep.toml").write_text(f'base = "{scenario_path}"\n{settings}')
+    arguments = ["sweep", directory / "sweep.toml", "--output", directory / "sweep"]
+    return cluster.start_command(*arguments, "--processes=1")
+
+
+def test_job_with_a_slow_factory_gets_the_long_timeout(cluster, scenario_path, tmp_path):
+    (tmp_path / "model.py").write_text(MODEL)
+    settings = 'model.factory = "model.py:create"\nmodel.arguments.load_s = 2.0\n'
+    settings += "runtime.hang_timeout_s = 1\nstop.max_versions = 1\ngrid.seed = [1, 2]\n"
+    assert start_sweep(cluster, scenario_path, tmp_path, settings).wait(WAIT_TIMEOUT_S) == 0
+
+
+def test_jobs_leave_a_worker_with_a_full_disk(start_cluster, scenario_path, tmp_path):
+    cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", FULL_DISK))
+    launcher = start_sweep(cluster, scenario_path, tmp_path, "grid.seed = [1, 2, 3, 4]\n")
+    assert launcher.wait(WAIT_TIMEOUT_S) == 0
+
+
+def test_lost_subscriptions_are_renewed(monkeypatch):
+    """A Dask client that reconnects has none."""
+    from orbitsplit.experiment.cluster import tasks, workers
+
+    monkeypatch.setattr(workers, "_read_probe", Mock())
+    client = Mock(nthreads=lambda: ["a"], get_metadata=lambda *_: {})
+    client.submit.return_value.done.side_effect = [True, *[False] * 100]
+    table = workers.WorkerTable(client)
+    for _ in range(2):
+        table.update_workers(0)
+    table.open_session("a")
+    client.subscribe_topic.reset_mock()
+    table._clock_s += 2 * workers.LATE_TIMEOUT_S
+    table.update_workers(0)
+    assert tasks.HEARTBEAT_TOPIC in [call.args[0] for call in client.subscribe_topic.mock_calls]
+
+
+def test_spread_job_fences_a_machine_that_cannot_reach_the_others(
+    start_cluster, scenario_path, tmp_path
+):
+    cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", PARTITION))
+    arguments = ["run", scenario_path, "--output", tmp_path / "run", "--processes=6"]
+    launcher = cluster.start_command(
+        *arguments, "--set=runtime.hang_timeout_s=4", placement="spread"
+    )
+    assert launcher.wait(WAIT_TIMEOUT_S) == 0
+    assert read_json(tmp_path / "run/summary.json")["lost_machine_count"] == 1
+
+
+def test_silence_may_last_until_the_retransmission_after_a_partition():
+    """TCP doubles its interval, so after a partition of 57 s it retransmits at about 105 s."""
+    from orbitsplit.backends.cluster.agent_pool import compute_fence_timeout_s
+
+    for timeout_s in (1, 20, 60):
+        times_s = (0.2 * (2**count - 1) for count in range(20))
+        assert next(t for t in times_s if t >= timeout_s) < compute_fence_timeout_s(timeout_s)
+
+
+def test_intermediate_authority_is_trusted(create_certificate, tmp_path):
+    create_certificate("root")
+    for name, issuer, is_authority in (("cluster", "root", "TRUE"), ("node", "cluster", "FALSE")):
+        (tmp_path / "extensions").write_text(f"basicConstraints=critical,CA:{is_authority}")
+        subprocess.run(
+            f"openssl req -newkey rsa:2048 -nodes -keyout {name}.key -subj /CN={name} | openssl x509 "
+            f"-req -CA {issuer}.pem -CAkey {issuer}.key -set_serial 1 -extfile extensions -out {name}.pem",
+            shell=True,
+            check=True,
+            cwd=tmp_path,
+        )
+    paths = [str(tmp_path / name) for name in ("cluster.pem", "node.pem", "node.key")]
+    credentials = wire.Credentials(
+        b"secret", TlsSettings(*paths, None, ssl.TLSVersion.TLSv1_2, None)
+    )
+    with wire.create_listener("127.0.0.1") as listener, ThreadPoolExecutor(1) as pool:
+        accepted = pool.submit(wire.accept_root, listener, credentials)
+        try:
+            root = wire.connect_listener(*listener.getsockname(), credentials, WAIT_TIMEOUT_S)
+        except OSError:
+            listener.shutdown(socket.SHUT_RDWR)
+            raise
+        root.send(7)
+        assert accepted.result(WAIT_TIMEOUT_S).receive(int) == 7
