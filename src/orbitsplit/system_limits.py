@@ -7,6 +7,7 @@ import contextlib
 import math
 import os
 import resource
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -108,3 +109,13 @@ def _read_integers(directory: Path, *names: str) -> list[int]:
 def _read_counter(path: Path, key: str) -> int:
     lines = path.read_text(errors="replace").splitlines() if path.exists() else []
     return next((int(fields[1]) for fields in map(str.split, lines) if fields[:1] == [key]), 0)
+
+
+def open_standard_streams() -> None:
+    """Open /dev/null in place of a closed one. Otherwise another file would get its descriptor."""
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
+        os.set_inheritable(descriptor, True)
+    os.close(descriptor)
+    for name in ("stdout", "stderr"):
+        if getattr(sys, name) is None:
+            setattr(sys, name, open(os.devnull, "w"))  # noqa: SIM115

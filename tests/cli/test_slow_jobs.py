@@ -1,11 +1,11 @@
 """A job that is slow, or that has no standard streams, is not taken for a dead one."""
 
+from collections import Counter
+
 import pytest
 
 from orbitsplit import run_job, run_sweep
 from orbitsplit.backends import watchdog
-
-pytestmark = pytest.mark.xfail(strict=True, reason="Slow work is taken for a hang.")
 
 MODEL = """
 import time
@@ -39,10 +39,10 @@ def scenario_path(tiny_scenario_path, tmp_path):
 
 def test_sweep_with_a_slow_factory_is_extended(scenario_path, tmp_path):
     path = tmp_path / "sweep.toml"
-    path.write_text('base = "scenario.toml"\nmodel.arguments.load_s = 2.0\ngrid.seed = [1, 2]\n')
+    path.write_text('base = "scenario.toml"\nmodel.arguments.load_s = 1.0\ngrid.seed = [1, 2]\n')
     options = {"process_limit": 1, "report": False, "verify": False}
     run_sweep(path, tmp_path / "sweep", **options)
-    overrides = {"stop.max_versions": 2, "runtime.hang_timeout_s": 1}
+    overrides = {"stop.max_versions": 2, "runtime.hang_timeout_s": 0.5}
     result = run_sweep(path, tmp_path / "sweep", overrides=overrides, **options)
     assert [row["version_count"] for row in result.rows] == [2, 2]
 
@@ -54,7 +54,7 @@ def test_training_steps_are_progress(scenario_path, tmp_path, monkeypatch, proce
 
     def record_progress(self, timeout_s, progress=None, *arguments):
         for value in filter(None, (progress or {}).values()):
-            samples.append(repr(value))
+            samples.append((repr(value[:-1]), value[-1]))
         return kill_hung_processes(self, timeout_s, progress, *arguments)
 
     monkeypatch.setattr(watchdog.Watchdog, "kill_hung_processes", record_progress)
@@ -74,7 +74,7 @@ def test_training_steps_are_progress(scenario_path, tmp_path, monkeypatch, proce
         process_limit=process_limit,
         report=False,
     )
-    assert len(set(samples)) > 10
+    assert max(Counter(status for status, _ in set(samples)).values()) > 3
 
 
 @pytest.mark.parametrize("redirection", [">&-", "<&- >&- 2>&-"])

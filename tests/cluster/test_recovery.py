@@ -20,8 +20,6 @@ from tests.cluster.loopback import (
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.tls import TlsSettings
 
-pytestmark = pytest.mark.xfail(strict=True, reason="The command fails or stalls.")
-
 FULL_DISK = """
 import os
 os.statvfs = lambda path, read=os.statvfs: os.statvfs_result((*read(path)[:3], 0, 0, *read(path)[5:]))

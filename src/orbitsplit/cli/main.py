@@ -30,6 +30,7 @@ from orbitsplit.cli.parameters import (
     VerifyFlag,
 )
 from orbitsplit.errors import InputError, JobError
+from orbitsplit.system_limits import open_standard_streams
 
 if TYPE_CHECKING:
     from orbitsplit.verify import SweepVerdict, Verdict
@@ -296,6 +297,7 @@ def _exit_with_error(error: Exception, exit_status: ExitStatus) -> NoReturn:
 
 
 def main() -> None:
+    open_standard_streams()
     for signal_number in (signal.SIGINT, signal.SIGTERM):  # Pre-emption cleans up like Ctrl-C.
         signal.signal(signal_number, signal.default_int_handler)
     # OpenBLAS would start a thread for each core at import, and abort under a process limit.

@@ -2,7 +2,8 @@
 
 The launcher may have threads, or may have used PyTorch's thread pool, so it cannot fork safely.
 It starts this module in a fresh interpreter instead, with the arguments SOCKET_DESCRIPTOR,
-LAUNCHER_PID and the machine's `Resources` as JSON. Each child leads its own process group, which
+LAUNCHER_PID, the machine's `Resources` as JSON, and the descriptor of the `StepTimes`.
+ Each child leads its own process group, which
 the server kills and reaps before it reports the child's result: a resumed job never meets a process
 of the previous attempt. So a job that is lost takes its standing hosts, and their jobs, with it.
 """
@@ -25,10 +26,12 @@ from msgspec.structs import replace
 from orbitsplit.backends.forking import fork_child
 from orbitsplit.backends.processes import become_subreaper, die_with_parent
 from orbitsplit.backends.socket_directory import SocketDirectory, remove_orphaned_socket_directories
+from orbitsplit.backends.step_progress import StepTimes
 from orbitsplit.backends.transport import Connection, Poller, RequestStream
 from orbitsplit.errors import format_user_error
 from orbitsplit.experiment.capacity import Resources, count_standing_hosts
 from orbitsplit.experiment.executor import Task, TaskResult
+from orbitsplit.system_limits import open_standard_streams
 
 
 class StartTask(msgspec.Struct, tag=True):
@@ -167,6 +170,8 @@ class ForkServer:
         return pid, stream
 
     def _run_task(self, task: Task, hosts: _StandingHosts | None, stream: socket.socket) -> None:
+        if StepTimes.current:
+            StepTimes.current.group_id = os.getpid()
         try:
             if hosts:
                 limited = replace(task, process_limit=hosts.host_count)
@@ -248,9 +253,11 @@ def _check_launcher(launcher_pid: int) -> None:
 
 
 def main() -> NoReturn:
+    open_standard_streams()
     descriptor, launcher_pid = map(int, sys.argv[1:3])
     die_with_parent(launcher_pid)
     become_subreaper()
+    StepTimes.current = StepTimes(int(sys.argv[4]))
     server = ForkServer(
         socket.socket(fileno=descriptor), msgspec.json.decode(sys.argv[3], type=Resources)
     )

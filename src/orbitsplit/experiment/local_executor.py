@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.backends.socket_directory import remove_orphaned_socket_directories
+from orbitsplit.backends.step_progress import STANDING_HOSTS_GROUP, StepTimes, create_table_file
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.backends.watchdog import Watchdog
 from orbitsplit.errors import JobError
@@ -35,7 +36,7 @@ from orbitsplit.experiment.fork_server import (
 )
 from orbitsplit.records.layout import STATUS_FILE
 from orbitsplit.records.run import Run
-from orbitsplit.system_limits import MAX_SHARED_JOB_COUNT
+from orbitsplit.system_limits import MAX_SHARED_JOB_COUNT, open_standard_streams
 
 SERVER_ENVIRONMENT = {
     # Every process computes on one thread, which also makes forking safe.
@@ -68,6 +69,7 @@ class LocalExecutor:
 
     def __init__(self, machine: Resources | None = None, keeps_idle_hosts: bool = False) -> None:
         """With `keeps_idle_hosts`, standing hosts stop only when another task needs their room."""
+        open_standard_streams()
         self._keeps_idle_hosts = keeps_idle_hosts
         self._running: dict[Task, _RunningTask] = {}
         self._hosts: dict[str, Resources] = {}  # What standing hosts occupy, by key.
@@ -159,13 +161,16 @@ class LocalExecutor:
 
     def _start_server(self) -> None:
         stream, server_end = socket.socketpair()
+        table_descriptor = create_table_file()
+        self._step_times = StepTimes(table_descriptor)
         arguments = [str(server_end.fileno()), str(os.getpid()), json.dumps(self._machine)]
+        arguments.append(str(table_descriptor))
         module_path = os.pathsep.join(os.path.abspath(entry) for entry in sys.path)
-        with server_end:
+        with server_end, open(table_descriptor, "rb"):
             self._server = subprocess.Popen(
                 [sys.executable, "-P", "-m", "orbitsplit.experiment.fork_server", *arguments],
                 stdin=subprocess.DEVNULL,
-                pass_fds=[server_end.fileno()],
+                pass_fds=[server_end.fileno(), table_descriptor],
                 env=os.environ | SERVER_ENVIRONMENT | {"PYTHONPATH": module_path},
                 start_new_session=True,  # Ctrl-C reaches only the launcher.
             )
@@ -189,11 +194,14 @@ class LocalExecutor:
     def _watch_processes(self) -> None:
         if not self._running:
             return
-        progress = {}
+        progress: dict[int, object] = {}
         for task, running in self._running.items():
             if (task.kind == "job" or task.is_preemptible) and running.pid:
                 _read_status(task, running)
-                progress[running.pid] = running.progress
+                group_id = STANDING_HOSTS_GROUP if task.has_standing_pool else running.pid
+                is_building = task.hosts_key and not running.has_status  # Others take those steps.
+                step_time_ns = 0 if is_building else self._step_times.get_time_ns(group_id)
+                progress[running.pid] = (running.progress, step_time_ns)
         timeout_s = min(task.hang_timeout_s for task in self._running)
         preemptible_pids = self._list_preemptible_pids()
         reasons = self._watchdog.kill_hung_processes(timeout_s, progress, preemptible_pids)

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
+from orbitsplit.backends.watchdog import compute_silence_timeout_s
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import check_memory, measure_machine
 from orbitsplit.experiment.continuation.decision import (
@@ -197,7 +198,14 @@ class Scheduler:
         for job in self.jobs:
             if job.continuation.is_replayed and job.stored.version_count:
                 task = self.create_scenario_task("check", job)
-                jobs[msgspec.structs.replace(task, stored_directory=str(job.directory))] = job
+                # No job starts before these end, so a slow factory gets the longer timeout at once.
+                timeout_s = task.hang_timeout_s
+                if task.is_preemptible:
+                    timeout_s = compute_silence_timeout_s(timeout_s)
+                task = msgspec.structs.replace(
+                    task, stored_directory=str(job.directory), hang_timeout_s=timeout_s
+                )
+                jobs[task] = job
         results = run_tasks(self.executor, jobs)
         for task, job in jobs.items():
             require_completion(results[task], f"job {job.name}: " if self.is_sweep else "")

@@ -18,6 +18,7 @@ import msgspec
 from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
+from orbitsplit.backends.cluster.reachability import Reachability
 from orbitsplit.backends.cluster.remote_host import run_remote_host
 from orbitsplit.backends.cluster.tls import create_context
 from orbitsplit.backends.forking import ChildTable
@@ -58,6 +59,7 @@ class Agent:
         guard_task(scenario, Path(settings.scenario_path).parent)
         self._world = build_isolated_world(scenario, directory / "cache")
         self._world.prepare_until(0)
+        self._reachability = Reachability(scenario.runtime.hang_timeout_s)
         self._children = ChildTable()
         self._watchdog = Watchdog(os.getpid())
         self._resources = contextlib.ExitStack()
@@ -101,6 +103,7 @@ class Agent:
             case frames.AgentProbe():
                 self._pool_poller.dispatch_events(0)
                 self._watchdog.kill_hung_processes(self._world.scenario.runtime.hang_timeout_s)
+                return self._reachability.list_unreachable(request.addresses)
             case frames.ReadDisks():
                 return self._read_disks(request.is_inherited)
             case frames.ReadSourceDisks():

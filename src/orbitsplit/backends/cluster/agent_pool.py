@@ -3,6 +3,7 @@
 import contextlib
 import select
 import time
+from collections import Counter
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -17,6 +18,11 @@ TRANSFER_TIMEOUT_S = 300.0  # for building a world, forking, or moving disks
 PROBE_INTERVAL_S = 1.0
 MIN_REPLY_TIMEOUT_S = 1.0
 MAX_THREAD_COUNT = 64
+
+
+def compute_fence_timeout_s(hang_timeout_s: float) -> float:
+    """TCP doubles the interval of its retransmissions, so a partition can cause twice its silence."""
+    return 2 * hang_timeout_s + MIN_REPLY_TIMEOUT_S
 
 
 class AgentGroup(msgspec.Struct, frozen=True):
@@ -34,6 +40,7 @@ class AgentPool:
         self._streams: dict[int, RequestStream] = {}
         self._probe_times_s: dict[int, float] = {}  # of the unanswered probes
         self._probed_s = 0.0
+        self._unreachable: dict[int, list[int]] = {}  # each machine's last reply to a probe
         self._last_error = ""
         self.lost_count = 0
         for machine, (address, port) in enumerate(group.addresses):
@@ -56,8 +63,8 @@ class AgentPool:
             raise JobError(f"none of the machines {addresses} answers: {self._last_error}")
         return sorted(self._streams)
 
-    def probe_machines(self) -> None:
-        """Without blocking, drop the machines that have been silent for the hang timeout."""
+    def probe_machines(self, addresses: Mapping[int, tuple[str, int]]) -> None:
+        """Without blocking, drop the silent machines, and one of two that cannot reach each other."""
         now_s = time.monotonic()
         if now_s - self._probed_s < PROBE_INTERVAL_S:
             return
@@ -71,10 +78,25 @@ class AgentPool:
                     if not readable.poll(0) and not is_late:
                         continue
                     self._finish_probe(machine)
-                agent.send(frames.AgentProbe())
+                others = {key: value for key, value in addresses.items() if key != machine}
+                agent.send(frames.AgentProbe(others))
                 self._probe_times_s[machine] = now_s
             except OSError as error:
                 self.drop_machine(machine, error)
+        self._drop_partitioned_machine()
+
+    def _drop_partitioned_machine(self) -> None:
+        """Drop the one in the most broken pairs."""
+        counts = Counter(
+            member
+            for machine in self._streams
+            for other in filter(self.is_live, self._unreachable.get(machine, ()))
+            for member in (machine, other)
+        )
+        if counts:
+            self.drop_machine(
+                counts.most_common(1)[0][0], OSError("another machine cannot reach it")
+            )
 
     def notify_all(self, request: frames.PrepareWorld) -> None:
         for agent in self._streams.values():
@@ -125,4 +147,4 @@ class AgentPool:
                 sent_s + self._hang_timeout_s - time.monotonic(),
             )
             agent.stream.settimeout(max(remaining_s, MIN_REPLY_TIMEOUT_S))
-            agent.receive(None)
+            self._unreachable[machine] = agent.receive(list[int])

@@ -33,7 +33,12 @@ class KillHosts(Frame):
 
 
 class AgentProbe(Frame):
-    """Tests that the machine answers, and lets its watchdog run."""
+    """Tests that the machine answers, and lets its watchdog run.
+
+    The reply lists the machines of `addresses` that it has not reached for the hang timeout.
+    """
+
+    addresses: dict[int, tuple[str, int]]  # of one host on each other machine
 
 
 class PrepareWorld(Frame):

@@ -10,7 +10,12 @@ from typing import Any
 import msgspec
 
 from orbitsplit.backends.cluster import frames, wire
-from orbitsplit.backends.cluster.agent_pool import MAX_THREAD_COUNT, AgentGroup, AgentPool
+from orbitsplit.backends.cluster.agent_pool import (
+    MAX_THREAD_COUNT,
+    AgentGroup,
+    AgentPool,
+    compute_fence_timeout_s,
+)
 from orbitsplit.backends.cluster.disks import ClusterDisks
 from orbitsplit.backends.cluster.machine_placement import MachinePlacement, place_on_machines
 from orbitsplit.backends.descriptions import describe_process
@@ -34,7 +39,9 @@ class ClusterSpawner:
     ) -> None:
         self._world = world
         self._credentials = group.credentials
-        self._timeout_s = min(world.scenario.runtime.hang_timeout_s, MAX_POLL_TIMEOUT_S)
+        self._timeout_s = min(
+            compute_fence_timeout_s(world.scenario.runtime.hang_timeout_s), MAX_POLL_TIMEOUT_S
+        )
         self.poller = Poller()
         self.start_request = StartJob()
         self._logs = LogFiles(run_directory, OPEN_LOG_COUNT)
@@ -103,7 +110,9 @@ class ClusterSpawner:
         return self._agents.lost_count
 
     def probe_machines(self) -> None:
-        self._agents.probe_machines()
+        self._agents.probe_machines(
+            {self._machines[host]: (e.address, e.port) for host, e in self._endpoints.items()}
+        )
 
     def prepare_world(self, time_us: int) -> None:
         self._agents.notify_all(frames.PrepareWorld(time_us))

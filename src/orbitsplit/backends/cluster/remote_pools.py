@@ -79,6 +79,7 @@ class _Link:
     result_count: int = 0  # over the closed connections
     has_joined: bool = False
     exclusion_reason: str = ""
+    connection_error: str = ""  # of the last attempt
 
 
 class _PoolNetwork:
@@ -125,7 +126,10 @@ class _PoolNetwork:
         )
         for link in joined:
             self._disconnect_link(link)
-        reasons = {name: link.exclusion_reason for name, link in self._links.items()}
+        reasons = {
+            name: link.exclusion_reason or ("" if link.has_joined else link.connection_error)
+            for name, link in self._links.items()
+        }
         report = {
             "machine_count": len(joined),
             "lost_machine_count": lost_count,
@@ -153,6 +157,8 @@ class _PoolNetwork:
                 self._balancer.repeat_rounds(link.machine)
         elif (pending := link.pending_stream) and pending.done():
             link.pending_stream, link.heard_s = None, now_s
+            error = pending.exception()
+            link.connection_error = f"the root cannot connect to it: {error}" if error else ""
             with contextlib.suppress(OSError):  # The next attempt follows.
                 link.connection = Connection(
                     pending.result().stream,

@@ -68,6 +68,7 @@ def create_context(tls: TlsSettings, is_server: bool) -> ssl.SSLContext:
     context.sslsocket_class = TlsStream
     context.check_hostname = False  # like Dask, which expects an authority of the cluster's own
     context.verify_mode = ssl.CERT_REQUIRED
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # as Dask's does from Python 3.13 on
     context.minimum_version = ssl.TLSVersion(tls.min_version)
     if tls.max_version is not None:
         context.maximum_version = ssl.TLSVersion(tls.max_version)

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 import msgspec
 
 from orbitsplit.backends.forking import fork_child, send_descriptors
+from orbitsplit.backends.step_progress import record_step
 from orbitsplit.backends.transport import Poller
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult, decode_request
 from orbitsplit.errors import JobError, describe_failure
@@ -58,7 +59,8 @@ class JoinedHalves:
         if len(self._memory) < byte_count:
             self._memory = _allocate_aligned(byte_count)
         buffers = divide_memory(self._memory, learner, plan)
-        return compute_round(learner, file, plan, buffers, iterate_fronts(learner, plan, buffers))
+        fronts = _record_steps(iterate_fronts(learner, plan, buffers))
+        return compute_round(learner, file, plan, buffers, fronts)
 
     def _read_cpu_time(self) -> float:
         return time.process_time()
@@ -85,7 +87,7 @@ class SplitHalves(JoinedHalves):
 
     def _compute_update(self, request: RoundRequest, file: bytes) -> Update:
         learner, memory, buffers = self._open_round(request)
-        fronts = self._iterate_remote_fronts(request, memory)
+        fronts = _record_steps(self._iterate_remote_fronts(request, memory))
         return compute_round(learner, file, request.plan, buffers, fronts)
 
     def _read_cpu_time(self) -> float:
@@ -159,6 +161,12 @@ class _Pipes:
         if len(data := self._reader.read(byte_count)) < byte_count:
             raise ConnectionError("the other half's process has exited")
         return data
+
+
+def _record_steps(fronts: Iterator[None]) -> Iterator[None]:
+    for _ in fronts:
+        record_step()
+        yield
 
 
 def _allocate_aligned(byte_count: int) -> memoryview:

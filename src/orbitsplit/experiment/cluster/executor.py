@@ -49,7 +49,7 @@ class ClusterExecutor:
         self._preload_task: Task | None = None
         self._preloaded_workers: set[str] = set()
         self._spanning: SpanningJob | None = None
-        self._client.subscribe_topic(tasks.PROGRESS_TOPIC, self._receive_progress)
+        self._workers.subscribe_topic(tasks.PROGRESS_TOPIC, self._receive_progress)
         self._workers.update_workers(0)  # The workers import orbitsplit while the scenarios load.
 
     def has_capacity(self, task: Task) -> bool:
@@ -90,7 +90,9 @@ class ClusterExecutor:
             if job.list_attempts():
                 continue
             self._jobs.remove(job)
-            self._lost_machine_count += job.count_lost_workers()
+            for worker in job.list_lost_workers():
+                self._lost_machine_count += 1
+                self._matcher.record_loss(job.task, worker)
             if self._spanning and self._spanning.needs_more_memory(job, self._local):
                 self.start_task(job.task)
                 continue
@@ -161,7 +163,7 @@ class ClusterExecutor:
     def _supervise_job(self, job: RemoteJob) -> None:
         """Keep one copy of `job` on a worker that answers, and the late ones until they are lost."""
         for declined_worker in job.take_declined_workers():
-            self._matcher.record_mismatch(job.task, declined_worker)
+            self._matcher.record_refusal(job.task, declined_worker)
             if not (job.result or job.list_attempts()):
                 self._start_attempt(job, self._wait_for_worker(job.task))
         for attempt in job.list_attempts():
@@ -177,7 +179,8 @@ class ClusterExecutor:
     def _start_attempt(self, job: RemoteJob, worker: str) -> None:
         self._workers.open_session(worker)
         self._speeds.record_start(worker, time.monotonic())
-        job.start_attempt(worker, self._matcher.match_workers(job.task)[1])
+        identity = self._matcher.match_workers(job.task)[1]
+        job.start_attempt(worker, identity, self._matcher.has_alternative(job.task, worker))
 
     def _start_unpacking(self) -> None:
         """Each result gets a process, so that the launcher's own only receives bytes."""

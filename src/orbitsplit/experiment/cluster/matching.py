@@ -1,4 +1,4 @@
-"""Keeps a job on workers that compute like the machine that began it, as long as there is one."""
+"""Keeps a job on workers that can run it and compute like its first machine, while there is one."""
 
 from collections import defaultdict
 from pathlib import Path
@@ -15,19 +15,32 @@ class WorkerMatcher:
     def __init__(self, workers: WorkerTable) -> None:
         self._workers = workers
         self._declined: dict[str, set[str]] = defaultdict(set)  # workers, by the job's directory
+        self._lost: dict[str, set[str]] = defaultdict(set)
 
-    def record_mismatch(self, task: Task, worker: str) -> None:
+    def record_refusal(self, task: Task, worker: str) -> None:
         self._declined[task.directory].add(worker)
+
+    def record_loss(self, task: Task, worker: str) -> None:
+        """A worker whose disk is full can fail every call, and yet stay in the cluster."""
+        self._lost[task.directory].add(worker)
+
+    def has_alternative(self, task: Task, worker: str) -> bool:
+        others = set(self.match_workers(task)[0]) - self._declined[task.directory] - {worker}
+        return bool(others)
 
     def match_workers(self, task: Task) -> tuple[list[str], MachineIdentity | None]:
         """Return the workers that may take `task`, and the identity that they must prove."""
         workers, identity = self._workers, _read_identity(Path(task.directory))
-        matching = [
+        willing = workers.machines.keys() - self._declined[task.directory]
+        matching = {
             worker
-            for worker in workers.machines.keys() - self._declined[task.directory]
+            for worker in willing
             if identity and workers.profiles[worker].machine_type == (identity.cpu, identity.build)
-        ]
-        return (sorted(matching), identity) if matching else (list(workers.machines), None)
+        }
+        candidates = matching or willing or set(workers.machines)
+        preferred = candidates - self._lost[task.directory]
+        is_timely = not all(map(workers.is_late, preferred))
+        return sorted(preferred if is_timely else candidates), identity if matching else None
 
 
 def _read_identity(directory: Path) -> MachineIdentity | None:

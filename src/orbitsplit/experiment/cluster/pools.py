@@ -6,7 +6,6 @@ import time
 from collections.abc import Collection
 from typing import Any
 
-import distributed
 import msgspec
 
 from orbitsplit.backends.cluster import wire
@@ -24,9 +23,7 @@ CLOSE_TIMEOUT_S = 1.0
 class PoolGroup:
     """Each pool has a thread. Any thread may call `encode_list`."""
 
-    def __init__(
-        self, client: distributed.Client, workers: WorkerTable, calls: WorkerCalls, job: Task
-    ) -> None:
+    def __init__(self, workers: WorkerTable, calls: WorkerCalls, job: Task) -> None:
         self.secret = os.urandom(wire.TOKEN_BYTES)
         self._workers = workers
         self._calls = calls
@@ -36,7 +33,7 @@ class PoolGroup:
         self._start_counts: dict[str, int] = {}
         self._addresses: dict[str, tuple[str, int]] = {}
         self._failures: dict[str, str] = {}
-        client.subscribe_topic(tasks.POOL_TOPIC, self._receive_address)
+        workers.subscribe_topic(tasks.POOL_TOPIC, self._receive_address)
 
     def select_workers(self, workers: Collection[str]) -> None:
         """Start the pools that `workers` lack, and stop all others."""

@@ -31,10 +31,11 @@ class Attempt:
 
     worker: str
     required_machine: MachineIdentity | None = None
+    has_alternative: bool = False  # another worker can take the job if this one cannot run it
     progress: tasks.Progress = field(default_factory=lambda: tasks.Progress(uuid.uuid4().hex))
     is_ended: bool = False  # from then on, it writes nothing
     is_machine_lost: bool = False
-    is_declined: bool = False  # its worker is not the `required_machine`
+    is_declined: bool = False  # its worker cannot run it, or is not the `required_machine`
     requested_checkpoint_name: str = ""
     has_inputs: bool = False
     pool_list: bytes = b""  # the last one that its worker has stored
@@ -74,8 +75,8 @@ class RemoteJob:
     def list_attempts(self) -> list[Attempt]:
         return [attempt for attempt in self._attempts if not attempt.is_ended]
 
-    def count_lost_workers(self) -> int:
-        return len({attempt.worker for attempt in self._attempts if attempt.is_machine_lost})
+    def list_lost_workers(self) -> set[str]:
+        return {attempt.worker for attempt in self._attempts if attempt.is_machine_lost}
 
     def take_declined_workers(self) -> list[str]:
         """Forget the attempts that their workers have declined, which are no losses."""
@@ -84,8 +85,10 @@ class RemoteJob:
             self._attempts = [attempt for attempt in self._attempts if not attempt.is_declined]
         return [attempt.worker for attempt in declined]
 
-    def start_attempt(self, worker: str, required_machine: MachineIdentity | None) -> None:
-        self._attempts.append(attempt := Attempt(worker, required_machine))
+    def start_attempt(
+        self, worker: str, required_machine: MachineIdentity | None, has_alternative: bool
+    ) -> None:
+        self._attempts.append(attempt := Attempt(worker, required_machine, has_alternative))
         self._all_attempts[attempt.progress.attempt_id] = attempt
         threading.Thread(target=self._run_attempt, args=(attempt,), daemon=True).start()
 
@@ -114,10 +117,14 @@ class RemoteJob:
         except Exception as error:
             self._finish_job(attempt, self._create_failure("failed", repr(error)), None)
         else:
-            if result.is_declined:
+            is_refused = result.outcome == "invalid_input" or result.is_system_error
+            if result.is_declined or (is_refused and attempt.has_alternative):
                 attempt.is_declined = True  # It lasts until the executor has replaced it.
             elif result.outcome == "lost":
-                self.end_attempt(attempt, self._create_failure("lost", result.reason))
+                loss = self._create_failure("lost", result.reason)
+                self.end_attempt(
+                    attempt, msgspec.structs.replace(loss, is_preempted=result.is_preempted)
+                )
             else:
                 # A worker that refuses a job has at most unpacked the copy, which must stay.
                 has_copy = (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()

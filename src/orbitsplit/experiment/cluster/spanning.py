@@ -74,7 +74,7 @@ class SpanningJob:
             self._root_type = tasks.get_machine_type()
             self._is_spread |= self._root_type not in types and self._root_type != recorded_type
         has_dispatcher = self._has_nodes and task.process_limit != 1
-        self.pools = PoolGroup(client, workers, calls, task) if has_dispatcher else None
+        self.pools = PoolGroup(workers, calls, task) if has_dispatcher else None
 
     def prepare_local_task(self, task: Task) -> Task | None:
         """Return `task` as the launcher's machine runs it, or None if its root is on a worker."""

@@ -4,6 +4,7 @@ import contextlib
 import math
 import time
 import uuid
+from collections.abc import Callable
 from typing import Any
 
 import distributed
@@ -37,7 +38,12 @@ class WorkerTable:
         self._polled_s = self._clock_s = 0.0
         self._answered_s = math.inf  # when the first worker did
         self._updated_s = time.monotonic()
-        client.subscribe_topic(tasks.HEARTBEAT_TOPIC, self._receive_heartbeat)
+        self._handlers: dict[str, Callable[[Any], None]] = {}  # by topic
+        self.subscribe_topic(tasks.HEARTBEAT_TOPIC, self._receive_heartbeat)
+
+    def subscribe_topic(self, topic: str, handler: Callable[[Any], None]) -> None:
+        self._handlers[topic] = handler
+        self._client.subscribe_topic(topic, handler)
 
     def update_workers(self, interval_s: float = POLL_INTERVAL_S) -> None:
         """Record which workers joined, replied or left, at most once in `interval_s`. No worker can block it."""
@@ -49,6 +55,10 @@ class WorkerTable:
         self._polled_s = now_s
         try:
             workers = sorted(self._client.nthreads())
+            if self._heard_s and all(map(self.is_late, self._heard_s)):
+                # A client that has reconnected to the scheduler has lost its subscriptions.
+                for topic, handler in self._handlers.items():
+                    self._client.subscribe_topic(topic, handler)
         except OSError as error:
             raise JobError(f"the Dask scheduler does not answer: {error}") from error
         machines, probes = {}, {}
