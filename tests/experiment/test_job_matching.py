@@ -15,7 +15,6 @@ def run_variants(directory, key, values):
     return [(job.name, job.continuation.action) for job in jobs]
 
 
-@pytest.mark.xfail(strict=True, reason="a job's name claims the directory of that name")
 def test_variant_may_take_the_former_name_of_another(tmp_path):
     directory = tmp_path / "sweep"
     run_variants(directory, RATE_KEY, {"old": 0.01, "new": 0.02})
@@ -26,7 +25,6 @@ def test_variant_may_take_the_former_name_of_another(tmp_path):
         assert jobs == [("old", "keep"), ("new", "keep"), ("old-2", action)]
 
 
-@pytest.mark.xfail(strict=True, reason="a job's name claims the directory of that name")
 def test_renamed_variants_that_differ_in_a_limit_keep_their_jobs(tmp_path):
     directory = tmp_path / "sweep"
     run_variants(directory, LIMIT_KEY, {"short": 1, "long": 2})
@@ -34,7 +32,6 @@ def test_renamed_variants_that_differ_in_a_limit_keep_their_jobs(tmp_path):
     assert jobs == [("short", "keep"), ("long", "keep")]
 
 
-@pytest.mark.xfail(strict=True, reason="the first job takes the directory, whatever its limit")
 @pytest.mark.parametrize(("limit", "action"), [(2, "keep"), (3, "extend")])
 def test_stored_job_goes_to_a_limit_with_which_it_can_continue(limit, action, tmp_path):
     directory = tmp_path / "sweep"
@@ -45,7 +42,6 @@ def test_stored_job_goes_to_a_limit_with_which_it_can_continue(limit, action, tm
     assert jobs[1].name == "seed-1"
 
 
-@pytest.mark.xfail(strict=True, reason="the format is read from the directory of the new name")
 def test_renamed_job_of_an_earlier_release_keeps_its_format(tmp_path):
     directory = unpack_directory(3, "sweep", tmp_path / "sweep")
     (job,) = resume_sweep(directory, {LIMIT_KEY: 5}, "[variants.renamed]\n").jobs

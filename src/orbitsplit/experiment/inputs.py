@@ -145,13 +145,14 @@ def describe_training(inputs: Mapping[str, str]) -> dict[str, str]:
     }
 
 
+def read_limit(inputs: Mapping[str, str], key: str) -> float:
+    """Return the value of one of `LIMIT_KEYS`, or infinity if it stops no job."""
+    is_unset = key in TARGET_KEYS and not _has_target(inputs)
+    return math.inf if is_unset else float(inputs.get(key, math.inf))
+
+
 def list_raised_limits(recorded: Mapping[str, str], current: Mapping[str, str]) -> list[str]:
     """Return the keys of `[stop]` whose current values let a job run longer than the recorded."""
-
-    def read_limit(inputs: Mapping[str, str], key: str) -> float:
-        is_unset = key in TARGET_KEYS and not _has_target(inputs)
-        return math.inf if is_unset else float(inputs.get(key, math.inf))
-
     return [key for key in LIMIT_KEYS if read_limit(current, key) > read_limit(recorded, key)]
 
 

@@ -1,13 +1,19 @@
 """Identifies a sweep's jobs by their resolved settings, so that none is trained twice."""
 
+import contextlib
 import itertools
 import shutil
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from orbitsplit.errors import JobError
-from orbitsplit.experiment.continuation.stored_job import read_stored_job
-from orbitsplit.experiment.inputs import LIMIT_KEYS, describe_training
+from orbitsplit.errors import InputError, JobError
+from orbitsplit.experiment.continuation.defaults import inherit_format_version, read_recorded_inputs
+from orbitsplit.experiment.inputs import (
+    LIMIT_KEYS,
+    describe_training,
+    list_raised_limits,
+    read_limit,
+)
 from orbitsplit.experiment.scheduler import ScheduledJob
 from orbitsplit.records.files import sync_directory, sync_tree
 from orbitsplit.records.layout import JOB_DIRECTORY
@@ -15,33 +21,35 @@ from orbitsplit.records.run import list_job_directories
 from orbitsplit.scenario.opened_files import KEY_PREFIX
 
 Identity = frozenset[tuple[str, str]]
+Inputs = Mapping[str, str]
+
+_FREE_PREFIXES = ("runtime.", *LIMIT_KEYS)  # With other values of these, a job may still continue.
 
 
 def locate_stored_jobs(jobs: Sequence[ScheduledJob], sweep_directory: Path) -> None:
-    """Give each new job the name and directory of a stored job with its settings, if there is one.
+    """Give each job the name and directory of a stored job with its settings, if there is one.
 
-    The limits of `[stop]` may differ, since a job can be extended. It writes nothing.
+    The limits of `[stop]` may differ, since a job can be extended. Any other job keeps its name,
+    with a number if that name's directory holds another job's results. It writes nothing.
     """
     if not (sweep_directory / JOB_DIRECTORY).is_dir():
         return
-    names = {job.name for job in jobs}
-    unclaimed = {
-        directory: inputs
-        for directory in list_job_directories(sweep_directory)
-        if directory.name not in names and (inputs := read_stored_job(directory).inputs)
-    }
-    # A stored job may have opened more files than a trace shows, or have no record of them.
-    passes = itertools.product(((), (KEY_PREFIX,)), ((), ("runtime.", *LIMIT_KEYS)))
-    for ignored_prefixes in (first + second for first, second in passes if unclaimed):
-        directories: dict[Identity, list[Path]] = {}
-        for directory, inputs in unclaimed.items():
-            directories.setdefault(_identify_job(inputs, ignored_prefixes), []).append(directory)
-        for job in jobs:
-            matches = directories.get(_identify_job(job.inputs, ignored_prefixes))
-            if matches and not job.directory.exists():
-                job.directory = matches.pop(0)
-                job.name = job.directory.name
-                del unclaimed[job.directory]
+    stored_inputs = {}
+    for directory in list_job_directories(sweep_directory):
+        with contextlib.suppress(InputError):  # The decision to continue reports it.
+            stored_inputs[directory.name] = read_recorded_inputs(directory)
+    names = _match_jobs({job.name: job.inputs for job in jobs}, stored_inputs)
+    matched_names = set(names.values())
+    used_names = matched_names | {job.name for job in jobs}
+    for job in jobs:
+        if job.name in names:
+            job.name = names[job.name]
+        elif job.name in matched_names:
+            numbered_names = (f"{job.name}-{number}" for number in itertools.count(2))
+            job.name = next(name for name in numbered_names if name not in used_names)
+            used_names.add(job.name)
+        job.directory = job.directory.with_name(job.name)
+        job.scenario = inherit_format_version(job.scenario, job.directory)
 
 
 def find_duplicates(jobs: Sequence[ScheduledJob]) -> dict[str, ScheduledJob]:
@@ -70,6 +78,56 @@ def copy_job(original: ScheduledJob, duplicate: ScheduledJob, staging_directory:
     except OSError as error:
         raise JobError(f"cannot copy job {original.name} to {duplicate.name}: {error}") from error
     sync_directory(duplicate.directory.parent)
+
+
+def _match_jobs(requested: Mapping[str, Inputs], stored: Mapping[str, Inputs]) -> dict[str, str]:
+    """Return the stored job's name, by the name of the requested job that continues it."""
+    names: dict[str, str] = {}
+    # A stored job may have opened more files than a trace shows, or have no record of them.
+    for ignored_prefixes in (_FREE_PREFIXES, (*_FREE_PREFIXES, KEY_PREFIX)):
+        groups: dict[Identity, tuple[dict[str, Inputs], dict[str, Inputs]]] = {}
+        for index, (inputs_by_name, matched_names) in enumerate(
+            ((requested, set(names)), (stored, set(names.values())))
+        ):
+            for name, inputs in inputs_by_name.items():
+                if name not in matched_names:
+                    identity = _identify_job(inputs, ignored_prefixes)
+                    groups.setdefault(identity, ({}, {}))[index][name] = inputs
+        for group in groups.values():
+            names |= _match_limits(*group)
+    return names
+
+
+def _match_limits(requested: dict[str, Inputs], stored: dict[str, Inputs]) -> dict[str, str]:
+    """Like `_match_jobs`, for jobs that differ only in `_FREE_PREFIXES`. It consumes both tables."""
+
+    def rank_pair(name: str, stored_name: str) -> tuple[object, ...]:
+        inputs, recorded = requested[name], stored[stored_name]
+        # Another job must not take the directory in which a job of its name can continue.
+        is_reserved = (
+            name != stored_name
+            and stored_name in requested
+            and not list_raised_limits(requested[stored_name], recorded)
+        )
+        return (
+            bool(list_raised_limits(inputs, recorded)),  # a lowered limit, which may be refused
+            is_reserved,
+            bool(list_raised_limits(recorded, inputs)),
+            name != stored_name,
+            inputs != recorded,
+            [-read_limit(recorded, key) for key in LIMIT_KEYS],  # It has the fewest alternatives.
+        )
+
+    names = {name: name for name in requested if requested[name] == stored.get(name)}
+    for name in names:  # The usual case needs no comparison of all pairs.
+        del requested[name], stored[name]
+    while requested and stored:
+        name, stored_name = min(
+            itertools.product(requested, stored), key=lambda pair: rank_pair(*pair)
+        )
+        names[name] = stored_name
+        del requested[name], stored[stored_name]
+    return names
 
 
 def _identify_job(inputs: Mapping[str, str], ignored_prefixes: tuple[str, ...]) -> Identity:
