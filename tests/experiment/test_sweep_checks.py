@@ -20,7 +20,6 @@ def count_version_bytes(directory):
     return sum(path.stat().st_size for path in directory.glob("jobs/*/versions/*.safetensors"))
 
 
-@pytest.mark.xfail(strict=True, reason="only a sample of the jobs is checked")
 @pytest.mark.parametrize(
     "tables",
     [
@@ -36,7 +35,6 @@ def test_invalid_job_refuses_the_sweep_before_any_training(tables, tmp_path):
     assert not (tmp_path / "sweep").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="sizes are shared by jobs with one [model] table")
 def test_each_job_has_its_own_model_size(tmp_path):
     tables = "stop.max_versions = 1\n[variants.small]\n"
     tables += "[variants.large]\ndata.synthetic.image_shape = [32, 32]\n"
@@ -44,7 +42,6 @@ def test_each_job_has_its_own_model_size(tmp_path):
     assert small.size.version_byte_count < large.size.version_byte_count
 
 
-@pytest.mark.xfail(strict=True, reason="the stored versions are counted again")
 def test_extension_needs_space_only_for_its_new_versions(tmp_path, monkeypatch):
     directory = tmp_path / "sweep"
     resume_sweep(directory, {"stop.max_versions": 20}, CENTRAL_JOBS)
@@ -55,7 +52,6 @@ def test_extension_needs_space_only_for_its_new_versions(tmp_path, monkeypatch):
     assert [row["version_count"] for row in rows] == [21, 21]
 
 
-@pytest.mark.xfail(strict=True, reason="every job counts as the smallest")
 def test_disk_space_covers_the_sum_of_all_jobs(tmp_path, monkeypatch):
     resume_sweep(tmp_path / "short", {"stop.max_versions": 1}, CENTRAL_JOBS)
     limit_free_space(monkeypatch, 10 * count_version_bytes(tmp_path / "short"))

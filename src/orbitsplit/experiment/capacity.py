@@ -1,6 +1,7 @@
 """How many tasks fit on this machine at once: processes, cores and memory."""
 
 import bisect
+import contextlib
 import functools
 import math
 import shutil
@@ -213,6 +214,15 @@ def check_memory(size: JobSize, machine: Resources) -> None:
             f"{format_bytes(size.version_byte_count)}, but {read_memory_allowance().limit_name} "
             f"allows {format_bytes(available_byte_count)}; use a smaller model, batch or fleet"
         )
+
+
+def count_stored_bytes(path: Path) -> int:
+    """Return the size of the file or the directory tree at `path`, or 0 if it is absent."""
+    byte_count = 0
+    for entry in (path, *path.rglob("*")):
+        with contextlib.suppress(FileNotFoundError):  # a temporary file of the cache
+            byte_count += entry.stat().st_size
+    return byte_count
 
 
 def check_disk_space(directory: Path, byte_count: int, subject: str) -> None:

@@ -35,8 +35,6 @@ class JobSize(msgspec.Struct, frozen=True):
     runs_user_code: bool = False
     is_central: bool = False
     has_shared_memory: bool = True
-    pass_window_us: int = 0
-    max_crosslink_kbit_s: float = 0.0
 
 
 class Inspection(msgspec.Struct, frozen=True):

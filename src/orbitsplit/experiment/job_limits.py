@@ -1,6 +1,5 @@
 """Fits a job to this machine's processes, memory and disk, or refuses it before a node starts."""
 
-import contextlib
 from pathlib import Path
 
 from orbitsplit.errors import InputError
@@ -8,6 +7,7 @@ from orbitsplit.experiment.capacity import (
     Resources,
     check_disk_space,
     check_memory,
+    count_stored_bytes,
     fit_process_count,
     limit_process_count,
 )
@@ -61,13 +61,22 @@ def check_replica_set(world: World) -> None:
     )
 
 
+def check_crosslinks(world: World) -> None:
+    """Raise InputError if the crosslinks cannot carry a new job's replication."""
+    check_replica_set(world)
+    check_crosslink_rate(
+        world.scenario,
+        world.learner.version_byte_count,
+        world.timing.pass_window_us,
+        world.timing.max_crosslink_kbit_s,
+    )
+
+
 def check_job_disk(world: World, size: JobSize, directory: Path, is_resumed: bool) -> None:
     version_count = count_certain_versions(world)
     byte_count = estimate_disk_bytes(world, size, version_count)[1]
     if is_resumed:
-        for path in directory.rglob("*"):
-            with contextlib.suppress(FileNotFoundError):  # a temporary file of the cache
-                byte_count -= path.stat().st_size
+        byte_count -= count_stored_bytes(directory)
     check_disk_space(directory, byte_count, f"the job's first {version_count:,} versions")
 
 
@@ -75,14 +84,7 @@ def fit_job(world: World, task: Task, machine: Resources) -> int:
     """Return how many node processes the job may start. Raise InputError if it cannot fit."""
     check_training_duration(world)
     if not Path(task.directory, RUN_FILE).exists():  # a run that has begun may finish
-        timing = world.timing
-        check_replica_set(world)
-        check_crosslink_rate(
-            world.scenario,
-            world.learner.version_byte_count,
-            timing.pass_window_us,
-            timing.max_crosslink_kbit_s,
-        )
+        check_crosslinks(world)
     if task.encoded_agents:  # The nodes are on the cluster's machines.
         return limit_process_count(task.process_limit)
     directory, size = Path(task.directory), measure_job_size(world)

@@ -14,7 +14,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import (
     check_disk_space,
     check_memory,
-    count_step_clips,
+    count_stored_bytes,
     measure_machine,
 )
 from orbitsplit.experiment.continuation.defaults import (
@@ -22,7 +22,6 @@ from orbitsplit.experiment.continuation.defaults import (
     get_format_defaults,
     inherit_format_version,
 )
-from orbitsplit.experiment.executor import JobSize
 from orbitsplit.experiment.job_reuse import copy_job, find_duplicates, locate_stored_jobs
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
 from orbitsplit.experiment.output_directory import (
@@ -36,26 +35,13 @@ from orbitsplit.experiment.result_table import ResultTable, format_rows
 from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
 from orbitsplit.experiment.tracing import trace_jobs
 from orbitsplit.records.files import FORMAT_VERSION
-from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, RUN_FILE, SWEEP_FILE
+from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, SWEEP_FILE
 from orbitsplit.records.run import check_format_version
-from orbitsplit.scenario import Overrides, Sweep
-from orbitsplit.scenario.link_budget import check_crosslink_rate
+from orbitsplit.scenario import SEED_KEYS, Overrides, Sweep
 from orbitsplit.scenario.sweep import apply_sweep_overrides, read_sweep
 
 if TYPE_CHECKING:
     from orbitsplit.verify import SweepVerdict
-
-# These groups of tables determine a job's size, so each distinct value is built before the start.
-NODE_TABLES = ("fleet", "constellation")
-MODEL_TABLES = ("model",)
-# Distinct values of these are built too, while the number of checks is below the limit.
-OPTIONAL_TABLE_GROUPS = (
-    ("data", "sensors", "mobility"),
-    ("strategy", "admission", "round"),
-    ("links", "faults"),
-    ("training",),
-)
-MAX_OPTIONAL_CHECK_COUNT = 16
 
 
 class JobRecord(msgspec.Struct):
@@ -161,17 +147,10 @@ def run_sweep(
 
 
 def select_checked_jobs(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:
-    """Return a few jobs that together hold the distinct values of the checked tables."""
-    selected_jobs: dict[str, ScheduledJob] = {}
-    for tables in (NODE_TABLES, MODEL_TABLES, *OPTIONAL_TABLE_GROUPS):
-        covered = {_encode_tables(job, tables) for job in selected_jobs.values()}
-        for job in jobs:
-            is_full = len(selected_jobs) >= MAX_OPTIONAL_CHECK_COUNT
-            if is_full and tables in OPTIONAL_TABLE_GROUPS:
-                break
-            if (value := _encode_tables(job, tables)) not in covered:
-                covered.add(value)
-                selected_jobs[job.name] = job
+    """Return one job of each group that differs only in its seeds."""
+    selected_jobs: dict[object, ScheduledJob] = {}
+    for job in jobs:
+        selected_jobs.setdefault(_identify_group(job), job)
     return list(selected_jobs.values())
 
 
@@ -225,65 +204,50 @@ def _require_recorded_jobs(directory: Path, jobs: Sequence[ScheduledJob]) -> Non
 
 
 def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bool) -> None:
-    """Build a few jobs' worlds in parallel, and set every job's `size` from them.
+    """Build the jobs' worlds in parallel, and set every job's `size`.
 
     Raises InputError for the first invalid world, or if the jobs cannot fit the disk or, with
-    `is_local`, the memory. The contact plans stay in the cache.
+    `is_local`, the memory. The contact plans stay in the cache. A cluster's launcher has few of
+    the cores, so it builds one seed of each setting.
     """
-    machine, sample = measure_machine(), select_checked_jobs(jobs)
+    machine, sample = measure_machine(), jobs if is_local else select_checked_jobs(jobs)
     # Contact plans need no data set, so they use the cores that are idle while that loads.
     planned_jobs = {
-        (job.scenario.get_world_seed(), _encode_tables(job, NODE_TABLES)): job
-        for job in [*sample, *(jobs if is_local else ())]
+        (job.scenario.get_world_seed(), job.scenario.fleet, job.scenario.constellation): job
+        for job in sample
     }
     contact_tasks = [
         scheduler.create_scenario_task("contacts", job)
         for job in list(planned_jobs.values())[: int(machine.core_count) - 1]
     ]
-    checked_jobs = {scheduler.create_scenario_task("check", job): job for job in sample}
+    check_tasks = {
+        job.name: msgspec.structs.replace(
+            scheduler.create_scenario_task("check", job), resume=job.continuation.is_replayed
+        )
+        for job in sample
+    }
     if jobs:
         task = scheduler.create_scenario_task("inputs", jobs[0])
         scheduler.executor.prepare_jobs(msgspec.structs.replace(task, pending_count=len(jobs)))
-    results = run_tasks(scheduler.executor, [*contact_tasks, *checked_jobs])
-    sizes: dict[bytes, JobSize] = {}
-    for task, job in checked_jobs.items():
-        if results[task].outcome == "invalid_input":
-            raise InputError(f"job {job.name}: {results[task].reason}")
-        if (size := results[task].size) is not None:
-            sizes[_encode_tables(job, NODE_TABLES)] = size
-            sizes[_encode_tables(job, MODEL_TABLES)] = size
+    results = run_tasks(scheduler.executor, [*contact_tasks, *check_tasks.values()])
+    group_tasks = {_identify_group(job): check_tasks[job.name] for job in sample}
+    byte_count = 0
     for job in jobs:
-        node_size = sizes.get(_encode_tables(job, NODE_TABLES))
-        model_size = sizes.get(_encode_tables(job, MODEL_TABLES))
-        if node_size and model_size:  # A job of unknown size runs alone.
-            job.size = msgspec.structs.replace(
-                node_size,
-                version_byte_count=model_size.version_byte_count,
-                activation_byte_count=model_size.activation_byte_count,
-                step_clip_count=count_step_clips(job.scenario),
-                uses_pytorch=model_size.uses_pytorch,
-                runs_user_code=model_size.runs_user_code and bool(job.scenario.model.factory),
-                is_central=job.scenario.training.scheme == "central",
-                has_shared_memory=job.scenario.runtime.shared_memory,
-            )
-            try:
-                if not (job.directory / RUN_FILE).exists():
-                    check_crosslink_rate(
-                        job.scenario,
-                        model_size.version_byte_count,
-                        node_size.pass_window_us,
-                        node_size.max_crosslink_kbit_s,
-                    )
-                if is_local:
-                    check_memory(job.size, machine)
-            except InputError as error:
-                raise InputError(f"job {job.name}: {error}") from error
-    # Only a sample is known, so this is a lower bound. Each job checks its own need as it starts.
-    byte_count = len(jobs) * min(
-        (results[task].disk_byte_count for task in checked_jobs), default=0
-    )
+        result = results[check_tasks.get(job.name) or group_tasks[_identify_group(job)]]
+        job.size = result.size  # A job of unknown size runs alone.
+        try:
+            if result.outcome == "invalid_input":
+                raise InputError(result.reason)
+            if job.size and is_local:
+                check_memory(job.size, machine)
+        except InputError as error:
+            raise InputError(f"job {job.name}: {error}") from error
+        is_replayed = job.continuation.is_replayed
+        stored_byte_count = count_stored_bytes(job.directory) if is_replayed else 0
+        byte_count += max(result.disk_byte_count - stored_byte_count, 0)
+    # Each job checks the room for its temporary files as it starts.
     check_disk_space(scheduler.cache_directory.parent, byte_count, f"{len(jobs):,} jobs")
 
 
-def _encode_tables(job: ScheduledJob, table_names: tuple[str, ...]) -> bytes:
-    return msgspec.msgpack.encode({name: getattr(job.scenario, name) for name in table_names})
+def _identify_group(job: ScheduledJob) -> frozenset[tuple[str, str]]:
+    return frozenset(item for item in job.inputs.items() if item[0] not in SEED_KEYS)

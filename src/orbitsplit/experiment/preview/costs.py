@@ -84,8 +84,6 @@ def measure_job_size(world: World) -> JobSize:
         uses_pytorch=world.scenario.model.factory is not None or not kernels.is_available(),
         is_central=world.scenario.training.scheme == "central",
         has_shared_memory=world.scenario.runtime.shared_memory,
-        pass_window_us=world.timing.pass_window_us,
-        max_crosslink_kbit_s=world.timing.max_crosslink_kbit_s,
     )
 
 
