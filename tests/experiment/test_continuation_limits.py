@@ -1,10 +1,8 @@
 """Continuations of a job that ended exactly at a limit, or by a timeout."""
 
-import pytest
 from tests.experiment.releases import resume_run
 
 
-@pytest.mark.xfail(strict=True, reason="a version at the time of the stop counts as the drain's")
 def test_version_that_committed_at_the_time_limit_can_be_forked(tmp_path):
     reference = resume_run(tmp_path / "reference")
     source = resume_run(tmp_path / "source", {"stop.max_time_s": reference.metrics[2]["time_s"]})
@@ -13,7 +11,6 @@ def test_version_that_committed_at_the_time_limit_can_be_forked(tmp_path):
     assert fork.summary["final_digest"] == reference.summary["final_digest"]
 
 
-@pytest.mark.xfail(strict=True, reason="only the limit that stopped training extends a job")
 def test_raised_commit_gap_extends_a_drain_that_timed_out(tmp_path):
     outage = {"kind": "link_outage", "targets": ["relay-0"], "at_s": 1000}
     overrides = {"faults": [outage], "stop.max_commit_gap_s": 2000}

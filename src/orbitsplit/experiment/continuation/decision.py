@@ -11,9 +11,11 @@ from orbitsplit.experiment.inputs import (
     TARGET_KEYS,
     format_conflicts,
     list_raised_limits,
+    read_limit,
 )
 
 _VERSION_LIMIT_KEY = "stop.max_versions"
+_GAP_LIMIT_KEY = "stop.max_commit_gap_s"
 _KEYS_BY_STOP_REASON = {"max_versions": _VERSION_LIMIT_KEY, "max_time": "stop.max_time_s"}
 
 
@@ -77,6 +79,8 @@ def decide_continuation(
             return Continuation("start")
         return Refusal(f"was started with other settings or input files: {conflicts}")
     stop_keys = {_KEYS_BY_STOP_REASON.get(stored.stop_reason or ""), *TARGET_KEYS}
+    if _has_drain_reached_timeout(stored.summary, stored.inputs):
+        stop_keys.add(_GAP_LIMIT_KEY)
     is_extended = stored.stop_reason is not None and not stop_keys.isdisjoint(
         list_raised_limits(stored.inputs, request.inputs)
     )
@@ -102,6 +106,16 @@ def is_rerun_required(summary: Mapping[str, Any]) -> bool:
     """
     kinds = [fault.get("kind") for fault in summary.get("unplanned_faults") or ()]
     return bool(kinds) and "resume" not in kinds
+
+
+def _has_drain_reached_timeout(
+    summary: Mapping[str, Any] | None, inputs: Mapping[str, str]
+) -> bool:
+    """Return whether a complete job's drain lasted long enough to depend on the gap's limit."""
+    if summary is None or summary.get("stop_time_s") is None:
+        return False
+    drain_s = float(summary["simulated_time_s"] - summary["stop_time_s"])
+    return drain_s >= read_limit(inputs, _GAP_LIMIT_KEY)
 
 
 def _check_inspection(stored: StoredJob, inspection: Inspection) -> Refusal | None:

@@ -113,7 +113,9 @@ def _check_version(source: Run, version: int, scenario: Scenario) -> None:
             "run its scenario.toml again, and fork that"
         )
     stop_s = source.read_stop_time_s() or math.inf
-    final_version = sum(time_s < stop_s for time_s in source.read_commit_times_s().values()) - 1
+    early_count = sum(time_s < stop_s for time_s in source.read_commit_times_s().values())
+    # The final version may have committed at the time of the stop, or may not be evaluated yet.
+    final_version = max(early_count - 1, source.final_version or -1)
     if type(version) is not int or not 0 <= version <= final_version:
         raise InputError(
             f"--at-version {version!r}: expected a version of {source.path}, from 0 to {final_version}"
