@@ -1,0 +1,102 @@
+"""A log that is absent or shorter than its watermark never counts as whole, and a replay restores it."""
+
+import json
+import os
+import shutil
+
+import pytest
+from tests.experiment.releases import resume_run, resume_sweep, unpack_directory
+from tests.experiment.test_deletion import read_files
+from tests.experiment.test_received_records import SETTINGS_NAMES, send_result
+from tests.experiment.test_write_errors import run_failing_job
+
+from orbitsplit import InputError, load_run
+from orbitsplit.errors import RestartError
+from orbitsplit.experiment.job.durability import mark_logs_synced
+from orbitsplit.records.events import LogsInterrupted
+
+LOG_PATTERNS = ["events.log", "history/reader.log", "history/relay-0.log", "**/*.log"]
+DELETING_JOB = """
+publish_version = coordinator.JobCoordinator.publish_version
+
+def publish_and_delete(self, published):
+    reason = publish_version(self, published)
+    if published.version.info.number == 2:
+        directory.with_name("injected").touch()
+        min(directory.glob({pattern!r})).unlink()
+    return reason
+
+coordinator.JobCoordinator.publish_version = publish_and_delete
+"""
+
+
+@pytest.fixture(scope="module")
+def complete_directory(tmp_path_factory):
+    return resume_run(tmp_path_factory.mktemp("complete") / "run").path
+
+
+def read_results(directory):
+    run = load_run(directory)
+    rows = [*run.read_history(), *run.read_link_rows(), *run.read_events()]
+    return run.manifests, run.metrics, rows
+
+
+def truncate_logs(directory, pattern):
+    """Leave the run like a copy of a live job, whose watermark was copied after its logs."""
+    (directory / "summary.json").unlink(missing_ok=True)
+    mark_logs_synced(directory, json.loads((directory / "clock.json").read_text())["resume_us"])
+    for path in directory.glob(pattern):
+        os.truncate(path, path.stat().st_size // 2)
+
+
+@pytest.mark.xfail(strict=True, reason="the resume fails on the short log")
+@pytest.mark.parametrize("pattern", LOG_PATTERNS)
+def test_replay_restores_a_short_log(complete_directory, tmp_path, pattern):
+    directory = shutil.copytree(complete_directory, tmp_path / "run")
+    truncate_logs(directory, pattern)
+    files = read_files(directory)
+    with pytest.raises(InputError, match="were synced"):
+        read_results(directory)
+    with pytest.raises(InputError, match="other settings"):
+        resume_run(directory, {"seed": 99})
+    assert read_files(directory) == files
+    assert resume_run(directory).verdict.passed
+    assert read_results(directory) == read_results(complete_directory)
+
+
+@pytest.mark.xfail(strict=True, reason="the sweep fails on the short log")
+def test_sweep_restores_short_logs(tmp_path):
+    directory = resume_sweep(tmp_path / "sweep").path / "jobs/seed-1"
+    expected = read_results(directory)
+    truncate_logs(directory, "**/*.log")
+    resume_sweep(tmp_path / "sweep")
+    assert read_results(directory) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the resume fails on the short log")
+def test_cold_start_records_that_logs_have_lost_rows(tmp_path):
+    directory = unpack_directory(2, "finished", tmp_path / "run")
+    manifests = load_run(directory).manifests
+    truncate_logs(directory, "links/*.log")
+    run = resume_run(directory, {"stop.max_versions": 8})
+    assert run.summary["replay_failure"]
+    assert run.manifests[: len(manifests)] == manifests
+    row = [row for row in run.read_events() if isinstance(row, LogsInterrupted)][-1]
+    assert (row.synced_us, row.has_rebooted) == (0, True)
+    assert any(check.omissions for check in run.verdict.checks)
+
+
+@pytest.mark.xfail(strict=True, reason="the job finishes without the log")
+@pytest.mark.parametrize("pattern", ["history/relay-*.log", "history/sensors-*.log", "links/*.log"])
+def test_job_that_loses_a_log_is_repeated(complete_directory, tmp_path, pattern):
+    worker = tmp_path / "worker"
+    summary = run_failing_job(worker, DELETING_JOB.format(pattern=pattern))
+    assert summary["status"] == "failed"
+    assert pattern.partition("*")[0] in summary["reason"]
+    (launcher := tmp_path / "launcher").mkdir()
+    for name in set(SETTINGS_NAMES).intersection(os.listdir(worker)):
+        shutil.copy(worker / name, launcher)
+    with pytest.raises(RestartError, match=f"the worker's result lacks .*{pattern[:5]}"):
+        send_result(worker, launcher)
+    assert resume_run(worker).verdict.passed
+    assert read_results(worker) == read_results(complete_directory)
