@@ -15,8 +15,8 @@ The synced prefix was read like a log that may have a torn tail.
 ## Fix
 
 There, only the start of a frame is tolerated, as earlier releases' watermarks could divide one. New watermarks end at a frame, so a shorter log is an error.
-The cost, not measured, is one more read and CRC-32 of each log's new bytes at each sync. Garbage over the header of a log's very last frame can still look like
-an incomplete frame.
+The cost, not measured, is one more read and CRC-32 of each log's new bytes at each sync. This left garbage over a last frame's header
+(damaged-frame-header.md), and made a copy of a live run unusable (live-copy-not-resumable.md).
 
 ## Test
 

@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from tests.experiment.interruptions import read_versions
 from tests.experiment.releases import resume_run, unpack_directory
 from tests.experiment.test_received_records import send_checkpoint
@@ -11,7 +10,6 @@ from orbitsplit import load_run
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
 
 
-@pytest.mark.xfail(strict=True, reason="the copy is deleted")
 def test_copy_of_an_earlier_release_is_superseded(tmp_path):
     worker = unpack_directory(3, "interrupted", tmp_path / "worker")
     (directory := tmp_path / "run").mkdir()

@@ -49,7 +49,6 @@ def truncate_logs(directory, pattern):
         os.truncate(path, path.stat().st_size // 2)
 
 
-@pytest.mark.xfail(strict=True, reason="the resume fails on the short log")
 @pytest.mark.parametrize("pattern", LOG_PATTERNS)
 def test_replay_restores_a_short_log(complete_directory, tmp_path, pattern):
     directory = shutil.copytree(complete_directory, tmp_path / "run")
@@ -64,7 +63,6 @@ def test_replay_restores_a_short_log(complete_directory, tmp_path, pattern):
     assert read_results(directory) == read_results(complete_directory)
 
 
-@pytest.mark.xfail(strict=True, reason="the sweep fails on the short log")
 def test_sweep_restores_short_logs(tmp_path):
     directory = resume_sweep(tmp_path / "sweep").path / "jobs/seed-1"
     expected = read_results(directory)
@@ -73,7 +71,6 @@ def test_sweep_restores_short_logs(tmp_path):
     assert read_results(directory) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="the resume fails on the short log")
 def test_cold_start_records_that_logs_have_lost_rows(tmp_path):
     directory = unpack_directory(2, "finished", tmp_path / "run")
     manifests = load_run(directory).manifests
@@ -86,11 +83,12 @@ def test_cold_start_records_that_logs_have_lost_rows(tmp_path):
     assert any(check.omissions for check in run.verdict.checks)
 
 
-@pytest.mark.xfail(strict=True, reason="the job finishes without the log")
 @pytest.mark.parametrize("pattern", ["history/relay-*.log", "history/sensors-*.log", "links/*.log"])
-def test_job_that_loses_a_log_is_repeated(complete_directory, tmp_path, pattern):
-    worker = tmp_path / "worker"
-    summary = run_failing_job(worker, DELETING_JOB.format(pattern=pattern))
+@pytest.mark.parametrize("interval_s", [0.001, 45])
+def test_job_that_loses_a_log_is_repeated(complete_directory, tmp_path, pattern, interval_s):
+    """No checkpoint may omit the log, since the job would continue from it without those rows."""
+    worker, overrides = tmp_path / "worker", {"runtime.checkpoint_interval_s": interval_s}
+    summary = run_failing_job(worker, DELETING_JOB.format(pattern=pattern), overrides)
     assert summary["status"] == "failed"
     assert pattern.partition("*")[0] in summary["reason"]
     (launcher := tmp_path / "launcher").mkdir()

@@ -12,7 +12,6 @@ def overwrite_last_frame(path, byte_count):
     path.write_bytes(FRAMES[0] + b"\x5a" * byte_count + FRAMES[1][byte_count:])
 
 
-@pytest.mark.xfail(strict=True, reason="the frame is dropped silently")
 @pytest.mark.parametrize("byte_count", [8, 12, len(FRAMES[1])])
 def test_garbage_before_the_watermark_is_an_error(tmp_path, byte_count):
     (tmp_path / "events.log").write_bytes(FRAMES[0] + FRAMES[1])
@@ -24,7 +23,6 @@ def test_garbage_before_the_watermark_is_an_error(tmp_path, byte_count):
         LogSyncer(tmp_path, 6)
 
 
-@pytest.mark.xfail(strict=True, reason="the frame is dropped silently")
 def test_garbage_header_in_a_complete_run_is_an_error(tmp_path):
     (tmp_path / "summary.json").write_text('{"status": "finished"}')
     overwrite_last_frame(tmp_path / "events.log", 8)

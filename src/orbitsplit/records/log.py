@@ -8,6 +8,7 @@ A power loss can damage any frame that was not synced; the log then ends before 
 Damage to a frame that was synced is always an error, even if it is the last.
 """
 
+import contextlib
 import itertools
 import os
 import struct
@@ -61,9 +62,10 @@ def _is_incomplete_frame(tail: memoryview) -> bool:
     """Return whether `tail` is only the start of a frame, and not a whole one that is damaged."""
     if len(tail) < _HEADER.size:
         return True
-    length, checksum = _HEADER.unpack_from(tail)
-    has_corrupt_length = zlib.crc32(tail[_HEADER.size :]) == checksum
-    return _HEADER.size + length > len(tail) and not has_corrupt_length and _is_torn_tail(tail)
+    with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+        _DECODER.decode(tail[_HEADER.size :])
+        return False  # The payload is whole, so the header is corrupt.
+    return _HEADER.size + _HEADER.unpack_from(tail)[0] > len(tail) and _is_torn_tail(tail)
 
 
 def _create_damage_error(path: Path, offset: int) -> InputError:
@@ -93,15 +95,17 @@ def _skip_valid_frames(view: memoryview) -> int:
     return offset
 
 
-def _measure_valid_prefix(path: Path, data: bytes, synced_byte_count: int) -> int:
+def _measure_valid_prefix(
+    path: Path, data: bytes, synced_byte_count: int, is_frame_end: bool
+) -> int:
     """Return the length of the leading valid frames. Damage to the synced bytes is an error."""
     if len(data) < synced_byte_count:
         raise InputError(f"{path}: it has {len(data)} bytes, but {synced_byte_count} were synced")
     view = memoryview(data)
     offset = _skip_valid_frames(view)
-    # Before format 4, a watermark could divide a frame that was still being written.
     if offset < synced_byte_count and (
-        not _is_incomplete_frame(view[offset:synced_byte_count])
+        is_frame_end
+        or not _is_incomplete_frame(view[offset:synced_byte_count])
         or _skip_valid_frames(view[synced_byte_count:])
     ):
         raise _create_damage_error(path, offset)
@@ -117,14 +121,16 @@ def measure_whole_frames(path: Path, start: int) -> int:
     return start + (offset if _is_incomplete_frame(view[offset:]) else len(view))
 
 
-def truncate_unsynced_damage(path: Path, synced_byte_count: int) -> None:
+def truncate_unsynced_damage(
+    path: Path, synced_byte_count: int, is_frame_end: bool = False
+) -> None:
     """End the log at `path` before its first invalid frame beyond `synced_byte_count`.
 
     The valid frames beyond it are written again: after a failed sync, only the cache has them,
     and the next sync would skip them.
     """
     data = path.read_bytes()
-    valid_length = _measure_valid_prefix(path, data, synced_byte_count)
+    valid_length = _measure_valid_prefix(path, data, synced_byte_count, is_frame_end)
     if len(data) > min(synced_byte_count, valid_length):
         with path.open("r+b") as stream:
             stream.truncate(valid_length)
@@ -137,14 +143,17 @@ def read_synced_rows(path: Path) -> Iterator[Row]:
     return decode_rows(path, path.read_bytes(), is_synced=True)
 
 
-def read_rows(path: Path, synced_byte_count: int | None = None) -> Iterator[Row]:
+def read_rows(
+    path: Path, synced_byte_count: int | None = None, is_frame_end: bool = False
+) -> Iterator[Row]:
     """Yield the rows of the log at `path` in the order written. The log may be growing.
 
-    With `synced_byte_count`, an invalid frame beyond it ends the log.
+    With `synced_byte_count`, an invalid frame beyond it ends the log. Without `is_frame_end`, that
+    count may divide a frame that was still being written.
     """
     data = path.read_bytes()
     if synced_byte_count is not None:
-        data = data[: _measure_valid_prefix(path, data, synced_byte_count)]
+        data = data[: _measure_valid_prefix(path, data, synced_byte_count, is_frame_end)]
     return decode_rows(path, data)
 
 

@@ -260,7 +260,8 @@ class Run:
         def read_log(path: Path) -> Iterator[Row]:
             if watermark is None:
                 return read_synced_rows(path) if has_ended else read_rows(path)
-            return read_rows(path, watermark.byte_counts.get(str(path.relative_to(root)), 0))
+            byte_count = watermark.byte_counts.get(str(path.relative_to(root)), 0)
+            return read_rows(path, byte_count, watermark.has_frame_ends())
 
         return itertools.chain.from_iterable(map(read_log, sorted(root.glob(pattern), key=str)))
 

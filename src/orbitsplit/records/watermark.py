@@ -4,13 +4,15 @@
 was interrupted, and any part of a log beyond the recorded byte count may be missing or zeroed.
 """
 
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.events import LogsInterrupted
-from orbitsplit.records.layout import WATERMARK_FILE
+from orbitsplit.records.layout import WATERMARK_FILE, find_record_root
+from orbitsplit.records.log import measure_whole_frames
 
 
 class Watermark(msgspec.Struct):
@@ -19,6 +21,19 @@ class Watermark(msgspec.Struct):
     time_us: int
     boot_id: str
     byte_counts: dict[str, int]  # synced, by the log's path within the run directory
+    format_version: int = 3  # Earlier releases did not store it.
+
+    def has_frame_ends(self) -> bool:
+        """Before format 4, a byte count could divide a frame that was still being written."""
+        return self.format_version >= 4
+
+    def list_short_logs(self, actual_byte_counts: Mapping[str, int]) -> list[str]:
+        """Return the logs that `actual_byte_counts` lacks, or that end before their synced length."""
+        return [
+            name
+            for name, byte_count in sorted(self.byte_counts.items())
+            if actual_byte_counts.get(name, -1) < byte_count
+        ]
 
     def create_interruption(self, resume_us: int) -> LogsInterrupted:
         return LogsInterrupted(resume_us, self.time_us, self.boot_id != read_boot_id())
@@ -32,6 +47,30 @@ def read_watermark(run_directory: Path) -> Watermark | None:
         return None
     except (OSError, msgspec.DecodeError) as error:
         raise InputError(f"{path}: {error}") from error
+
+
+def measure_recorded_logs(run_directory: Path, watermark: Watermark) -> dict[str, int]:
+    """Return the length of each of the watermark's logs that a reader finds."""
+    paths = {name: find_record_root(run_directory, name) / name for name in watermark.byte_counts}
+    return {name: path.stat().st_size for name, path in paths.items() if path.exists()}
+
+
+def fit_watermark(run_directory: Path, watermark: Watermark) -> Watermark:
+    """Return `watermark`, or a lower one if a log is short, as in a copy of a live run.
+
+    A replay writes the absent rows again. After a cold start, they count as lost to a power loss.
+    """
+    actual_byte_counts = measure_recorded_logs(run_directory, watermark)
+    if not (names := watermark.list_short_logs(actual_byte_counts)):
+        return watermark
+    byte_counts = dict(watermark.byte_counts)
+    for name in names:
+        if name in actual_byte_counts:
+            path = find_record_root(run_directory, name) / name
+            byte_counts[name] = measure_whole_frames(path, 0)
+        else:
+            del byte_counts[name]
+    return msgspec.structs.replace(watermark, time_us=0, boot_id="unknown", byte_counts=byte_counts)
 
 
 def read_boot_id() -> str:

@@ -22,7 +22,7 @@ from orbitsplit.experiment.continuation.received_records import accept_staged_re
 from orbitsplit.experiment.continuation.stored_job import find_last_checkpoint
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.records import layout
-from orbitsplit.records.files import sync_directory, write_atomically
+from orbitsplit.records.files import FORMAT_VERSION, sync_directory, write_atomically
 from orbitsplit.records.ownership import list_entries, remove_entries
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.state_files import CHECKSUM_BYTE_COUNT, read_checked
@@ -136,6 +136,22 @@ def restore_checkpoint_copy(run_directory: Path) -> None:
         with contextlib.suppress(RestartError):
             accept_staged_records(run_directory)
     remove_entries(run_directory, [layout.STAGING_DIRECTORY, layout.CHECKPOINT_COPY_DIRECTORY])
+
+
+def stage_former_copy(run_directory: Path) -> Path | None:
+    """Unpack the checkpoint's copy and return its directory, if it is intact and of an earlier format."""
+    if state_path := _find_state_path(run_directory):
+        try:
+            saved = msgspec.msgpack.decode(state_path.read_bytes(), type=_SavedState)
+            first_increment = state_path.with_name(saved.increment_names[0]).read_bytes()
+            files = msgspec.msgpack.decode(first_increment, type=dict[str, memoryview])
+            info = msgspec.json.decode(zlib.decompress(files[layout.RUN_FILE]))
+            if info["format_version"] < FORMAT_VERSION:
+                _unpack_copy(state_path, staging := create_staging_directory(run_directory))
+                return staging
+        except (*_DAMAGE_ERRORS, LookupError):
+            remove_entries(run_directory, [layout.STAGING_DIRECTORY])
+    return None
 
 
 def _find_state_path(run_directory: Path) -> Path | None:

@@ -18,6 +18,7 @@ from orbitsplit.experiment.inputs import LIMIT_KEYS, flatten_table, is_report_ke
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.records import layout
 from orbitsplit.records.run import Run, check_format_version
+from orbitsplit.records.watermark import Watermark, fit_watermark
 
 COMPLETE_STATUSES = ("finished", "target_not_reached")
 _START_NAMES = (layout.RUN_FILE, layout.REWIND_FILE, layout.CHECKPOINT_COPY_DIRECTORY)
@@ -40,11 +41,19 @@ class StoredJob:
     has_disks_on_cluster: bool = False
 
 
+class _ContinuedRun(Run):
+    """Reads the logs under the watermark that `apply_continuation` will give them."""
+
+    def read_watermark(self) -> Watermark | None:
+        watermark = super().read_watermark()
+        return watermark and fit_watermark(self.path, watermark)
+
+
 def read_stored_job(directory: Path) -> StoredJob:
     """Raise InputError if a later release wrote the job."""
     if not directory.is_dir():
         return StoredJob()
-    run, inputs, inputs_error = Run(directory), None, ""
+    run, inputs, inputs_error = _ContinuedRun(directory), None, ""
     if (format_version := read_format_version(run)) is not None:
         check_format_version(directory / layout.RUN_FILE, format_version)
     try:

@@ -10,6 +10,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.continuation.decision import Continuation
 from orbitsplit.experiment.continuation.rewind import request_extension
 from orbitsplit.experiment.continuation.stored_job import read_format_version
+from orbitsplit.experiment.job.durability import lower_watermark
 from orbitsplit.experiment.output_directory import (
     initialize_run_directory,
     remove_report,
@@ -22,9 +23,10 @@ from orbitsplit.records.files import (
     FORMAT_VERSION,
     format_version_stem,
     sync_directory,
+    sync_tree,
     write_atomically,
 )
-from orbitsplit.records.ownership import list_entries
+from orbitsplit.records.ownership import list_entries, remove_entries
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
 
@@ -46,6 +48,8 @@ def apply_continuation(
     _raise_format_version(directory)
     remove_report(directory)
     if continuation.is_replayed:
+        _supersede_former_copy(directory)
+        lower_watermark(directory)
         _keep_replay_failure(directory)
         for name in _END_FILES:
             (directory / name).unlink(missing_ok=True)
@@ -85,18 +89,41 @@ def _supersede_records(directory: Path) -> None:
     )
     if not (has_trained_version or layout.STAGING_DIRECTORY in names):
         return
-    parent = directory / layout.SUPERSEDED_DIRECTORY
-    target = next(
-        path for index in itertools.count(1) if not (path := parent / str(index)).exists()
-    )
-    target.mkdir(parents=True)
-    for name in (layout.INPUTS_FILE, layout.SCENARIO_FILE):
-        if (directory / name).exists():
-            shutil.copyfile(directory / name, target / name)
+    (target := _choose_superseded_path(directory)).mkdir(parents=True)
+    _copy_settings(directory, target)
     # Without the first two, no remainder is valid. The rewind must outlast the records it rejects.
     ranks = {layout.SUMMARY_FILE: -2, layout.RUN_FILE: -1, layout.REWIND_FILE: 1}
     for name in sorted(names, key=lambda name: ranks.get(name, 0)):
         (directory / name).rename(target / name)
     (target / layout.LOCK_FILE).touch()  # It is a run directory, even without run.json.
-    for path in (target, parent, directory):
+    for path in (target, target.parent, directory):
         sync_directory(path)
+
+
+def _supersede_former_copy(directory: Path) -> None:
+    """Unpack an earlier release's checkpoint copy to `superseded/N`: no job can continue from it."""
+    if not (directory / layout.CHECKPOINT_COPY_DIRECTORY).exists():
+        return
+    from orbitsplit.experiment.continuation.checkpoint_copy import (
+        stage_former_copy,  # It imports NumPy.
+    )
+
+    if staging := stage_former_copy(directory):
+        _copy_settings(directory, staging)
+        sync_tree(staging)
+        (target := _choose_superseded_path(directory)).parent.mkdir(exist_ok=True)
+        shutil.move(staging, target)
+        for path in (target.parent, directory):
+            sync_directory(path)
+        remove_entries(directory, [layout.CHECKPOINT_COPY_DIRECTORY])
+
+
+def _choose_superseded_path(directory: Path) -> Path:
+    parent = directory / layout.SUPERSEDED_DIRECTORY
+    return next(path for index in itertools.count(1) if not (path := parent / str(index)).exists())
+
+
+def _copy_settings(source: Path, target: Path) -> None:
+    for name in (layout.INPUTS_FILE, layout.SCENARIO_FILE):
+        if (source / name).exists():
+            shutil.copyfile(source / name, target / name)

@@ -74,7 +74,7 @@ class Checkpointer:
                 is_stopped=simulation.stop_reason is not None,
                 has_unplanned_faults=has_unplanned_faults,
                 evaluations=list(self._results.evaluations),
-                log_byte_counts=self._syncer.measure_logs(),
+                log_byte_counts=self._syncer.check_logs(),
                 blob_digests=digests,
             )
             child = fork_child(partial(self._commit_checkpoint, checkpoint))

@@ -207,6 +207,7 @@ class JobCoordinator:
                 self._run_simulation(process_limit, hosts_directory)
             self._finish_replay()
             self._checkpointer.finish_commit(world.scenario.runtime.hang_timeout_s)
+            self._syncer.check_logs()
         except ForkError:
             (self._directory / STATUS_FILE).unlink(missing_ok=True)  # it has not begun
             raise
@@ -287,6 +288,7 @@ class JobCoordinator:
             ):
                 replay.report_divergence(f"version {number}")
         stop_reason = self._results.publish_version(published)
+        self._syncer.track_logs()
         self._status_interval_s = STATUS_INTERVAL_S
         if self._replay is None:
             release_rewound_records(self._directory, len(self._results.versions))

@@ -9,7 +9,14 @@ from pathlib import Path
 
 import msgspec
 
-from orbitsplit.records.files import sync_directory, sync_paths, sync_tree, write_atomically
+from orbitsplit.errors import JobError
+from orbitsplit.records.files import (
+    FORMAT_VERSION,
+    sync_directory,
+    sync_paths,
+    sync_tree,
+    write_atomically,
+)
 from orbitsplit.records.layout import (
     AUDIT_DIRECTORY,
     EVENT_LOG,
@@ -18,11 +25,13 @@ from orbitsplit.records.layout import (
     PAYLOAD_DIRECTORY,
     VERSION_DIRECTORY,
     WATERMARK_FILE,
+    find_record_root,
 )
 from orbitsplit.records.log import LogWriter, measure_whole_frames, truncate_unsynced_damage
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.watermark import (
     Watermark,
+    fit_watermark,
     read_boot_id,
     read_watermark,
 )
@@ -40,10 +49,12 @@ class LogSyncer:
         # Linux reports a failed write-back once, so a later sync succeeds without the lost pages.
         # The watermark then stays where it is, and a resume repairs the logs beyond it.
         self.has_failed = False
-        self._watermark = Watermark(start_us, read_boot_id(), {})
+        self._watermark = Watermark(start_us, read_boot_id(), {}, FORMAT_VERSION)
+        self._seen_log_names: set[str] = set()
         if inherited := read_watermark(run_directory):
             for name in self.measure_logs():
-                truncate_unsynced_damage(run_directory / name, inherited.byte_counts.get(name, 0))
+                byte_count, path = inherited.byte_counts.get(name, 0), run_directory / name
+                truncate_unsynced_damage(path, byte_count, inherited.has_frame_ends())
             if start_us:
                 with LogWriter(run_directory / EVENT_LOG) as event_log:
                     event_log.write([inherited.create_interruption(start_us)])
@@ -77,14 +88,31 @@ class LogSyncer:
             raise
 
     def measure_logs(self) -> dict[str, int]:
-        return {
-            name: os.path.getsize(f"{self._directory}/{name}")
-            for pattern in LOG_PATTERNS
-            for name in glob.glob(pattern, root_dir=self._directory)
-        }
+        return {name: os.path.getsize(f"{self._directory}/{name}") for name in self.track_logs()}
+
+    def track_logs(self) -> list[str]:
+        """Return the names of the logs. `check_logs` requires each of them from now on."""
+        root = self._directory
+        names = [name for pattern in LOG_PATTERNS for name in glob.glob(pattern, root_dir=root)]
+        self._seen_log_names.update(names)
+        return names
+
+    def check_logs(self) -> dict[str, int]:
+        """Return the logs' lengths. Raise JobError if another program has deleted or truncated one.
+
+        Its writer would not notice. The watermark then stays, and names that log.
+        """
+        byte_counts = self.measure_logs()
+        expected_counts = dict.fromkeys(self._seen_log_names, 0) | self._watermark.byte_counts
+        watermark = msgspec.structs.replace(self._watermark, byte_counts=expected_counts)
+        if names := watermark.list_short_logs(byte_counts):
+            self.has_failed = True
+            _write_watermark(self._directory, watermark)
+            raise JobError(f"{names[0]} was deleted or truncated while the job ran")
+        return byte_counts
 
     def _sync_logs(self, time_us: int) -> None:
-        started_s, byte_counts = time.monotonic(), self.measure_logs()
+        started_s, byte_counts = time.monotonic(), self.check_logs()
         paths = []
         for name, byte_count in byte_counts.items():
             if byte_count != (synced_count := self._watermark.byte_counts.get(name)):
@@ -92,7 +120,7 @@ class LogSyncer:
                 byte_counts[name] = measure_whole_frames(path, synced_count or 0)
         with self.record_failure():
             sync_paths([*paths, *{path.parent for path in paths}])
-        self._watermark = Watermark(time_us, self._watermark.boot_id, byte_counts)
+        self._watermark = Watermark(time_us, self._watermark.boot_id, byte_counts, FORMAT_VERSION)
         _write_watermark(self._directory, self._watermark)
         now_s = time.monotonic()
         self._due_s = now_s + max(MIN_SYNC_INTERVAL_S, SYNC_INTERVAL_FACTOR * (now_s - started_s))
@@ -102,6 +130,15 @@ def mark_logs_synced(run_directory: Path, end_us: int) -> None:
     """Give a job that ended at `end_us` a watermark again, which covers all of its logs."""
     if read_watermark(run_directory) is None:
         LogSyncer(run_directory, end_us)
+
+
+def lower_watermark(run_directory: Path) -> None:
+    """Let a job continue although a log ends before its watermark. No process of it is running."""
+    root = find_record_root(run_directory, WATERMARK_FILE)
+    if (stored := read_watermark(root)) and (
+        fitted := fit_watermark(run_directory, stored)
+    ) != stored:
+        _write_watermark(root, fitted)
 
 
 def replace_log(run_directory: Path, name: str, content: bytes) -> None:

@@ -1,0 +1,26 @@
+# A job finished without a log that had been deleted
+
+## Found by
+
+The independent review of the fixes.
+
+## Symptom
+
+A worker lost a relay's, a sensor group's or a link's log during an extension. Its result replaced the launcher's intact logs, and the verdict had
+28 to 2,160 false violations that no resume removed.
+
+## Cause
+
+The writer kept its descriptor, and the logs were listed afresh at each sync.
+
+## Fix
+
+The coordinator lists the logs at each version. It fails the job if one is absent or short at a sync, a checkpoint or the end, and the watermark then names
+that log. The launcher rejects such a result and repeats the job. The cost, not measured, is two directory listings for each version.
+
+The first attempt left out the checkpoints. Its tests passed, but on a real cluster the job continued from a checkpoint that omitted the log.
+A log that a worker loses between the job's end and the transfer is still left to `verify`.
+
+## Test
+
+`test_job_that_loses_a_log_is_repeated` in `tests/experiment/test_lost_logs.py`.
