@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from tests.experiment.releases import resume_run
 
 from orbitsplit import verify_run
@@ -13,7 +12,6 @@ from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
 from orbitsplit.scenario import load_scenario
 
 
-@pytest.mark.xfail(strict=True, reason="P3 looks for the source's versions on the fork's disks")
 def test_copies_are_omitted_only_until_the_replay_has_caught_up(tmp_path):
     source, directory = resume_run(tmp_path / "source").path, tmp_path / "fork"
     scenario = load_scenario(source / "scenario.toml")

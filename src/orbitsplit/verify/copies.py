@@ -1,11 +1,17 @@
 """P3: every version has intact copies on three satellites' disks, so any two can be lost."""
 
+import json
 from collections.abc import Collection, Mapping
 from operator import attrgetter
 from pathlib import Path
 
 from orbitsplit.records.disk_reader import open_disk
-from orbitsplit.records.layout import CLUSTER_AGENTS_FILE, FROZEN_PART_FILE, NODE_DIRECTORY
+from orbitsplit.records.layout import (
+    CLUSTER_AGENTS_FILE,
+    FROZEN_PART_FILE,
+    NODE_DIRECTORY,
+    REWIND_FILE,
+)
 from orbitsplit.records.partial_versions import complete_version, is_partial_version
 from orbitsplit.verify.disk_contents import VersionEntry, create_entries, read_disk_content
 from orbitsplit.verify.faults import list_third_losses
@@ -15,6 +21,11 @@ from orbitsplit.verify.verdict import Check
 
 
 def check_copies(records: RunRecords, check: Check) -> None:
+    if _is_replaying_source(records):
+        check.omissions.append(
+            "the copies, because the fork has no disks until its replay reaches its source's version"
+        )
+        return
     end_us, repair_us = records.end_us, 3 * records.pass_window_us
     crashes = [
         (satellite, fault)
@@ -77,6 +88,15 @@ def check_copies(records: RunRecords, check: Check) -> None:
     if not check.passed and list_third_losses(records.faults.list_losses(), repair_us):
         check.notes.append("three satellites were lost within 3W, which is beyond the promise")
     check.measures["min_copy_count"] = min_copy_count
+
+
+def _is_replaying_source(records: RunRecords) -> bool:
+    """Return whether the job is a fork whose versions are all copies of its source's files."""
+    try:
+        rewind = json.loads((records.run.path / REWIND_FILE).read_bytes())
+    except (OSError, ValueError):
+        return False
+    return not records.is_finished and bool(rewind.get("fork_source"))
 
 
 def _find_holders(
