@@ -14,7 +14,6 @@ def recover_run(directory):
     recover_versions(directory, directory.with_name("recovered"))
 
 
-@pytest.mark.xfail(strict=True, reason="the reader does not check format_version")
 @pytest.mark.parametrize(
     ("name", "file_name", "read_directory"),
     [

@@ -19,6 +19,7 @@ from orbitsplit.protocol.stored import (
 )
 from orbitsplit.records.disk_reader import find_disk_file, open_disk
 from orbitsplit.records.files import format_version_stem, write_atomically
+from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import (
     CLUSTER_AGENTS_FILE,
     FROZEN_PART_FILE,
@@ -125,6 +126,7 @@ def install_frozen_part(
 
 def recover_versions(run_directory: Path, output_directory: Path) -> int:
     """Write every version that the satellites' disks hold, and return their count."""
+    check_directory_format(run_directory)
     run_directory = find_record_root(run_directory, NODE_DIRECTORY)
     if not (run_directory / NODE_DIRECTORY).is_dir():
         raise InputError(f"{run_directory} is not a run directory: it has no nodes/")

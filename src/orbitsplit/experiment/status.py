@@ -18,6 +18,7 @@ from orbitsplit.experiment.output_directory import (
     is_locked,
     read_json,
 )
+from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, SWEEP_FILE
 from orbitsplit.records.run import Run, load_run
 
@@ -37,6 +38,7 @@ EMPTY_STATUS: dict[str, Any] = {
 def read_status(path: str | os.PathLike[str]) -> dict[str, Any]:
     """Return what `orbitsplit status --json` prints. A sweep's status has one entry per job."""
     directory = Path(path)
+    check_directory_format(directory)
     if (directory / SWEEP_FILE).is_file():
         return _read_sweep_status(directory)
     if not (directory / INPUTS_FILE).is_file() and not is_locked(directory):

@@ -7,6 +7,7 @@ from multiprocessing import get_context
 from pathlib import Path
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import RUN_FILE, VERSION_DIRECTORY
 from orbitsplit.records.run import is_sweep_directory, list_job_directories, load_run
 from orbitsplit.system_limits import count_workers, read_memory_allowance
@@ -108,6 +109,7 @@ def verify_sweep(
     """Judge every job of a sweep, by default on all cores of the CPU affinity."""
     if not is_sweep_directory(Path(path)):
         raise InputError(f"{path} is not a sweep directory: it has no jobs/")
+    check_directory_format(Path(path))
     directories = list_job_directories(Path(path))
     started = [directory for directory in directories if _has_records(directory)]
     if not started:

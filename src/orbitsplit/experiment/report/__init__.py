@@ -13,6 +13,7 @@ from orbitsplit.experiment.report.page import write_page
 from orbitsplit.experiment.report.sweep_jobs import load_jobs
 from orbitsplit.experiment.report.sweep_page import build_sweep_page, save_sweep_charts
 from orbitsplit.experiment.report.verdicts import obtain_verdict
+from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import SWEEP_FILE
 from orbitsplit.records.run import load_run
 
@@ -39,6 +40,7 @@ def write_report(
     `figure_list_path`, it has just called `save_sweep_figures`.
     """
     directory = Path(os.path.abspath(path))
+    check_directory_format(directory)
     try:
         with use_report_style():
             if (directory / SWEEP_FILE).is_file():
