@@ -5,6 +5,7 @@ import tomllib
 
 import pytest
 import tomli_w
+from msgspec.structs import replace
 
 from orbitsplit import plan_job, run_job, run_sweep
 from orbitsplit.cli.formatting import describe_outcome
@@ -93,7 +94,9 @@ def test_run_of_format_1_is_verified_and_resumed_with_its_own_arithmetic(tiny_pa
         )
     resumed = run_job(tiny_path, directory, overrides=overrides, process_limit=1, resume=True)
     assert resumed.verdict.passed
-    assert load_scenario(directory / "scenario.toml") == scenario
+    stored = load_scenario(directory / "scenario.toml")
+    assert stored.former_format_version == 1 and "format_1" in stored.former_defaults
+    assert replace(stored, former_format_version=None, former_defaults=None) == scenario
 
 
 @pytest.mark.parametrize(
@@ -128,7 +131,8 @@ def test_sweep_of_format_1_keeps_its_defaults_and_refuses_other_arithmetic(tiny_
     text = f'base = "{tiny_path}"\n[stop]\nmax_versions = 1\n[variants.first]\n'
     path.write_text(text)
     directory.mkdir()
-    (directory / "sweep.json").write_text('{"jobs": {}}')  # interrupted before its first job
+    record = {"jobs": {"first": {"settings": {}, "inputs": {}}}}  # interrupted before its first job
+    (directory / "sweep.json").write_text(json.dumps(record))
     for _ in range(2):
         result = run_sweep(path, directory, process_limit=1, verify=False, report=False)
         assert result.jobs[0].scenario.strategy.optimizer == "fedmuon"
