@@ -24,6 +24,7 @@ from orbitsplit.scenario.migration import (
 )
 from orbitsplit.scenario.opened_files import is_opened_key, read_opened_log
 from orbitsplit.scenario.schema import FormerDefault, convert_to_toml
+from orbitsplit.scenario.sections.sensors import UNLIMITED_DISTANCE_KM
 
 FormerDefaults = frozenset[FormerDefault]  # If it is empty, the defaults are this release's.
 
@@ -47,6 +48,11 @@ def read_former_defaults(directory: Path) -> FormerDefaults:
     except InputError:
         return frozenset()
     defaults = defaults or get_format_defaults(_infer_defaults_version(run))
+    distance_km = run.settings.get("mobility", {}).get("max_distance_km", UNLIMITED_DISTANCE_KM)
+    if distance_km != UNLIMITED_DISTANCE_KM:
+        defaults -= {"unlimited_moves"}
+    if "first_node_longitude_deg" not in run.settings.get("constellation", {}):
+        defaults -= {"zero_node_longitude"}
     with contextlib.suppress(InputError):
         if "strategy.revision" not in read_json(directory / INPUTS_FILE, dict[str, str]):
             defaults |= {"revision_1"}
@@ -99,7 +105,7 @@ def read_recorded_inputs(directory: Path) -> dict[str, str]:
         if has_format_1:
             scenario = apply_format_1_defaults(scenario)
         # A continuation replaces inputs.json before scenario.toml, so only the former may be current.
-        if has_format_1 and not has_move_limit:
+        if has_format_1 and not (has_move_limit and "strategy.logit_smoothing" in recorded):
             recorded = {
                 key: value
                 for key, value in recorded.items()
@@ -146,7 +152,12 @@ def _build_format_1_scenario(
         if key in assigned_keys or value != defaults.get(key)
     }
     migrated = apply_format_1_defaults(scenario)
-    for name, field, *_ in (key for key in assigned_values if key[0] in FORMAT_1_TABLES):
+    # A job that only descends from format 1, and the forks of that job, may change these settings.
+    is_fixed = (directory / SWEEP_FILE).exists() or _infer_initial_format_version(
+        Run(directory)
+    ) == 1
+    changed_keys = [key for key in assigned_values if key[0] in FORMAT_1_TABLES and not is_fixed]
+    for name, field, *_ in changed_keys:
         value = getattr(getattr(scenario, str(name)), str(field))
         table = replace(getattr(migrated, str(name)), **{str(field): value})
         migrated = replace(migrated, **{str(name): table})
@@ -155,7 +166,7 @@ def _build_format_1_scenario(
     for key, value in assigned_values.items():
         if value != migrated_values.get(key):
             raise InputError(
-                f"{directory} keeps the defaults of format 1, which exclude "
+                f"{directory} has format 1 and keeps that release's arithmetic, which excludes "
                 f"{format_key(key)} = {format_value(value)}. "
                 "Remove the setting, or choose another output directory."
             )
