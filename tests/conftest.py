@@ -4,6 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
+from benchmarks.campaigns.version_gate import VersionGate
 from hypothesis import HealthCheck, settings
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
@@ -27,3 +28,8 @@ def shared_directory() -> Path:
     if not (directory / "data").is_dir():
         pytest.skip(f"{directory / 'data'} does not exist")
     return directory
+
+
+@pytest.fixture
+def version_gate(tmp_path_factory):
+    return VersionGate(tmp_path_factory.mktemp("gate"))

@@ -20,16 +20,19 @@ from harness import (
     open_campaign,
     print_result,
 )
+from version_gate import VersionGate
 
 CASES = ("corrupt_live", "corrupt_stopped", "full")
 MIN_TMPFS_KIB = 200
+MAX_VERSION_BEFORE_FAULT = 6
 TMPFS_SCRIPT = """
-mount_point=$1 size_kib=$2 copy=$3; shift 3
+mount_point=$1 size_kib=$2 copy=$3 limit_path=$4; shift 4
 filler_kib=65536
 mount -t tmpfs -o size=$((size_kib + filler_kib))k tmpfs "$mount_point" || exit 99
 (
     until [ -e "$mount_point/run/run.json" ]; do sleep 0.005; done
     head -c ${filler_kib}K /dev/zero >"$mount_point/filler" 2>/dev/null
+    rm "$limit_path"
 ) &
 "$@"; exit_status=$?
 cp -a "$mount_point/run" "$copy"; exit $exit_status
@@ -55,14 +58,22 @@ def corrupt_disks(job: Job, generator: random.Random) -> str:
     return damage
 
 
+def create_gate(campaign: Campaign, case: str, seed: int) -> VersionGate:
+    gate = VersionGate(campaign.directory / f"gate-{case}-{seed}")
+    gate.allow_versions(MAX_VERSION_BEFORE_FAULT)
+    return gate
+
+
 def run_corruption(campaign: Campaign, case: str, seed: int) -> None:
     settings, generator = [f"seed={seed}"], random.Random(seed)
-    with campaign.start_job(f"{case}-{seed}", settings) as job:
+    gate = create_gate(campaign, case, seed)
+    with campaign.start_job(f"{case}-{seed}", settings, environment=gate.environment) as job:
         job.wait_until(lambda: job.has_version(3) and (job.run.status or {}).get("replicas"))
         is_running = job.kill() if case == "corrupt_stopped" else job.is_running()
         if not campaign.expect(is_running, "it ended before the corruption", job):
             return
         damage = corrupt_disks(job, generator)
+        gate.allow_versions()
         final_job = (
             campaign.resume_job(job, settings, is_cold=True) if case == "corrupt_stopped" else job
         )
@@ -82,11 +93,13 @@ def run_full_disk(campaign: Campaign, seed: int) -> None:
     size_kib = random.Random(seed).randint(MIN_TMPFS_KIB, max(required_kib, MIN_TMPFS_KIB))
     directory, mount_point = (campaign.directory / f"{name}-{seed}" for name in ("full", "tmpfs"))
     mount_point.mkdir()
+    gate = create_gate(campaign, "full", seed)
     command = ["unshare", "--map-root-user", "--mount", "--pid", "--kill-child", "--mount-proc"]
     command += ["sh", "-c", TMPFS_SCRIPT, "sh", str(mount_point), str(size_kib), str(directory)]
-    command += campaign.format_command(mount_point / "run", settings)
-    job = Job(directory, command, campaign.timeout_s)
+    command += [str(gate.limit_path), *campaign.format_command(mount_point / "run", settings)]
+    job = Job(directory, command, campaign.timeout_s, gate.environment)
     exit_status, log = job.wait_for_exit(), job.log_path.read_text()
+    gate.allow_versions()
     is_clear = re.search("No space left on device", log) and "Traceback" not in log
     campaign.expect(
         exit_status == 1 and bool(is_clear),

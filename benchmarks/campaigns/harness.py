@@ -3,13 +3,14 @@
 import argparse
 import contextlib
 import json
+import os
 import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
@@ -83,8 +84,15 @@ def export_history(directory: Path) -> bytes:
 class Job:
     """One launcher process and its output directory. Only its descendants are signalled."""
 
-    def __init__(self, directory: Path, command: Sequence[str], timeout_s: float) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        command: Sequence[str],
+        timeout_s: float,
+        environment: Mapping[str, str] | None = None,
+    ) -> None:
         self.name = directory.name
+        self.environment = environment
         self.directory = directory
         self.run = Run(directory)
         self.has_failure = False
@@ -92,7 +100,12 @@ class Job:
         self._round_start = (-1.0, 0)  # a version, and the link logs' size when it was first seen
         self._deadline_s = time.monotonic() + timeout_s
         with self.log_path.open("a") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=subprocess.STDOUT)
+            self.process = subprocess.Popen(
+                command,
+                stdout=log,
+                stderr=subprocess.STDOUT,
+                env={**os.environ, **(environment or {})},
+            )
 
     def watch_run(self, directory: Path) -> None:
         """Read progress and status from `directory`, one job of this launcher's sweep."""
@@ -262,12 +275,16 @@ class Campaign:
 
     @contextlib.contextmanager
     def start_job(
-        self, name: str, settings: Sequence[str] = (), options: Sequence[str] = ()
+        self,
+        name: str,
+        settings: Sequence[str] = (),
+        options: Sequence[str] = (),
+        environment: Mapping[str, str] | None = None,
     ) -> Iterator[Job]:
         """Yield a running job. Its directory is deleted afterwards, unless it has a failure."""
         directory = self.directory / name
         command = self.format_command(directory, settings, options)
-        job = Job(directory, command, self.timeout_s)
+        job = Job(directory, command, self.timeout_s, environment)
         try:
             yield job
         finally:
@@ -282,7 +299,7 @@ class Campaign:
         if is_cold:
             request_cold_start(job.directory)
         command = self.format_command(job.directory, settings, ["--resume", *options])
-        return Job(job.directory, command, self.timeout_s)
+        return Job(job.directory, command, self.timeout_s, job.environment)
 
     def expect_kill(self, job: Job, version: float) -> bool:
         """Kill `job` at the progress `version`. It must still be running then."""

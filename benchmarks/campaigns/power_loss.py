@@ -19,6 +19,7 @@ from harness import (
     open_campaign,
     print_result,
 )
+from version_gate import VersionGate
 
 import orbitsplit
 from orbitsplit.experiment.job.coordinator import SYNCED_EVENTS
@@ -70,7 +71,11 @@ def run_job(
 ) -> None:
     settings = list_checkpoint_settings(seed) if is_replayed else [f"seed={seed}"]
     generator = random.Random(seed)
-    with campaign.start_job(f"power-loss-{seed}", settings) as first_job:
+    gate = VersionGate(campaign.directory / f"gate-{seed}")
+    gate.allow_versions(version_count - 1)
+    with campaign.start_job(
+        f"power-loss-{seed}", settings, environment=gate.environment
+    ) as first_job:
         job, seen_digests = first_job, []
         for version in sorted(generator.sample(range(1, version_count * 2 // 3), loss_count)):
             job.wait_for_own_status()
@@ -83,6 +88,7 @@ def run_job(
             campaign.expect(verdict.passed, verdict.format_text(), first_job)
             orbitsplit.read_status(job.directory)
             job = campaign.resume_job(job, settings, is_cold=not is_replayed)
+        gate.allow_versions()
         if not campaign.expect(job.wait_for_exit() == 0, job.read_log_tail(), first_job):
             return
         digest_count = len(job.read_digests())

@@ -12,43 +12,6 @@ import pytest
 from benchmarks.campaigns.harness import TINY_SCENARIO_PATH, is_alive
 
 WAIT_TIMEOUT_S = 240
-# Every process of the job imports this.
-GATE_MODULE = """
-import time
-from pathlib import Path
-
-from orbitsplit.experiment.job.coordinator import JobCoordinator
-
-publish_version = JobCoordinator.publish_version
-
-
-def publish_when_allowed(coordinator, published):
-    while published.version.info.number > int(Path(__file__).with_name("limit").read_text()):
-        time.sleep(0.01)
-    return publish_version(coordinator, published)
-
-
-JobCoordinator.publish_version = publish_when_allowed
-"""
-
-
-class VersionGate:
-    """Keeps a job in its `environment` from ending before a test's signal, however late that is."""
-
-    def __init__(self, directory):
-        self._directory = directory
-        self.environment = {"PYTHONPATH": str(directory)}
-        (directory / "sitecustomize.py").write_text(GATE_MODULE)
-        self.allow_versions(0)
-
-    def allow_versions(self, last_version=sys.maxsize):
-        (self._directory / "new-limit").write_text(str(last_version))
-        (self._directory / "new-limit").replace(self._directory / "limit")
-
-    def wait_for_version(self, command, run_directory, version):
-        """The job may publish one more version, so a signal usually finds it at work."""
-        self.allow_versions(version + 1)
-        command.wait_for_version(run_directory, version)
 
 
 class Command:
@@ -121,11 +84,6 @@ def manage_commands(log_directory):
 def start_command(tmp_path_factory):
     with manage_commands(tmp_path_factory.mktemp("logs")) as start:
         yield start
-
-
-@pytest.fixture
-def version_gate(tmp_path_factory):
-    return VersionGate(tmp_path_factory.mktemp("gate"))
 
 
 @pytest.fixture(scope="session")

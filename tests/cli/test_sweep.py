@@ -45,16 +45,23 @@ def test_failed_job_does_not_stop_the_others(
 
 
 def test_rerun_skips_finished_jobs_and_refuses_changed_settings(
-    start_command, write_sweep, reference_run, read_digests, wait_for_exit, tmp_path
+    start_command, write_sweep, reference_run, read_digests, wait_for_exit, version_gate, tmp_path
 ):
     directory = tmp_path / "output"
     arguments = ("sweep", write_sweep("seed = [2, 1]"), "--output", directory, "--no-report")
     arguments += ("--no-verify",)
-    command = start_command(*arguments, "--processes", 1, shell_prefix=pin_to_one_core())
+    version_gate.allow_versions(seed=2)
+    command = start_command(
+        *arguments,
+        "--processes",
+        1,
+        environment=version_gate.environment,
+        shell_prefix=pin_to_one_core(),
+    )
     command.wait_until((directory / "results.csv").exists)
     first, second = (directory / "jobs" / row["job"] for row in read_results(directory))
     command.wait_until((first / "summary.json").exists)
-    command.wait_for_version(second, 1)
+    version_gate.wait_for_version(command, second, 1)
     descendants = command.list_descendants()
     command.process.kill()
     command.expect_exit(-9)
@@ -72,15 +79,17 @@ def test_rerun_skips_finished_jobs_and_refuses_changed_settings(
 
 
 def test_sweep_names_jobs_with_a_cold_start_or_an_unfired_fault(
-    start_command, write_sweep, wait_for_exit, tmp_path
+    start_command, write_sweep, wait_for_exit, version_gate, tmp_path
 ):
     directory = tmp_path / "output"
     job_directory = directory / "jobs" / "seed-1"
     arguments = ("sweep", write_sweep("seed = [1]"), "--output", directory, "--no-report")
     arguments += ("--processes=1", "--set=stop.max_versions=12")
     arguments += ("--set=faults=[{kind = 'pause', targets = ['relay-0'], at_s = 1e6}]",)
-    command = start_command(*arguments, shell_prefix=pin_to_one_core())
-    command.wait_for_version(job_directory, 1)
+    command = start_command(
+        *arguments, environment=version_gate.environment, shell_prefix=pin_to_one_core()
+    )
+    version_gate.wait_for_version(command, job_directory, 1)
     descendants = command.list_descendants()
     command.process.kill()
     command.expect_exit(-9)
@@ -131,11 +140,12 @@ def test_rerun_accepts_added_jobs_and_corrected_failed_jobs(write_sweep, tmp_pat
 
 
 def test_job_with_unplanned_fault_runs_again(
-    start_command, write_sweep, reference_run, read_digests, tmp_path
+    start_command, write_sweep, reference_run, read_digests, version_gate, tmp_path
 ):
     directory = tmp_path / "output"
     command = start_command(
-        "sweep", write_sweep("seed = [1]"), "--output", directory, "--no-report", "--no-verify"
+        *("sweep", write_sweep("seed = [1]"), "--output", directory, "--no-report", "--no-verify"),
+        environment=version_gate.environment,
     )
     command.wait_until((directory / "results.csv").exists)
     job_directory = directory / "jobs" / read_results(directory)[0]["job"]
@@ -145,6 +155,7 @@ def test_job_with_unplanned_fault_runs_again(
     entries = read_status(job_directory)["processes"]
     (pid,) = (entry["pid"] for entry in entries if "relay-0" in entry["nodes"])
     next(process for process in coordinator.children() if process.pid == pid).kill()
+    version_gate.allow_versions()
     coordinator.resume()
     assert "unplanned faults" in command.expect_exit(0).stderr
     assert load_run(job_directory).summary["unplanned_faults"] == []

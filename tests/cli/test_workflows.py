@@ -193,16 +193,19 @@ def test_bytes_of_a_change_of_aggregator_include_the_state(run_tiny, handoff, ki
         assert received_byte_counts[satellite] > run.info["version_byte_count"]
 
 
-def test_memory_levels_off_and_disk_is_near_the_plan(start_command, tiny_scenario_path, tmp_path):
+def test_memory_levels_off_and_disk_is_near_the_plan(
+    start_command, tiny_scenario_path, version_gate, tmp_path
+):
     arguments = (tiny_scenario_path, "--set=stop.max_versions=200")
     costs = json.loads(start_command("plan", *arguments, "--json").expect_exit(0).stdout)["costs"]
     directory = tmp_path / "run"
     options = ("--output", directory, "--processes=1", "--no-verify", "--no-report")
-    command = start_command("run", *arguments, *options)
+    command = start_command("run", *arguments, *options, environment=version_gate.environment)
     byte_counts = []
     for version in (60, 180):
-        command.wait_for_version(directory, version)
+        version_gate.wait_for_version(command, directory, version)
         byte_counts.append(sum(process.memory_info().rss for process in command.list_descendants()))
+    version_gate.allow_versions()
     command.expect_exit(0)
     assert byte_counts[1] < 1.1 * byte_counts[0]
     assert byte_counts[1] < costs["memory_byte_count"]
