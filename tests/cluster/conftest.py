@@ -43,5 +43,7 @@ def start_cluster(tmp_path):
 
 
 @pytest.fixture
-def cluster(start_cluster):
-    return start_cluster()
+def cluster(start_cluster, version_gate):
+    """Its jobs obey `version_gate`, which allows all versions until a test sets a limit."""
+    version_gate.allow_versions()
+    return start_cluster(environment=version_gate.environment)

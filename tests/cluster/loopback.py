@@ -55,6 +55,7 @@ class Cluster:
 
     def __init__(self, directory, environment=None, first_environment=None):
         self.directory, self.processes = directory, []
+        self._log_paths = {}  # by Dask process
         self.environment = os.environ | (environment or {})
         directory.mkdir()
         options = ["--host=127.0.0.1", "--no-dashboard", "--dashboard-address=127.0.0.1:0"]
@@ -99,7 +100,11 @@ class Cluster:
         return list(self.directory.glob("*/dask-scratch-space/orbitsplit/*"))
 
     def close(self):
-        for process in self.processes:
+        """Kill the launchers first, since they exit by themselves once the scheduler is gone."""
+        for process, log_path in self._log_paths.items():
+            if process.poll() not in (None, -signal.SIGKILL):  # pytest shows it after a failure.
+                print(f"{log_path.name}: exit status {process.returncode}\n{log_path.read_text()}")
+        for process in reversed(self.processes):
             if process.poll() is None:
                 kill_tree(process.pid)
             process.wait()
@@ -113,4 +118,5 @@ class Cluster:
                 stderr=log,
             )
         self.processes.append(process)
+        self._log_paths[process] = self.directory / log_name
         return process

@@ -75,7 +75,10 @@ def test_spanning_job_has_the_digest_of_one_machine(
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["lost", "paused"])
-def test_job_survives_the_aggregators_machine(cluster, scenario_path, tmp_path, signal_number):
+def test_job_survives_the_aggregators_machine(
+    cluster, scenario_path, version_gate, tmp_path, signal_number
+):
+    version_gate.allow_versions(12)
     launcher = cluster.start_command(
         "run",
         scenario_path,
@@ -88,6 +91,7 @@ def test_job_survives_the_aggregators_machine(cluster, scenario_path, tmp_path, 
     status = wait_for_version(tmp_path / "run", 2)
     victim = cluster.find_worker(find_aggregator_pid(status))
     kill_tree(victim.pid, signal_number)
+    version_gate.allow_versions()
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     summary = read_json(tmp_path / "run/summary.json")
     assert "empty" in {fault["disk"] for fault in summary["unplanned_faults"]}
@@ -105,16 +109,20 @@ def test_job_survives_the_aggregators_machine(cluster, scenario_path, tmp_path, 
 
 @pytest.mark.parametrize("placement", ["spread", "compact"])
 def test_job_resumes_from_a_checkpoint_after_the_launcher_dies(
-    cluster, scenario_path, tmp_path, placement
+    cluster, scenario_path, version_gate, tmp_path, placement
 ):
+    version_gate.allow_versions(12)
     run = tmp_path / "run"
     arguments = ["run", scenario_path, "--output", run, *LONG_JOB, LARGE_MODEL]
     launcher = cluster.start_command(
         *arguments, "--set=runtime.checkpoint_interval_s=0.5", placement=placement
     )
-    wait_until(lambda: len(list(run.glob("checkpoints/*/manifest"))) > 1)
+    version_gate.advance_until(
+        lambda: len(list(run.glob("checkpoints/*/manifest"))) > 1, range(12, 24), WAIT_TIMEOUT_S
+    )
     launcher.kill()
     wait_until(lambda: not any(psutil.Process(worker.pid).children() for worker in cluster.workers))
+    version_gate.allow_versions()
     stamp = (run / "versions/000000.json").stat().st_mtime_ns  # a replay would write it again
     assert (
         cluster.start_command(*arguments, "--resume", placement=placement).wait(WAIT_TIMEOUT_S) == 0
@@ -131,8 +139,9 @@ def test_job_resumes_from_a_checkpoint_after_the_launcher_dies(
 
 
 def test_sweep_sends_its_inputs_again_to_a_worker_restarted_at_its_address(
-    cluster, scenario_path, repository_directory, tmp_path
+    cluster, scenario_path, repository_directory, version_gate, tmp_path
 ):
+    version_gate.allow_versions(2)
     victim, *others = cluster.workers
     for worker in others:
         kill_tree(worker.pid)
@@ -147,12 +156,16 @@ def test_sweep_sends_its_inputs_again_to_a_worker_restarted_at_its_address(
     wait_until(psutil.Process(victim.pid).children)
     kill_tree(victim.pid)
     victim.wait()
+    version_gate.allow_versions()
     cluster.start_dask([*victim.args[3:], f"--worker-port={port}"], "restarted.log")
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["lost", "paused"])
-def test_sweep_reruns_the_jobs_of_a_lost_machine(cluster, scenario_path, tmp_path, signal_number):
+def test_sweep_reruns_the_jobs_of_a_lost_machine(
+    cluster, scenario_path, version_gate, tmp_path, signal_number
+):
+    version_gate.allow_versions(2)
     (tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\n[grid]\nseed = [1, 2, 3, 4]\n')
     options = ["--processes=1", "--set=runtime.hang_timeout_s=15"]
     launcher = cluster.start_command(
@@ -164,6 +177,7 @@ def test_sweep_reruns_the_jobs_of_a_lost_machine(cluster, scenario_path, tmp_pat
         )
     )
     kill_tree(victim.pid, signal_number)
+    version_gate.allow_versions()
     local = orbitsplit.run_job(scenario_path, tmp_path / "local", process_limit=1, report=False)
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     summaries = [read_json(path) for path in sorted(tmp_path.glob("sweep/jobs/*/summary.json"))]
@@ -172,30 +186,38 @@ def test_sweep_reruns_the_jobs_of_a_lost_machine(cluster, scenario_path, tmp_pat
 
 
 def test_job_resumes_with_a_fenced_machine_and_a_root_that_lagged(
-    cluster, scenario_path, repository_directory, tmp_path
+    cluster, scenario_path, repository_directory, version_gate, tmp_path
 ):
+    version_gate.allow_versions(8)
     run = tmp_path / "run"
     arguments = ["run", scenario_path, "--output", run, *LONG_JOB, "--set=record.payloads=true"]
     launcher = cluster.start_command(*arguments, placement="spread")
     fenced = cluster.find_worker(find_aggregator_pid(wait_for_version(run, 2)))
     kill_tree(fenced.pid, signal.SIGSTOP)
+    version_gate.allow_versions(18)
     status = wait_for_version(run, read_json(run / "status.json")["version"] + 3)
     os.kill(status["coordinator_pid"], signal.SIGSTOP)  # what the hosts send now is never read
     kill_tree(fenced.pid, signal.SIGCONT)
+    version_gate.allow_versions()
     wait_until(lambda: not psutil.Process(fenced.pid).children())
     launcher.kill()
+    launcher.wait()  # It holds the run's lock until it has exited.
     assert cluster.start_command(*arguments, "--resume").wait(WAIT_TIMEOUT_S) == 0
     assert read_json(run / "summary.json")["machine_count"] == 3
     checker_path = repository_directory / "checker/check_promises.py"
     subprocess.run([sys.executable, checker_path, "--run", run], check=True, timeout=WAIT_TIMEOUT_S)
 
 
-def test_verify_omits_the_disks_that_are_still_on_the_machines(cluster, scenario_path, tmp_path):
+def test_verify_omits_the_disks_that_are_still_on_the_machines(
+    cluster, scenario_path, version_gate, tmp_path
+):
+    version_gate.allow_versions(12)
     run = tmp_path / "run"
     arguments = ["run", scenario_path, "--output", run, *LONG_JOB]
     launcher = cluster.start_command(*arguments, placement="spread")
     wait_for_version(run, 2)
     kill_tree(launcher.pid)
+    launcher.wait()
     verdict = orbitsplit.verify_run(run)
     assert verdict.passed
     [check] = [check for check in verdict.checks if check.promise == "P3"]
@@ -205,8 +227,9 @@ def test_verify_omits_the_disks_that_are_still_on_the_machines(cluster, scenario
 
 
 def test_tls_covers_the_connections_between_nodes(
-    start_cluster, create_certificate, scenario_path, tmp_path
+    start_cluster, create_certificate, scenario_path, version_gate, tmp_path
 ):
+    version_gate.allow_versions(6)
     certificate, key = create_certificate("cluster")
     prefix = "DASK_DISTRIBUTED__COMM__"
     environment = {f"{prefix}REQUIRE_ENCRYPTION": "True", f"{prefix}TLS__CA_FILE": certificate}
@@ -225,6 +248,7 @@ def test_tls_covers_the_connections_between_nodes(
     context.load_cert_chain(certificate, key)
     with context.wrap_socket(socket.create_connection(address, WAIT_TIMEOUT_S)) as stream:
         assert stream.version().startswith("TLS")
+    version_gate.allow_versions()
     overrides = ["model.hidden_units=[96]", "stop.max_versions=12"]
     local = orbitsplit.run_job(
         scenario_path, tmp_path / "local", overrides=overrides, process_limit=1, report=False

@@ -9,7 +9,7 @@ from tests.cluster.loopback import WAIT_TIMEOUT_S, read_json, wait_for_version, 
 
 @pytest.mark.parametrize("has_format_3_id", [False, True])
 def test_copy_reads_the_disks_of_its_original_and_leaves_them(
-    cluster, scenario_path, tmp_path, has_format_3_id
+    cluster, scenario_path, version_gate, tmp_path, has_format_3_id
 ):
     def start_job(name):
         options = ["--resume", "--processes=6", "--set=stop.max_versions=12"]
@@ -19,10 +19,12 @@ def test_copy_reads_the_disks_of_its_original_and_leaves_them(
     def read_worker_disks():
         return {path: path.read_bytes() for path in cluster.directory.glob("**/node.store")}
 
+    version_gate.allow_versions(6)
     launcher = start_job("run")
     wait_for_version(tmp_path / "run", 2)
     launcher.kill()
     wait_until(lambda: not any(psutil.Process(worker.pid).children() for worker in cluster.workers))
+    version_gate.allow_versions()
     disks = read_worker_disks()
     assert disks
     if has_format_3_id:

@@ -155,8 +155,9 @@ if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
 
 
 def test_job_that_loses_all_holders_fails_and_resumes_with_their_machines(
-    cluster, scenario_path, tmp_path
+    cluster, scenario_path, version_gate, tmp_path
 ):
+    version_gate.allow_versions(45)
     run = tmp_path / "run"
     arguments = ["run", scenario_path, "--output", run, "--processes=6"]
     arguments += ["--set=stop.max_versions=50", "--set=runtime.checkpoint_interval_s=3600"]
@@ -172,6 +173,7 @@ def test_job_that_loses_all_holders_fails_and_resumes_with_their_machines(
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         for victim in victims:
             kill_tree(victim.pid, signal_number)
+    version_gate.allow_versions()
     assert launcher.wait(WAIT_TIMEOUT_S) == 1
     summary = read_json(run / "summary.json")
     assert summary["status"] == "failed"

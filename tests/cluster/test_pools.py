@@ -56,11 +56,15 @@ def count_remote_rounds(summary):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["lost", "paused"])
-def test_lost_machines_change_no_record(cluster, scenario_path, tmp_path, signal_number):
+def test_lost_machines_change_no_record(
+    cluster, scenario_path, version_gate, tmp_path, signal_number
+):
+    version_gate.allow_versions(24)
     launcher = start_job(cluster, scenario_path, tmp_path / "run", LONG_JOB)
     for worker, version in zip(cluster.workers, (4, 8, 12), strict=True):
         wait_for_version(tmp_path / "run", version)
         kill_tree(worker.pid, signal_number)
+    version_gate.allow_versions()
     expected = run_locally(scenario_path, tmp_path / "local", LONG_JOB)
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     assert_same_records(tmp_path / "run", expected)
@@ -79,12 +83,14 @@ def test_model_in_shared_memory_is_trained_speculatively(cluster, scenario_path,
     assert read_json(tmp_path / "run/summary.json")["speculated_round_count"] > 6
 
 
-def test_machine_joins_a_running_job(cluster, scenario_path, tmp_path):
+def test_machine_joins_a_running_job(cluster, scenario_path, version_gate, tmp_path):
+    version_gate.allow_versions(10)
     late_worker = cluster.workers[0]
     kill_tree(late_worker.pid)
     launcher = start_job(cluster, scenario_path, tmp_path / "run", LONG_JOB)
     coordinator_pid = wait_for_version(tmp_path / "run", 1)["coordinator_pid"]
     psutil.Process(coordinator_pid).suspend()  # so that the job cannot end first
+    version_gate.allow_versions()
     for worker in cluster.workers[1:]:
         kill_tree(worker.pid)
     cluster.restart_worker(late_worker)
@@ -135,11 +141,17 @@ def test_machine_that_computes_differently_is_excluded(
     assert summary["digests_may_differ"] is False
 
 
-def test_job_on_a_worker_uses_the_others_and_survives_its_root(cluster, scenario_path, tmp_path):
+def test_job_on_a_worker_uses_the_others_and_survives_its_root(
+    cluster, scenario_path, version_gate, tmp_path
+):
+    version_gate.allow_versions(40)
     overrides = ["stop.max_versions=120", "runtime.checkpoint_interval_s=0.5"]
     launcher = start_job(cluster, scenario_path, tmp_path / "run", overrides, span_machines="auto")
-    wait_until(lambda: list(tmp_path.glob("run/checkpoints/copy/*.state")))
+    version_gate.advance_until(
+        lambda: list(tmp_path.glob("run/checkpoints/copy/*.state")), range(40, 100), WAIT_TIMEOUT_S
+    )
     kill_tree(cluster.find_worker(wait_for_version(tmp_path / "run", 1)["coordinator_pid"]).pid)
+    version_gate.allow_versions()
     expected = run_locally(scenario_path, tmp_path / "local", overrides)
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     assert_same_records(tmp_path / "run", expected)
@@ -148,11 +160,15 @@ def test_job_on_a_worker_uses_the_others_and_survives_its_root(cluster, scenario
     assert sum(count_remote_rounds(summary)) > 0
 
 
-def test_job_that_records_payloads_has_its_root_on_the_launcher(cluster, scenario_path, tmp_path):
+def test_job_that_records_payloads_has_its_root_on_the_launcher(
+    cluster, scenario_path, version_gate, tmp_path
+):
+    version_gate.allow_versions(20)
     overrides = [*LONG_JOB, "record.payloads=true"]
     launcher = start_job(cluster, scenario_path, tmp_path / "run", overrides, span_machines="auto")
     coordinator = psutil.Process(wait_for_version(tmp_path / "run", 1)["coordinator_pid"])
     assert launcher.pid in [process.pid for process in coordinator.parents()]
+    version_gate.allow_versions()
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
 
 

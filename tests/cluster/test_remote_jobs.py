@@ -1,6 +1,7 @@
 """Jobs that run whole on one worker: shared hosts, second copies and checkpoints off the machine."""
 
 import signal
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -52,7 +53,7 @@ def list_job_directories(cluster, worker):
         return list_job_directories(cluster, worker)
 
 
-def wait_for_checkpoint_copies(directory, copy_count):
+def wait_for_checkpoint_copies(version_gate, directory, copy_count):
     names = set()
 
     def has_enough_copies():
@@ -60,10 +61,11 @@ def wait_for_checkpoint_copies(directory, copy_count):
         names.update(path.name for path in paths if int(path.stem) > THIRD_VERSION_US)
         return len(names) >= copy_count
 
-    wait_until(has_enough_copies)
+    version_gate.advance_until(has_enough_copies, range(30, 70), WAIT_TIMEOUT_S)
 
 
-def test_jobs_of_a_worker_share_its_standing_hosts(cluster, scenario_path, tmp_path):
+def test_jobs_of_a_worker_share_its_standing_hosts(cluster, scenario_path, version_gate, tmp_path):
+    version_gate.allow_versions(2)
     worker, *others = cluster.workers
     for other in others:
         kill_tree(other.pid)
@@ -72,6 +74,9 @@ def test_jobs_of_a_worker_share_its_standing_hosts(cluster, scenario_path, tmp_p
     while launcher.poll() is None:
         for directory in list_job_directories(cluster, worker):
             if processes := read_json(directory / "status.json").get("processes"):
+                if directory not in pids_by_job:
+                    seed = tomllib.loads((directory / "scenario.toml").read_text())["seed"]
+                    version_gate.allow_versions(seed=seed)
                 pids_by_job[directory] = frozenset(entry["pid"] for entry in processes)
     assert launcher.returncode == 0
     assert len(pids_by_job) > 1
@@ -99,21 +104,23 @@ def test_workers_load_the_inputs_while_the_launcher_checks(cluster, scenario_pat
 
 @pytest.mark.parametrize("command", ["sweep", "run"])
 def test_job_of_a_lost_machine_continues_from_its_checkpoint(
-    cluster, scenario_path, tmp_path, command
+    cluster, scenario_path, version_gate, tmp_path, command
 ):
+    version_gate.allow_versions(30)
     arguments = write_sweep(tmp_path, scenario_path, [1])
     if command == "run":
         arguments = ["run", scenario_path, "--output", tmp_path / "sweep"]
     launcher = cluster.start_command(
         *arguments, "--processes=1", *format_settings(LONG_JOB), span_machines="auto"
     )
-    wait_for_checkpoint_copies(tmp_path / "sweep", 2)
+    wait_for_checkpoint_copies(version_gate, tmp_path / "sweep", 2)
     [victim] = find_busy_workers(cluster)
     kill_tree(victim.pid)
     cluster.workers.remove(victim)
     [successor] = wait_until(lambda: find_busy_workers(cluster))
     [directory] = list_job_directories(cluster, successor)
     assert read_json(directory / "status.json")["version"] > 1
+    version_gate.allow_versions()
     expected_digest = compute_digest(scenario_path, tmp_path / "local", LONG_JOB)
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     [summary] = map(read_json, tmp_path.glob("sweep/**/summary.json"))
@@ -133,8 +140,9 @@ def test_job_of_a_lost_machine_continues_from_its_checkpoint(
 
 @pytest.mark.parametrize(("command", "is_damaged"), [("run", False), ("sweep", True)])
 def test_checkpoint_copy_continues_without_the_cluster(
-    cluster, scenario_path, tmp_path, command, is_damaged
+    cluster, scenario_path, version_gate, tmp_path, command, is_damaged
 ):
+    version_gate.allow_versions(30)
     output = tmp_path / "sweep"
     arguments = write_sweep(tmp_path, scenario_path, [1])
     if command == "run":
@@ -142,7 +150,7 @@ def test_checkpoint_copy_continues_without_the_cluster(
     launcher = cluster.start_command(
         *arguments, "--processes=1", *format_settings(LONG_JOB), span_machines="auto"
     )
-    wait_for_checkpoint_copies(output, 1)
+    wait_for_checkpoint_copies(version_gate, output, 1)
     cluster.close()
     assert launcher.returncode == -signal.SIGKILL
     if is_damaged:
@@ -169,8 +177,9 @@ def test_checkpoint_copy_continues_without_the_cluster(
 
 
 def test_late_job_gets_a_second_copy_that_is_cancelled_when_the_first_answers(
-    cluster, scenario_path, tmp_path
+    cluster, scenario_path, version_gate, tmp_path
 ):
+    version_gate.allow_versions(100)
     overrides = ["stop.max_versions=150", "runtime.hang_timeout_s=1000"]
     arguments = write_sweep(tmp_path, scenario_path, [1])
     launcher = cluster.start_command(*arguments, *format_settings(overrides), "--processes=1")
@@ -181,6 +190,7 @@ def test_late_job_gets_a_second_copy_that_is_cancelled_when_the_first_answers(
     kill_tree(victim.pid, signal.SIGCONT)
     wait_until(lambda: len(find_busy_workers(cluster)) == 1)
     assert not list(tmp_path.glob("sweep/jobs/*/summary.json"))
+    version_gate.allow_versions()
     expected_digest = compute_digest(scenario_path, tmp_path / "local", overrides)
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     [summary] = map(read_json, tmp_path.glob("sweep/jobs/*/summary.json"))
