@@ -43,6 +43,17 @@ coordinator.execute_job(
 )
 """
 SYNC_ALWAYS = "durability.MIN_SYNC_INTERVAL_S = durability.SYNC_INTERVAL_FACTOR = 0\n"
+# Otherwise the job can end while an earlier checkpoint is still being synced.
+AWAIT_CHECKPOINTS = """
+save_if_due = coordinator.Checkpointer.save_if_due
+
+def wait_and_save(self, *arguments):
+    if has_version(2):
+        self.finish_commit(timeout_s=600)
+    save_if_due(self, *arguments)
+
+coordinator.Checkpointer.save_if_due = wait_and_save
+"""
 
 
 def run_failing_job(directory, injection, overrides=()):
@@ -82,6 +93,7 @@ def test_log_whose_sync_failed_is_repaired_by_a_resume(tmp_path, module):
     if module == "durability":
         del overrides["runtime.checkpoint_interval_s"]
     else:  # The checkpoint's sync is the first of version 2's row.
+        injection += AWAIT_CHECKPOINTS
         injection += "\nadvance = durability.LogSyncer.advance_watermark\n" + (
             "durability.LogSyncer.advance_watermark = lambda *arguments: "
             "has_version(2) and not directory.with_name('injected').exists() or advance(*arguments)"
