@@ -1,0 +1,66 @@
+"""A job that passes the checks of processes and disk space fits them."""
+
+import contextlib
+
+import pytest
+from tests.experiment.releases import OPTIONS, SCENARIO_PATH, resume_sweep
+
+from orbitsplit import plan_job, run_job
+from orbitsplit.experiment import capacity
+from orbitsplit.experiment.local_executor import LocalExecutor
+from orbitsplit.system_limits import Allowance
+
+
+def count_file_bytes(directory):
+    byte_count = 0
+    with contextlib.suppress(FileNotFoundError):  # The job deletes files meanwhile.
+        for path in directory.rglob("*"):
+            byte_count += path.stat().st_size
+    return byte_count
+
+
+@pytest.mark.xfail(strict=True, reason="standing hosts start a pool that the estimate omits")
+def test_sweep_with_the_fewest_processes_starts_no_standing_hosts(tmp_path, monkeypatch):
+    def start_task(executor, task):
+        tasks.append(task)
+        original_start_task(executor, task)
+
+    tasks, original_start_task = [], LocalExecutor.start_task
+    allowance = Allowance(capacity.MIN_PROCESS_COUNT, "ulimit -u")
+    monkeypatch.setattr(capacity, "read_process_allowance", lambda: allowance)
+    monkeypatch.setattr(LocalExecutor, "start_task", start_task)
+    monkeypatch.setitem(OPTIONS, "process_limit", None)
+    result = resume_sweep(tmp_path / "sweep", {"stop.max_versions": 1}, "grid.seed = [1, 2]\n")
+    assert [row["status"] for row in result.rows] == ["finished"] * 2
+    assert [task.hosts_key for task in tasks if task.kind == "job"] == ["", ""]
+
+
+@pytest.mark.xfail(strict=True, reason="the estimate omits the cache and the checkpoints")
+def test_peak_disk_estimate_covers_the_cache_and_the_checkpoints(repository_directory, tmp_path):
+    path, directory = repository_directory / "tests/scenarios/tiny.toml", tmp_path / "run"
+    overrides = {
+        "stop.max_versions": 20,
+        "round.duration_s": 1500,
+        "runtime.checkpoint_interval_s": 0.2,
+    }
+    byte_counts = []
+    run_job(
+        path,
+        directory,
+        overrides=overrides,
+        progress_callback=lambda jobs: byte_counts.append(count_file_bytes(directory)),
+        **OPTIONS,
+    )
+    estimate = plan_job(path, overrides=overrides)["costs"]["peak_disk_byte_count"]
+    assert max(byte_counts) < estimate < 3 * max(byte_counts)
+
+
+@pytest.mark.xfail(strict=True, reason="the value overflows an integer, or is rounded to 0")
+@pytest.mark.parametrize(
+    "overrides", [{"round.duration_s": 1e-9}, {"links.crosslink_kbit_s": 1e308}]
+)
+def test_extreme_accepted_value_is_planned_and_run(overrides, tmp_path):
+    overrides = overrides | {"stop.max_versions": 2}
+    assert plan_job(SCENARIO_PATH, overrides=overrides)["costs"]["version_count"] == 2
+    run = run_job(SCENARIO_PATH, tmp_path / "run", overrides=overrides, **OPTIONS)
+    assert run.summary["status"] == "finished" and run.verdict.passed
