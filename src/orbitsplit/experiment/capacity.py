@@ -95,10 +95,11 @@ def count_pool_processes(size: JobSize, host_count: int, machine: Resources) -> 
 def estimate_hosts_resources(task: Task, machine: Resources) -> Resources:
     """Return what the standing hosts of `task` occupy without a job, with their parent."""
     process_count, training_byte_count = count_standing_hosts(task, machine), 0
-    if task.size and process_count > 1:
-        if not task.size.runs_user_code:
+    if task.size:  # Even one standing host has a pool.
+        if process_count > 1 and not task.size.runs_user_code:
             training_byte_count = estimate_training_bytes(task.size, process_count, machine)
-        process_count += count_pool_processes(task.size, process_count, machine)
+        pool_size = choose_pool_size(machine.core_count, process_count, task.size.relay_count)
+        process_count += pool_size.process_count
     byte_count = process_count * PROCESS_BYTE_COUNT + training_byte_count
     return Resources(process_count + 1, 0.0, byte_count)
 

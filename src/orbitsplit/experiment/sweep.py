@@ -32,7 +32,13 @@ from orbitsplit.experiment.output_directory import (
     write_json,
 )
 from orbitsplit.experiment.result_table import ResultTable, format_rows
-from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob, Scheduler, run_tasks
+from orbitsplit.experiment.scheduler import (
+    MIN_STANDING_HOST_COUNT,
+    ProgressCallback,
+    ScheduledJob,
+    Scheduler,
+    run_tasks,
+)
 from orbitsplit.experiment.tracing import trace_jobs
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, SWEEP_FILE
@@ -120,7 +126,7 @@ def run_sweep(
             [job for job in jobs if job.name not in originals],
             cache_directory,
             is_sweep=True,
-            process_limit=process_limit,
+            process_limit=process_limit if cluster else _fit_process_limit(process_limit),
             verify=verify,
             report=report,
             progress_callback=table.update,
@@ -152,6 +158,14 @@ def select_checked_jobs(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:
     for job in jobs:
         selected_jobs.setdefault(_identify_group(job), job)
     return list(selected_jobs.values())
+
+
+def _fit_process_limit(process_limit: int | None) -> int | None:
+    """Return a limit that excludes standing hosts, if the machine has no room for their processes."""
+    process_count = measure_machine().process_count
+    if process_count >= MIN_STANDING_HOST_COUNT:
+        return process_limit
+    return min(process_limit or process_count, process_count)
 
 
 def _has_sweep_record(directory: Path) -> bool:
