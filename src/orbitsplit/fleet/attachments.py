@@ -92,6 +92,12 @@ class AttachmentBlocks:
             key = (_FORMAT_VERSION, source.digest, self._block_us, unannounced_key)
             self._directory = cache_directory / f"mobility-{compute_cache_key(key, home_relay)}"
 
+    def estimate_cache_bytes(self, duration_us: int) -> int:
+        """A block has a row for each mobile sensor, and one for each move."""
+        move_count = self._source.moves_per_second * self._block_us / SECOND_US
+        row_count = len(self._source.mobile_sensors) + round(move_count)
+        return (duration_us // self._block_us + 1) * row_count * _ROW_TYPE.itemsize
+
     def get_block(self, time_us: int) -> AttachmentBlock:
         index = time_us // self._block_us
         block = self._resident.pop(index, None) or self._build_block(index)

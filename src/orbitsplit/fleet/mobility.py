@@ -66,6 +66,10 @@ class Mobility:
         self._forced_moves: dict[int, list[tuple[int, int, int]]] = {}
         self._forced_sensors: dict[int, set[int]] = {}  # relay: sensors forced from or to it
 
+    def estimate_cache_bytes(self, duration_us: int) -> int:
+        """Return about how much `prepare_until(duration_us)` stores."""
+        return self._blocks.estimate_cache_bytes(duration_us)
+
     def prepare_until(self, until_us: int) -> None:
         """Store the moves up to `until_us` in the cache directory, for all processes to map."""
         if self._has_schedule:

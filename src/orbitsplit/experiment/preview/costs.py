@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.backends.workers.sizing import choose_pool_size
+from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import (
     Resources,
@@ -21,13 +22,15 @@ from orbitsplit.experiment.capacity import (
     limit_process_count,
 )
 from orbitsplit.experiment.executor import JobSize
+from orbitsplit.experiment.job.checkpoint_store import RECENT_CHECKPOINT_COUNT
 from orbitsplit.learning import kernels
 from orbitsplit.protocol.consensus.record import ARCHIVE_COPY_COUNT, REPLICA_COUNT
 from orbitsplit.protocol.timing import STEP_HEADER_BYTES
 from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.simulation.placement import count_default_processes
+from orbitsplit.simulation.state_codec import MIN_BLOB_BYTE_COUNT
 from orbitsplit.simulation.world import World
-from orbitsplit.units import format_bytes, to_seconds
+from orbitsplit.units import format_bytes, to_microseconds, to_seconds
 
 NATIVE_FLOPS_PER_S = 220e9  # of the built-in model, per core. A user's model is timed instead.
 MAX_TIMED_CLIP_COUNT = 128
@@ -51,6 +54,11 @@ EMPTY_DISK_BYTES = 6 * BLOCK_BYTES  # the directory, two roots and small values
 WORKING_COPIES_PER_REPLICA = 6
 REPLICAS_PER_VERSION = 8  # Satellites enter the replica set at each handoff.
 WORKING_BYTES_PER_NODE = 8 * BLOCK_BYTES
+LOG_BYTES_PER_SATELLITE_TICK = 40  # of the control messages
+CONTACT_ROW_BYTES = 40  # in contacts.csv
+# With the one before the stop, and the one that is being written. They share only large values.
+CHECKPOINT_COUNT = RECENT_CHECKPOINT_COUNT + 2
+WORKING_FRACTION_PER_CHECKPOINT = 0.4  # of the nodes' working bytes, which include deleted values
 
 
 def estimate_traffic(world: World) -> dict[str, int]:
@@ -218,7 +226,30 @@ def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tupl
     final_bytes += node_count * EMPTY_DISK_BYTES + frozen_bytes
     replica_count = min(size.satellite_count, version_count * REPLICAS_PER_VERSION)
     copy_count = replica_count * WORKING_COPIES_PER_REPLICA + size.relay_count
-    return final_bytes, final_bytes + copy_count * model_bytes + node_count * WORKING_BYTES_PER_NODE
+    working_bytes = copy_count * model_bytes + node_count * WORKING_BYTES_PER_NODE
+    inline_bytes = CHECKPOINT_COUNT * ARCHIVE_COPY_COUNT * min(model_bytes, MIN_BLOB_BYTE_COUNT)
+    checkpoint_bytes = round(CHECKPOINT_COUNT * WORKING_FRACTION_PER_CHECKPOINT * working_bytes)
+    checkpoint_bytes += version_count * (model_bytes + inline_bytes)
+    log_bytes, cache_bytes = _estimate_time_bytes(world, version_count)
+    final_bytes += log_bytes
+    return final_bytes, final_bytes + working_bytes + checkpoint_bytes + cache_bytes
+
+
+def _estimate_time_bytes(world: World, version_count: int) -> tuple[int, int]:
+    """Return the bytes of the records, and of the cache, that grow with the simulated time."""
+    timing, block = world.timing, world.plan.blocks.get_block(0)
+    round_us = max(estimate_shortest_round_us(world), timing.training_us)
+    duration_us = version_count * min(round_us, timing.max_round_us)
+    if world.scenario.stop.max_time_s is not None:
+        duration_us = min(duration_us, to_microseconds(world.scenario.stop.max_time_s))
+    tick_count = world.names.satellite_count * (duration_us // timing.tick_us)
+    row_count = len(block.contacts) * duration_us // BLOCK_US
+    cached_us = duration_us + 3 * timing.pass_window_us  # Routes and the drain reach that far.
+    block_bytes = block.contacts.nbytes + block.crosslinks.nbytes + block.region_pass_rows.nbytes
+    return (
+        tick_count * LOG_BYTES_PER_SATELLITE_TICK + row_count * CONTACT_ROW_BYTES,
+        (cached_us // BLOCK_US + 1) * block_bytes + world.mobility.estimate_cache_bytes(cached_us),
+    )
 
 
 def _count_steps(world: World) -> int:
