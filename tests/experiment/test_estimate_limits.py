@@ -5,10 +5,13 @@ import contextlib
 import pytest
 from tests.experiment.releases import OPTIONS, SCENARIO_PATH, resume_sweep
 
-from orbitsplit import plan_job, run_job
+from orbitsplit import InputError, load_scenario, plan_job, run_job
 from orbitsplit.experiment import capacity
 from orbitsplit.experiment.local_executor import LocalExecutor
+from orbitsplit.scenario.conversion import MAX_RATE_KBIT_S
 from orbitsplit.system_limits import Allowance
+
+RATE_KEYS = [f"links.{name}_kbit_s" for name in ("crosslink", "relay_uplink", "relay_downlink")]
 
 
 def count_file_bytes(directory):
@@ -19,7 +22,6 @@ def count_file_bytes(directory):
     return byte_count
 
 
-@pytest.mark.xfail(strict=True, reason="standing hosts start a pool that the estimate omits")
 def test_sweep_with_the_fewest_processes_starts_no_standing_hosts(tmp_path, monkeypatch):
     def start_task(executor, task):
         tasks.append(task)
@@ -35,7 +37,6 @@ def test_sweep_with_the_fewest_processes_starts_no_standing_hosts(tmp_path, monk
     assert [task.hosts_key for task in tasks if task.kind == "job"] == ["", ""]
 
 
-@pytest.mark.xfail(strict=True, reason="the estimate omits the cache and the checkpoints")
 def test_peak_disk_estimate_covers_the_cache_and_the_checkpoints(repository_directory, tmp_path):
     path, directory = repository_directory / "tests/scenarios/tiny.toml", tmp_path / "run"
     overrides = {
@@ -55,9 +56,14 @@ def test_peak_disk_estimate_covers_the_cache_and_the_checkpoints(repository_dire
     assert max(byte_counts) < estimate < 3 * max(byte_counts)
 
 
-@pytest.mark.xfail(strict=True, reason="the value overflows an integer, or is rounded to 0")
+@pytest.mark.parametrize("key", RATE_KEYS)
+def test_rate_whose_products_overflow_is_refused(key):
+    with pytest.raises(InputError, match=f"{key} .* exceeds the limit"):
+        load_scenario(SCENARIO_PATH, {key: 1e308})
+
+
 @pytest.mark.parametrize(
-    "overrides", [{"round.duration_s": 1e-9}, {"links.crosslink_kbit_s": 1e308}]
+    "overrides", [{"round.duration_s": 1e-9}, dict.fromkeys(RATE_KEYS, MAX_RATE_KBIT_S)]
 )
 def test_extreme_accepted_value_is_planned_and_run(overrides, tmp_path):
     overrides = overrides | {"stop.max_versions": 2}

@@ -142,7 +142,7 @@ def derive_timing(
 ) -> Timing:
     slot_us = scenario.links.slot_ms * 1000
     window_us = plan.pass_window_us
-    duration_us = to_microseconds(scenario.round.duration_s)
+    duration_us = max(to_microseconds(scenario.round.duration_s), slot_us)
     has_timer = scenario.round.commit_rule == "timer"
     rates_kbit_s = _list_crosslink_rates(scenario, plan)
     kbit_s = float(np.median(rates_kbit_s))

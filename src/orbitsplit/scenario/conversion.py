@@ -23,6 +23,7 @@ from orbitsplit.scenario.keys import (
 from orbitsplit.scenario.schema import Scenario
 
 MAX_TIME_S = 1e12  # In microseconds, this fits a 64-bit integer with room for sums.
+MAX_RATE_KBIT_S = 1e100  # Its products with times, and their sums, stay finite.
 
 SCENARIO_TYPE = inspect.type_info(Scenario)
 
@@ -151,6 +152,9 @@ def _check_magnitude(key: Key, value: object) -> None:
     is_time = name.endswith("_s") and not name.endswith(("_kbit_s", "_m_s"))
     if is_time and isinstance(value, int | float) and value > MAX_TIME_S:
         raise create_value_error(key, value, f"exceeds the limit of {MAX_TIME_S:g} seconds")
+    is_rate = _get_names(key)[-1].endswith("_kbit_s")
+    if is_rate and isinstance(value, int | float) and value > MAX_RATE_KBIT_S:
+        raise create_value_error(key, value, f"exceeds the limit of {MAX_RATE_KBIT_S:g} kbit/s")
 
 
 def _explain_error(table: dict[str, Any], error: msgspec.ValidationError) -> SettingError:
