@@ -98,3 +98,14 @@ def test_job_that_loses_a_log_is_repeated(complete_directory, tmp_path, pattern,
         send_result(worker, launcher)
     assert resume_run(worker).verdict.passed
     assert read_results(worker) == read_results(complete_directory)
+
+
+@pytest.mark.xfail(strict=True, reason="a complete run does not list its logs")
+def test_result_that_loses_a_log_after_the_job_is_rejected(complete_directory, tmp_path):
+    worker = shutil.copytree(complete_directory, tmp_path / "worker")
+    (worker / "history/relay-0.log").unlink()
+    (launcher := tmp_path / "launcher").mkdir()
+    for name in SETTINGS_NAMES:
+        shutil.copy(worker / name, launcher)
+    with pytest.raises(RestartError, match=r"history/relay-0\.log"):
+        send_result(worker, launcher)

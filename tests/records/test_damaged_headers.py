@@ -35,3 +35,13 @@ def test_incomplete_frame_in_a_complete_run_is_ignored(tmp_path):
     for byte_count in range(len(FRAMES[1])):
         (tmp_path / "events.log").write_bytes(FRAMES[0] + FRAMES[1][:byte_count])
         assert list(Run(tmp_path).read_events()) == ROWS[:1]
+
+
+@pytest.mark.xfail(strict=True, reason="a complete run does not record its logs' lengths")
+def test_garbage_frame_in_a_complete_run_is_an_error(tmp_path):
+    (tmp_path / "events.log").write_bytes(FRAMES[0] + FRAMES[1])
+    LogSyncer(tmp_path, 5).sync_run()
+    (tmp_path / "summary.json").write_text('{"status": "finished"}')
+    overwrite_last_frame(tmp_path / "events.log", 12)
+    with pytest.raises(InputError, match=f"the frame at byte {len(FRAMES[0])}"):
+        list(Run(tmp_path).read_events())
