@@ -1,0 +1,106 @@
+"""Factories that keep caches and logs, or load code through a library."""
+
+import pickle
+import sys
+
+import pytest
+from tests.experiment.studies import (
+    MODEL_SETTINGS,
+    format_model,
+    run_study,
+    write_files,
+    write_study,
+)
+
+from orbitsplit import InputError
+from orbitsplit.scenario import load_factory
+
+EXTENSION = {"resume": True, "overrides": {"stop.max_versions": 3}}
+TABLE = "class Table:\n    gain = 2\n"
+PICKLE_CACHE = """
+import pickle
+PATH = Path(__file__).with_name("cache.pkl")
+if not PATH.exists():
+    PATH.write_bytes(pickle.dumps(Table()))
+GAIN = pickle.loads(PATH.read_bytes()).gain
+"""
+SQLITE_LOG = """
+import sqlite3
+def log_call():
+    with sqlite3.connect(Path(__file__).with_name("log.db")) as database:
+        database.execute("create table if not exists calls(value)")
+        database.execute("insert into calls values (1)")
+    return 1
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="a pickle has the prefixed name of a former copy")
+@pytest.mark.parametrize("header", [TABLE, "from tables import Table\n"])
+def test_pickled_class_loads_after_an_edit_of_the_factory(tmp_path, header):
+    source = format_model(header + PICKLE_CACHE)
+    write_study(tmp_path, MODEL_SETTINGS, {"model.py": source, "tables.py": TABLE})
+    run_study(tmp_path, "first")
+    write_files(tmp_path, {"model.py": f"{source}# another version\n"})
+    assert run_study(tmp_path, "second").load_model()[0][0].gain == 2
+
+
+@pytest.mark.xfail(strict=True, reason="a pickle has the prefixed name of a former copy")
+def test_class_that_an_earlier_release_pickled_loads(tmp_path):
+    source = format_model(TABLE + PICKLE_CACHE)
+    write_files(tmp_path, {"model.py": source})
+    (tmp_path / "cache.pkl").write_bytes(b"corbitsplit_factory_0123456789abcdef\nTable\n)R.")
+    assert load_factory(f"{tmp_path}/model.py:create")((1, 12, 12), 4)[0][0].gain == 2
+
+
+@pytest.mark.xfail(strict=True, reason="the copies remove the entry that torch.hub removes too")
+@pytest.mark.parametrize("imports", ["", "import tables\n"])
+def test_module_of_a_hub_repository_loads_and_is_an_input(tmp_path, imports):
+    gain = "torch.hub.load(str(Path(__file__).with_name('repository')), 'gain', source='local')"
+    files = {
+        "model.py": format_model(gain=gain),
+        "tables.py": TABLE,
+        "repository/hubconf.py": f"{imports}from gains import GAIN\ndef gain():\n    return GAIN",
+        "repository/gains.py": "GAIN = 2",
+    }
+    run, search_path = run_study(write_study(tmp_path, MODEL_SETTINGS, files)), list(sys.path)
+    assert run.load_model()[0][0].gain == 2
+    assert sys.path == search_path
+    write_files(tmp_path, {"repository/gains.py": "GAIN = 3"})
+    with pytest.raises(InputError, match=r"gains\.py"):
+        run.load_model()
+
+
+@pytest.mark.xfail(strict=True, reason="a native write after the last read is not observed")
+def test_database_that_the_factory_logs_to_is_no_input(tmp_path):
+    write_study(
+        tmp_path, MODEL_SETTINGS, {"model.py": format_model(f"{SQLITE_LOG}GAIN = log_call()")}
+    )
+    for name in ("first", "second"):
+        assert run_study(tmp_path, name).summary["status"] == "finished"
+    run = run_study(tmp_path, "first", **EXTENSION)
+    assert run.summary["status"] == "finished"
+    assert run.load_model()[0][0].gain == 1
+
+
+@pytest.mark.xfail(strict=True, reason="any file that changes during the trace counts as written")
+def test_file_that_is_edited_during_the_trace_is_an_input(tmp_path):
+    # The shell's write stands for the user's. It happens once.
+    header = f"""
+        import os
+        os.system("cd {tmp_path}; rm pending 2>&- && echo 2 > gain.txt")
+        GAIN = float(Path(__file__).with_name("gain.txt").read_text())
+        """
+    files = {"model.py": format_model(header), "gain.txt": "1", "pending": ""}
+    run = run_study(write_study(tmp_path, MODEL_SETTINGS, files))
+    assert run.load_model()[0][0].gain == 2
+    write_files(tmp_path, {"gain.txt": "3"})
+    with pytest.raises(InputError, match=r"gain\.txt"):
+        run.load_model()
+
+
+@pytest.mark.xfail(strict=True, reason="the model's classes have their copies' prefixed names")
+def test_pickle_of_a_loaded_model_names_the_users_module(tmp_path):
+    """Another process can then load it, if it can import that module."""
+    files = {"model.py": "from layers import create", "layers.py": format_model(gain="2")}
+    run = run_study(write_study(tmp_path, MODEL_SETTINGS, files))
+    assert b"orbitsplit_factory_" not in pickle.dumps(run.load_model())
