@@ -34,7 +34,6 @@ def log_call():
 """
 
 
-@pytest.mark.xfail(strict=True, reason="a pickle has the prefixed name of a former copy")
 @pytest.mark.parametrize("header", [TABLE, "from tables import Table\n"])
 def test_pickled_class_loads_after_an_edit_of_the_factory(tmp_path, header):
     source = format_model(header + PICKLE_CACHE)
@@ -44,7 +43,6 @@ def test_pickled_class_loads_after_an_edit_of_the_factory(tmp_path, header):
     assert run_study(tmp_path, "second").load_model()[0][0].gain == 2
 
 
-@pytest.mark.xfail(strict=True, reason="a pickle has the prefixed name of a former copy")
 def test_class_that_an_earlier_release_pickled_loads(tmp_path):
     source = format_model(TABLE + PICKLE_CACHE)
     write_files(tmp_path, {"model.py": source})

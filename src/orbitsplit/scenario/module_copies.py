@@ -11,6 +11,7 @@ import functools
 import importlib.util
 import itertools
 import os
+import re
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -22,10 +23,12 @@ from typing import Any
 from orbitsplit.errors import is_user_file
 from orbitsplit.scenario.imports import Location, find_top_level_module
 from orbitsplit.scenario.mirror import redirect_path
-from orbitsplit.scenario.sources import Sources
+from orbitsplit.scenario.sources import MODULE_PREFIX, Sources
 
 _OWNER_NAME = "__module_copies__"  # in the copies' builtins
 _UNIMPORTABLE_MAIN_NAME = "__factory__"
+# Of any copies. Up to format 3, only a factory's own file had such a name, which ends at the digest.
+_ANY_PREFIX = re.compile(rf"^{MODULE_PREFIX}[0-9a-f]{{16}}(_(\d+_)?|$)")
 _shared_copies: dict[Sources, list["ModuleCopies"]] = {}
 _shared_indices = itertools.count()
 
@@ -134,10 +137,14 @@ class ModuleCopies:
         return self._load_module(path.stem if is_importable else _UNIMPORTABLE_MAIN_NAME, location)
 
     def add_alias(self, name: str) -> None:
-        """Put the user's module `name`, if there is one, in `sys.modules` during the activation."""
-        if self._owns_module(name):
-            module = self._import_by_name(name)
-            if not name.startswith(self._prefix):
+        """Put the user's module `name`, if there is one, in `sys.modules` during the activation.
+
+        `name` may have the prefix of other copies, as in a pickle from before an edit.
+        """
+        plain_name = _ANY_PREFIX.sub("", name)
+        if name and (not plain_name or self._owns_module(plain_name)):
+            module = self._import_by_name(plain_name) if plain_name else self.load_main()
+            if name != self._prefix + plain_name:
                 self._hidden_modules.setdefault(name, sys.modules.get(name))
                 if "." in name:
                     self.add_alias(name.rpartition(".")[0])
