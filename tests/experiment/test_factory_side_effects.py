@@ -50,7 +50,6 @@ def test_class_that_an_earlier_release_pickled_loads(tmp_path):
     assert load_factory(f"{tmp_path}/model.py:create")((1, 12, 12), 4)[0][0].gain == 2
 
 
-@pytest.mark.xfail(strict=True, reason="the copies remove the entry that torch.hub removes too")
 @pytest.mark.parametrize("imports", ["", "import tables\n"])
 def test_module_of_a_hub_repository_loads_and_is_an_input(tmp_path, imports):
     gain = "torch.hub.load(str(Path(__file__).with_name('repository')), 'gain', source='local')"

@@ -35,6 +35,7 @@ _shared_indices = itertools.count()
 
 class _ThreadState(threading.local):
     active: "ModuleCopies | None" = None
+    library_import_depth = 0
 
 
 _thread = _ThreadState()
@@ -91,6 +92,7 @@ class ModuleCopies:
         self._locks: dict[str, threading.RLock] = {}
         self._construction_depth = 0
         self._shared_path: list[str] | None = None  # `sys.path`, during an activation
+        self._taken_entries: list[str] = []  # of `sys.path`, which are in the private one too
         self._hidden_modules: dict[str, ModuleType | None] = {}  # of `sys.modules`, by aliases
 
     def attach_sources(self, sources: Sources, name_suffix: str = "") -> None:
@@ -122,6 +124,7 @@ class ModuleCopies:
             if is_constructing and previous is not self:
                 self._take_added_directories()
                 self._shared_path = None
+                self._remove_taken_directories()
             while previous is not self and self._hidden_modules:
                 name, module = self._hidden_modules.popitem()
                 sys.modules.pop(name, None)
@@ -152,6 +155,7 @@ class ModuleCopies:
 
     def find_specification(self, name: str) -> ModuleSpec | None:
         """Answer the import system, which knows neither the private `sys.path` nor the copies."""
+        self._take_added_directories()
         top_name = name.partition(".")[0]
         if not self._owns_module(name):
             location = self._locate(name)[0] if name == top_name else None
@@ -179,26 +183,39 @@ class ModuleCopies:
             self.sources.observer.handle_open(self.sources, str(location.file), False)
 
     def _take_added_directories(self) -> None:
-        """Make those private that the code has added to `sys.path` through a library, like `site`."""
-        if (shared_path := self._shared_path) is None or sys.path == shared_path:
+        """Make those private that the code has added to `sys.path` through a library, like `site`.
+
+        They stay in `sys.path` during the activation, because `torch.hub` removes its own again.
+        """
+        shared_path, private_path = self._shared_path, self._proxies["sys"].path
+        if shared_path is None or sys.path == shared_path or _thread.library_import_depth:
             return
+        for entry in set(self._taken_entries).difference(sys.path).intersection(private_path):
+            private_path.remove(entry)
         first_entries = list(itertools.takewhile(lambda entry: entry not in shared_path, sys.path))
         last_entries = [
             entry for entry in sys.path[len(first_entries) :] if entry not in shared_path
         ]
-        self._proxies["sys"].path[:] = [*first_entries, *self._proxies["sys"].path, *last_entries]
-        for entry in (*first_entries, *last_entries):
-            if is_user_file(Path(entry, "__init__.py").absolute()):
-                sys.path.remove(entry)
+        private_path[:] = [*first_entries, *private_path, *last_entries]
+        kept_entries = [entry for entry in self._taken_entries if entry in sys.path]
+        self._taken_entries = [*kept_entries, *first_entries, *last_entries]
         self._shared_path = list(sys.path)
+
+    def _remove_taken_directories(self) -> None:
+        while self._taken_entries:
+            entry = self._taken_entries.pop()
+            if entry in sys.path and is_user_file(Path(entry, "__init__.py").absolute()):
+                sys.path.remove(entry)
 
     @contextlib.contextmanager
     def _import_library(self) -> Iterator[None]:
         """What its top level adds to `sys.path` stays there."""
+        _thread.library_import_depth += 1
         try:
             with self.activate():
                 yield
         finally:
+            _thread.library_import_depth -= 1
             self._shared_path = self._shared_path and list(sys.path)
 
     def _get_search_path(self) -> list[str]:
