@@ -67,7 +67,6 @@ def test_module_of_a_hub_repository_loads_and_is_an_input(tmp_path, imports):
         run.load_model()
 
 
-@pytest.mark.xfail(strict=True, reason="a native write after the last read is not observed")
 def test_database_that_the_factory_logs_to_is_no_input(tmp_path):
     write_study(
         tmp_path, MODEL_SETTINGS, {"model.py": format_model(f"{SQLITE_LOG}GAIN = log_call()")}
@@ -79,7 +78,6 @@ def test_database_that_the_factory_logs_to_is_no_input(tmp_path):
     assert run.load_model()[0][0].gain == 1
 
 
-@pytest.mark.xfail(strict=True, reason="any file that changes during the trace counts as written")
 def test_file_that_is_edited_during_the_trace_is_an_input(tmp_path):
     # The shell's write stands for the user's. It happens once.
     header = f"""

@@ -51,7 +51,7 @@ from orbitsplit.learning import kernels
 from orbitsplit.records.layout import PLAN_FILE, SCENARIO_FILE
 from orbitsplit.records.machine import record_machine
 from orbitsplit.scenario import Scenario, load_scenario
-from orbitsplit.scenario.job_guard import guard_task
+from orbitsplit.scenario.job_guard import complete_trace, guard_task
 from orbitsplit.scenario.mirror import enter_mirror
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World, build_world
@@ -204,7 +204,8 @@ def _trace_factories(task: Task) -> None:
     with open(os.devnull, "w") as sink:
         for stream in (sys.stdout, sys.stderr):
             os.dup2(sink.fileno(), stream.fileno())
-    build_world(_load_guarded_scenario(task, is_tracing=True), Path(task.cache_directory))
+    with complete_trace():
+        build_world(_load_guarded_scenario(task, is_tracing=True), Path(task.cache_directory))
 
 
 def _read_pool_access(task: Task) -> PoolAccess:

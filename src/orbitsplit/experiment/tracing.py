@@ -11,6 +11,7 @@ from orbitsplit.experiment.executor import Executor, Task, TaskKind
 from orbitsplit.experiment.scheduler import ScheduledJob, create_task_directory, run_tasks
 from orbitsplit.records.layout import SUMMARY_FILE
 from orbitsplit.scenario import list_factories
+from orbitsplit.scenario.job_guard import MODIFIED_KEY
 from orbitsplit.scenario.opened_files import (
     FORMAT_VERSION,
     VERSION_KEY,
@@ -64,18 +65,46 @@ def _group_jobs(jobs: Sequence[ScheduledJob], *other_keys: str) -> list[list[Sch
 def _trace_groups(
     executor: Executor, groups: list[list[ScheduledJob]], cache_directory: Path, has_cluster: bool
 ) -> list[tuple[list[ScheduledJob], list[OpenedFile]]]:
-    """Return each group with the files of its first job."""
-    tasks = {}
-    for group in groups:
-        task = _create_task("trace", group[0], cache_directory)
+    """Return each group with the files of its first job.
+
+    Only its time shows a native write to a file, and an edit by the user looks the same. So a
+    second trace follows, and such a file is an input unless it is modified again.
+    """
+    jobs = [group[0] for group in groups]
+    traces = _run_traces(executor, jobs, cache_directory, has_cluster)
+    modified_paths = {
+        index: paths for index, files in enumerate(traces) if (paths := _find_modified_paths(files))
+    }
+    repeated_jobs = [jobs[index] for index in modified_paths]
+    second_traces = _run_traces(executor, repeated_jobs, cache_directory, has_cluster)
+    for (index, paths), second_files in zip(modified_paths.items(), second_traces, strict=True):
+        # The first trace alone has the files from which the code fills a cache.
+        first_files = [file for file in traces[index] if file.path not in paths]
+        written_files = [file for file in first_files if file.digest == WRITTEN]
+        files = {file.key: file for file in (*first_files, *second_files, *written_files)}
+        traces[index] = sorted(files.values())
+    return [
+        (group, [file for file in files if file.factory_key != MODIFIED_KEY])
+        for group, files in zip(groups, traces, strict=True)
+    ]
+
+
+def _find_modified_paths(files: list[OpenedFile]) -> set[str]:
+    paths = (file.path for file in files if file.factory_key == MODIFIED_KEY)
+    return set(filter(os.path.isfile, paths))
+
+
+def _run_traces(
+    executor: Executor, jobs: list[ScheduledJob], cache_directory: Path, has_cluster: bool
+) -> list[list[OpenedFile]]:
+    tasks = []
+    for job in jobs:
+        task = _create_task("trace", job, cache_directory)
         if has_cluster:
             task = replace(task, hang_timeout_s=compute_silence_timeout_s(task.hang_timeout_s))
-        tasks[replace(task, is_preemptible=True)] = group
+        tasks.append(replace(task, is_preemptible=True))
     run_tasks(executor, tasks)
-    return [
-        (group, list_opened_files(read_opened_log(Path(task.directory))))
-        for task, group in tasks.items()
-    ]
+    return [list_opened_files(read_opened_log(Path(task.directory))) for task in tasks]
 
 
 def _create_task(kind: TaskKind, job: ScheduledJob, cache_directory: Path) -> Task:

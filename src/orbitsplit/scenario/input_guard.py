@@ -112,8 +112,10 @@ class InputGuard(FileObserver):
             is_expected, keys = path in self.expected_files, self._list_keys(sources)
             if not is_expected and _is_library_file(path, sources.directory):
                 return
-            if is_written or (not is_expected and self._is_written_natively(path)):
+            if is_written:
                 self._handle_write(keys, opened_path, path)
+                return
+            if not is_expected and self._handle_native_write(keys, opened_path, path):
                 return
             if is_expected:
                 self._check_file(path)
@@ -127,6 +129,12 @@ class InputGuard(FileObserver):
         with file_observer.suspend_observing():
             if path not in self._written_paths:
                 self._handle_read(self._list_keys(sources), str(path), path, digest)
+
+    def _handle_native_write(self, keys: list[str], opened_path: str, path: Path) -> bool:
+        """Return whether the file, which the code is about to read, counts as written by it."""
+        if is_written := self._is_written_natively(path):
+            self._handle_write(keys, opened_path, path)
+        return is_written
 
     def _is_written_natively(self, path: Path) -> bool:
         """`torch.save` and subprocesses raise no audit event, so only the file's time shows them."""

@@ -30,6 +30,8 @@ from orbitsplit.scenario.opened_files import (
 from orbitsplit.scenario.schema import Scenario
 from orbitsplit.scenario.sources import Sources
 
+# In place of a factory's key, it marks a written file of a trace that the user may have edited.
+MODIFIED_KEY = "modified"
 _COMMAND_START_NS = read_file_clock_ns()  # The fork server imports this module as it starts.
 
 
@@ -39,6 +41,7 @@ class JobGuard(InputGuard):
         self._stamps: dict[Path, FileStamp | None] = {}  # from before each file's first check
         self._working_directory = os.getcwd()
         self._has_world = False
+        self._traced_reads: dict[Path, tuple[list[str], str]] = {}  # the keys and the opened path
         inputs = read_input_digests(self._directory)
         super().__init__(list_input_files(scenario), list_factories(scenario), inputs)
         self.read_code()
@@ -51,6 +54,12 @@ class JobGuard(InputGuard):
             if _read_stamp(path) != stamp and not self._is_written(path):
                 self._check_file(path)
                 raise RestartError(f"the input {path} was rewritten while the job read its inputs")
+
+    def log_native_writes(self) -> None:
+        """End a trace. Native code, such as SQLite, may have written a file after its last read."""
+        with contextlib.chdir(self._working_directory):
+            for path, (keys, opened_path) in list(self._traced_reads.items()):
+                self._handle_native_write(keys, opened_path, path)
 
     def check_data_files(self, factory_key: str) -> None:
         if self._has_world:
@@ -89,6 +98,16 @@ class JobGuard(InputGuard):
             if self.inputs[file.key] not in (digest, WRITTEN) and not self._is_written(path):
                 self._fail(format_change(key, path))
 
+    def _handle_native_write(self, keys: list[str], opened_path: str, path: Path) -> bool:
+        is_undecided = self._is_tracing and path not in self._written_paths
+        is_written = super()._handle_native_write(keys, opened_path, path)
+        if is_undecided:
+            file = self._describe_file(MODIFIED_KEY, opened_path, WRITTEN)
+            self._traced_reads[path] = keys, file.path
+            if is_written:
+                log_opened_file(self._directory, file)
+        return is_written
+
     def _handle_write(self, keys: list[str], opened_path: str, path: Path) -> None:
         super()._handle_write(keys, opened_path, path)
         for key in keys:
@@ -112,6 +131,16 @@ def guard_task(scenario: Scenario, directory: Path, is_tracing: bool = False) ->
     """
     enter_mirror(directory)
     install_guard(JobGuard(scenario, directory, is_tracing))
+
+
+@contextlib.contextmanager
+def complete_trace() -> Iterator[None]:
+    """Enclose all the code of a trace."""
+    try:
+        yield
+    finally:
+        if isinstance(guard := get_guard(), JobGuard):
+            guard.log_native_writes()
 
 
 @contextlib.contextmanager
