@@ -25,7 +25,6 @@ def remove_last_row(path, row_type):
     path.write_bytes(encode_frame(rows))
 
 
-@pytest.mark.xfail(strict=True, reason="no check requires the reader's rows")
 def test_deleted_reader_log_violates_p1(run):
     (run / "history/reader.log").unlink()
     assert "P1" in list_violated(run)
@@ -56,3 +55,15 @@ def test_transfer_long_before_an_unplanned_fault_needs_its_transmission(create_b
     builder.assert_clean()
     builder.transmissions = [row for row in builder.transmissions if row.kind != kind]
     builder.assert_violation("F2", "but its links carried only")
+
+
+@pytest.mark.parametrize(("resume_s", "is_kept"), [(None, False), (150, False), (205, True)])
+def test_only_a_kill_after_the_save_excuses_a_row_of_the_reader(builder, resume_s, is_kept):
+    builder.history.remove(
+        next(
+            row for row in builder.history if type(row) is events.ReaderAdopted and row.version == 1
+        )
+    )
+    if resume_s:
+        builder.events.append(events.ColdStarted(resume_s * 10**6, "resume"))
+    assert builder.verify_files().get_check("P1").passed == is_kept

@@ -3,7 +3,9 @@
 from collections.abc import Iterable
 
 from orbitsplit.records import events
-from orbitsplit.units import to_microseconds
+from orbitsplit.records.layout import READER_LOG
+from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.verify.intervals import has_time_in_range
 from orbitsplit.verify.measures import Adoption
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
@@ -13,6 +15,7 @@ def check_versions(records: RunRecords, check: Check) -> None:
     for message in records.manifest_errors:
         check.add_violation(message)
     _check_chain(records, check)
+    _check_reader_rows(records, check)
     digests = {number: manifest.digest for number, manifest in records.manifests.items()}
     relay_rows = records.get_rows(events.RelayAdopted)
     sensor_rows = records.get_table(events.SensorAdopted)
@@ -63,6 +66,27 @@ def _check_chain(records: RunRecords, check: Check) -> None:
                 f"version {number} closed at {manifest.time_s} s, "
                 f"before its parent at {parent.time_s} s"
             )
+
+
+def _check_reader_rows(records: RunRecords, check: Check) -> None:
+    """Require the reader's row of each saved version, which is the time of its commit.
+
+    The reader saves a version before it logs that, so the last one before a kill can lack the row.
+    """
+    logged_versions = {row.version for row in records.get_rows(events.ReaderAdopted)}
+    for number in sorted(records.manifests.keys() - logged_versions):
+        close_us = to_microseconds(records.manifests[number].time_s)
+        # The next round can close before this version is published, but no later one.
+        later = records.manifests.get(number + 2)
+        end_us = to_microseconds(later.time_s) if later else NEVER_US
+        if (number == records.latest_version and not records.is_finished) or has_time_in_range(
+            records.faults.cold_starts_us, close_us, end_us
+        ):
+            continue
+        check.add_finding(
+            f"version {number} is in versions/, but {READER_LOG} has no row of it",
+            records.interruptions.has_gap(close_us, end_us),
+        )
 
 
 def _check_adoptions(
