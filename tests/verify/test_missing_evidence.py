@@ -30,7 +30,6 @@ def test_deleted_reader_log_violates_p1(run):
     assert "P1" in list_violated(run)
 
 
-@pytest.mark.xfail(strict=True, reason="no check requires the end of training")
 def test_event_log_without_the_end_of_training_violates_p4(run):
     remove_last_row(run / "events.log", events.TrainingStopped)
     assert list_violated(run) == {"P4"}

@@ -36,6 +36,8 @@ def check_progress(records: RunRecords, check: Check) -> None:
         rules.report_results()
     else:
         report_missing_contacts(records, check, "commit gaps")
+    if records.is_finished and not records.get_rows(events.TrainingStopped):
+        check.add_violation("the job has finished, but events.log records no end of training")
     _check_uploads(records, check)
 
 
