@@ -144,6 +144,10 @@ class Results:
         times_s = [version["time_s"] for version in self.versions]
         return count_uploaded_bytes(Run(self._directory), times_s)
 
+    def count_transmissions(self) -> int:
+        """Return the number of transmissions in the link logs. No node is running."""
+        return sum(1 for _ in Run(self._directory).read_transmissions())
+
     def finish_evaluations(self) -> None:
         self.evaluator.wait_for_version(len(self.versions), self._handle_idle)
 

@@ -172,6 +172,7 @@ def summarize_job(
         "trained_clip_count": sum(version["clip_count"] for version in versions),
         # Counted here, in parallel with other jobs, so that a sweep's report reads no history.
         "uploaded_byte_counts": [] if failure else results.count_uploaded_bytes(),
+        "transmission_count": None if failure else results.count_transmissions(),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "max_commit_gap_s": compute_max_commit_gap_s(
             [version["time_s"] for version in versions], stop_time_s
