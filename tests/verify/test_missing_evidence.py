@@ -35,7 +35,6 @@ def test_event_log_without_the_end_of_training_violates_p4(run):
     assert list_violated(run) == {"P4"}
 
 
-@pytest.mark.xfail(strict=True, reason="nothing records how many transmissions a job logged")
 @pytest.mark.parametrize("is_frame_cut", [False, True])
 def test_truncated_link_log_violates_f2(run, is_frame_cut):
     path = run / "links/satellite-0.log"

@@ -34,6 +34,12 @@ def check_budgets(records: RunRecords, check: Check) -> None:
             "links/ records no transmission, although versions were committed",
             records.interruptions.has_gap(0, 0),
         )
+    logged_count = (records.run.summary or {}).get("transmission_count")  # None before format 4
+    if records.is_finished and isinstance(logged_count, int) and len(is_valid) < logged_count:
+        check.add_violation(
+            f"links/ holds {len(is_valid):,} transmissions, but summary.json has "
+            f"transmission_count = {logged_count:,}: a log is truncated or missing"
+        )
     check.notes.append(f"{len(is_valid):,} transmissions")
     check.measures["transmission_count"] = len(is_valid)
     durations_us = np.maximum(links.end_us - links.start_us, 0) + 2 * ROUNDING_US

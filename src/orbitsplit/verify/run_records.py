@@ -1,6 +1,7 @@
 """Everything that the checks read from a run directory, loaded once.
 
-Of `summary.json`, only `status` is used, and only to decide whether work may still be open.
+Of `summary.json`, only `status` and `transmission_count` are used: to decide whether work may
+still be open, and whether the link logs are whole.
 """
 
 import bisect
