@@ -45,7 +45,6 @@ def test_truncated_link_log_violates_f2(run, is_frame_cut):
     assert "F2" in list_violated(run)
 
 
-@pytest.mark.xfail(strict=True, reason="any unplanned fault disables the comparison of bytes")
 @pytest.mark.parametrize("kind", ["version", "upload"])
 def test_transfer_long_before_an_unplanned_fault_needs_its_transmission(create_builder, kind):
     builder = create_builder(round_starts_s=range(0, 1400, 200))
@@ -65,3 +64,9 @@ def test_only_a_kill_after_the_save_excuses_a_row_of_the_reader(builder, resume_
     if resume_s:
         builder.events.append(events.ColdStarted(resume_s * 10**6, "resume"))
     assert builder.verify_files().get_check("P1").passed == is_kept
+
+
+def test_transfer_around_an_unplanned_fault_may_lack_its_transmission(builder):
+    builder.events.append(events.FaultFired(455 * 10**6, -1, "crash", [5], "", 456 * 10**6, 0))
+    builder.transmissions = [row for row in builder.transmissions if row.time_us < 400 * 10**6]
+    builder.assert_clean()

@@ -11,7 +11,8 @@ from collections.abc import Callable
 import numpy as np
 
 from orbitsplit.records.events import FaultFired, RelayAdopted
-from orbitsplit.verify.intervals import split_groups
+from orbitsplit.units import to_microseconds
+from orbitsplit.verify.intervals import Interval, merge_intervals, split_groups
 from orbitsplit.verify.links import BoolArray, Contacts, FloatArray, IntArray
 from orbitsplit.verify.measures import compute_inclusion_waits
 from orbitsplit.verify.progress import report_missing_contacts
@@ -65,11 +66,7 @@ def check_budgets(records: RunRecords, check: Check) -> None:
         )
         check.notes.append(f"peak {direction} {peak_load:.0%} of a satellite's budget")
         check.measures[f"peak_{direction}_fraction"] = peak_load
-    # A process or machine that dies unplanned can take the end of its link log with it.
-    has_complete_logs = not records.faults.cold_starts_us and all(
-        fault.fault_index >= 0 for fault in records.faults.faults
-    )
-    if records.is_finished and has_complete_logs:
+    if records.is_finished:
         _check_paid_bytes(records, check)
     _report_inclusion_waits(records, check)
 
@@ -196,16 +193,38 @@ def _sum_loads(
     return total_groups, times_us, totals
 
 
+def _list_link_log_gaps(records: RunRecords) -> list[Interval]:
+    """A process or machine that dies unplanned can take up to W of its link log with it."""
+    window_us, faults = records.pass_window_us, records.faults
+    periods = [(fault.time_us, fault.time_us) for fault in faults.faults if fault.fault_index < 0]
+    periods += [(records.find_halt_us(time_us), time_us) for time_us in faults.cold_starts_us]
+    periods += records.interruptions.periods
+    return merge_intervals((first - window_us, last + window_us) for first, last in periods)
+
+
 def _check_paid_bytes(records: RunRecords, check: Check) -> None:
     """Require that each relay's links carried the versions that it adopted and its merged work."""
     links, facts, sent = records.transmissions, records.facts, records.sent_contributions
-    adoptions = {(row.relay, row.version) for row in records.get_rows(RelayAdopted)}
+    closes_us = {number: to_microseconds(item.time_s) for number, item in records.manifests.items()}
+    gaps = _list_link_log_gaps(records)
+
+    def is_logged(version: int, end_us: int) -> bool:
+        """Return whether the logs are whole from the close of `version` until `end_us`."""
+        start_us = closes_us.get(version, 0)
+        return not any(first_us <= end_us and start_us <= last_us for first_us, last_us in gaps)
+
+    adoptions = {
+        (row.relay, row.version)
+        for row in records.get_rows(RelayAdopted)
+        if is_logged(row.version, row.time_us)
+    }
     download_counts = Counter(relay for relay, _ in adoptions)
-    upload_counts = Counter(sent[key].relay for key in records.merged_versions if key in sent)
     download_sizes = {relay: facts.version_byte_count * n for relay, n in download_counts.items()}
-    upload_sizes = Counter[int]()
-    for key in records.merged_versions.keys() & sent.keys():
-        upload_sizes[sent[key].relay] += records.count_payload_bytes(key)
+    upload_counts, upload_sizes = Counter[int](), Counter[int]()
+    for key, version in records.merged_versions.items():
+        if key in sent and is_logged(sent[key].base_version, closes_us[version]):
+            upload_counts[sent[key].relay] += 1
+            upload_sizes[sent[key].relay] += records.count_payload_bytes(key)
     for subject, counts, nodes, sizes in (
         ("adopted versions", download_counts, links.destination, download_sizes),
         ("merged contributions", upload_counts, links.source, upload_sizes),
