@@ -28,7 +28,6 @@ def create_diverged_job(builder, relays):
     builder.add_transmission(0, 1, 1500, 1501, 10)
 
 
-@pytest.mark.xfail(strict=True, reason="a relay whose training diverges counts as able to train")
 def test_job_that_fails_as_diverged_does_not_violate_p4(builder):
     create_diverged_job(builder, [0, 1])
     builder.assert_clean()

@@ -12,7 +12,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbitsplit.records.events import TrainingFinished, TrainingStarted
+from orbitsplit.records.events import (
+    DEFECTS,
+    ContributionRefused,
+    TrainingFinished,
+    TrainingStarted,
+)
 from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs, compute_round_trip_us
 from orbitsplit.verify.empty_relays import list_empty_periods, list_silent_periods
@@ -225,6 +230,8 @@ class Deadlines:
                 fetched_us = transfers.find_fetch_end_us(relay, time_us)
         time_us = fetched_us
         pauses = [(fault.time_us, fault.end_us) for fault in relay_faults if fault.kind == "pause"]
+        if relay in self._diverged_relays:
+            pauses.append((self._records.commit_times_us[self._records.latest_version], NEVER_US))
         for first_us, last_us in sorted(pauses + self._sensor_outages[relay]):
             if first_us < time_us + training_us and time_us < last_us:
                 time_us = last_us
@@ -320,6 +327,21 @@ class Deadlines:
                 list_empty_periods(records), list_silent_periods(records), strict=True
             )
         ]
+
+    @cached_property
+    def _diverged_relays(self) -> set[int]:
+        """The relays of a failed job that cannot train on its last version: the result is not valid.
+
+        A relay trains once on each version, and P5 checks that the refusal's reason is true.
+        """
+        records = self._records
+        return {
+            row.relay
+            for row in records.get_rows(ContributionRefused)
+            if records.state == "failed"
+            and row.reason in DEFECTS
+            and row.base_version == records.latest_version
+        }
 
     @cached_property
     def _training_periods(self) -> list[list[Interval]]:
