@@ -99,7 +99,6 @@ def test_pass_window_far_above_every_pass_hides_no_gap(late):
     assert not late.verify_files().get_check("P4").passed
 
 
-@expect_failure("a control message that is lost during both transfers extends both")
 def test_lost_control_message_is_charged_to_one_transfer(late):
     """The fetch and the upload take 1 s each, and the loss counts as W/64, or 1.56 s."""
     remove_late_contacts(late, [0, 1])

@@ -240,7 +240,7 @@ class Deadlines:
         for first_us, last_us in self._training_periods[relay]:
             if first_us < time_us + training_us and time_us < last_us:
                 trained_us = max(trained_us, last_us - max(first_us - time_us, 0))
-        uploaded_us = transfers.find_upload_end_us(relay, trained_us)
+        uploaded_us = transfers.find_upload_end_us(relay, trained_us, fetched_us)
         committed_us = self._add_time(uploaded_us, self._costs.quorum_write_us + delay_us)
         return Cycle(fetched_us, trained_us, uploaded_us, committed_us)
 

@@ -46,14 +46,20 @@ class Transfers:
             relay,
             time_us,
             self._costs.fetch_byte_count,
-            "version",
+            [row for row in self._lost_rows[relay] if row.kind in ("version", "control")],
         )
 
-    def find_upload_end_us(self, relay: int, time_us: int) -> int:
+    def find_upload_end_us(self, relay: int, time_us: int, fetched_us: int) -> int:
+        """The fetch that ended at `fetched_us` was charged the control messages lost by then."""
+        rows = [
+            row
+            for row in self._lost_rows[relay]
+            if row.kind == "upload" or (row.kind == "control" and row.time_us >= fetched_us)
+        ]
         _, uplink = self._links.get_links(relay)
         find_end_us = partial(self._find_forwarded_end_us, uplink, time_us)
         return self._charge_losses(
-            find_end_us, uplink, relay, time_us, self._costs.upload_byte_count, "upload"
+            find_end_us, uplink, relay, time_us, self._costs.upload_byte_count, rows
         )
 
     def _charge_losses(
@@ -63,9 +69,9 @@ class Transfers:
         relay: int,
         time_us: int,
         byte_count: int,
-        kind: str,
+        rows: list[TransmissionLost],
     ) -> int:
-        """Charge the losses of `kind` and of control messages.
+        """Charge the losses of `rows` that fall within the transfer.
 
         `find_end_us` takes the transfer's bytes, and its overhead in link time.
         """
@@ -73,7 +79,6 @@ class Transfers:
         end_us = find_end_us(byte_count, round_trip_us)
         if not self._has_allowances:
             return end_us
-        rows = [row for row in self._lost_rows[relay] if row.kind in (kind, "control")]
         charged_us = 0
         while end_us < NEVER_US:  # A later end can include more losses.
             lost_us = self._measure_losses_us(
