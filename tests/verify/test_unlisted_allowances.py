@@ -163,7 +163,6 @@ def test_scheduled_round_with_an_attachment_that_never_existed_violates_f3(build
     assert not builder.verify_files().get_check("F3").passed
 
 
-@expect_failure("a fault up to W later excuses a relay's unlogged gradients")
 def test_planned_fault_after_the_training_excuses_no_unlogged_gradient(builder):
     schedule_round(builder, [0, 0])
     builder.add_fault("pause", [8], 310, 311)  # The training finished at 240 s.

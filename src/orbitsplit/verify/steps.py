@@ -8,9 +8,11 @@ from functools import cached_property
 
 import numpy as np
 
-from orbitsplit.records.events import GradientsSent
+from orbitsplit.records.events import GradientsSent, TrainingFinished
 from orbitsplit.records.row_tables import narrow_integers
 from orbitsplit.units import NEVER_US
+from orbitsplit.verify.faults import is_disconnecting
+from orbitsplit.verify.intervals import has_time_in_range
 from orbitsplit.verify.links import BoolArray, IntArray
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.step_tables import Steps, load_step_tables, number_tuples
@@ -160,14 +162,23 @@ class StepChecker:
         records, faults = self._records, self._records.faults
         first_relay, window_us = records.names.satellite_count, records.pass_window_us
         first_sensor = first_relay + records.names.relay_count
+        finishes_us = {
+            (row.relay, row.base_version): row.time_us for row in records.get_rows(TrainingFinished)
+        }
         for row in records.inferred_gradients if records.is_finished else ():
             # A cell runs ahead of the global clock or lags it, and a fault has that clock's time.
             started_us = records.training_starts_us.get((row.relay, row.base_version), row.time_us)
             period = min(started_us, row.time_us) - records.slot_us, row.time_us + window_us
             nodes = [first_relay + row.relay, *(first_sensor + sensor for sensor in row.sensors)]
-            if not any(
-                faults.has_crashed(node, *period) or faults.is_silent(node, *period)
+            # A planned fault has its exact time, so it cannot have ended a finished training.
+            finish_us = finishes_us.get((row.relay, row.base_version), NEVER_US)
+            planned_end_us = min(period[1], finish_us if finish_us >= row.time_us else NEVER_US)
+            if not has_time_in_range(faults.cold_starts_us, *period) and not any(
+                is_disconnecting(fault)
+                and period[0] <= fault.end_us
+                and fault.time_us <= (period[1] if fault.fault_index < 0 else planned_end_us)
                 for node in nodes
+                for fault in faults.list_node_faults(node)
             ):
                 check.add_finding(
                     f"relay-{row.relay} scheduled the gradient of step {row.step} (base_version "
