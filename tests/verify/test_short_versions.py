@@ -8,10 +8,10 @@ def short(create_builder):
     """Each version holds two contributions, and the second round lasts 70 s."""
     builder = create_builder(round_starts_s=(0, 250, 320, 570))
     builder.settings = {"round": {"commit_rule": "buffer", "buffer_size": 6}}
+    builder.facts["round_duration_s"] = 250.0
     return builder
 
 
-@pytest.mark.xfail(strict=True, reason="only a version above buffer_size is a violation")
 def test_short_version_of_a_short_round_violates_p2(short):
     short.assert_violation("P2", "version 2 holds 2 contributions")
 
@@ -23,3 +23,14 @@ def test_short_version_long_before_a_brief_coverage_gap_violates_p2(short):
         short.add_ground_contact(relay, 1, 250, 700)
         short.add_ground_contact(relay, 1, 701, 3000)
     short.assert_violation("P2", "version 2 holds 2 contributions")
+
+
+@pytest.mark.parametrize("settings", [{"buffer_size": 2}, {"handoff": False}])
+def test_full_version_or_a_rotation_needs_no_long_round(short, settings):
+    short.settings["round"] |= settings
+    assert short.verify_files().get_check("P2").passed
+
+
+def test_drain_needs_no_long_round(short):
+    short.events[3].time_us = 300 * 10**6
+    assert short.verify_files().get_check("P2").passed

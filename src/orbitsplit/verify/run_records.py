@@ -49,6 +49,7 @@ class RunFacts(msgspec.Struct):
     training_duration_s: float
     update_byte_count: int
     version_byte_count: int
+    round_duration_s: float | None = None  # None in early formats
     frozen_names: list[str] = []
     parameter_aliases: dict[str, str] = {}
     region_names: list[str] = []

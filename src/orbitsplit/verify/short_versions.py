@@ -1,0 +1,58 @@
+"""P2: under `buffer` and `all`, a version holds too few contributions only if a deadline needs it.
+
+Such a round lasts at least W, unless a gap in coverage, a rotation or the drain closes it earlier.
+Where a gap may follow, the record does not show which close it needs, so the version is only counted.
+"""
+
+from orbitsplit.records import events
+from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.verify.intervals import measure_overlap_us, merge_intervals
+from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.verdict import Check
+
+# A close is planned for two rounds of up to 3W, and a training that slow sensors prolong.
+_PLANNED_WINDOW_COUNT = 9
+
+
+def check_short_versions(records: RunRecords, check: Check) -> None:
+    scenario, contacts, window_us = records.scenario, records.contacts, records.pass_window_us
+    required_count = scenario.round.get_contribution_count(records.names.relay_count)
+    if required_count is None or contacts is None:
+        return
+    uplinks = contacts.select_rows(contacts.source >= records.names.satellite_count)
+    covered = merge_intervals(zip(uplinks.start_us.tolist(), uplinks.end_us.tolist(), strict=True))
+    horizon_us = _PLANNED_WINDOW_COUNT * window_us
+    horizon_us += to_microseconds(records.facts.training_duration_s)
+    # A resume can follow an earlier drain, whose `TrainingStopped` row it has removed.
+    resumes = [row for row in records.get_rows(events.ColdStarted) if row.reason == "resume"]
+    start_us = resumes[-1].time_us if resumes else 0
+    stop_us = min(
+        (row.time_us for row in records.get_rows(events.TrainingStopped)), default=NEVER_US
+    )
+    phases, short_count = scenario.list_phases(), 0
+    duration_s = records.facts.round_duration_s
+    if duration_s is None or scenario.before_fork:
+        duration_s = max(phase.round.duration_s for phase in phases)
+    can_be_long = to_microseconds(duration_s) > 3 * window_us
+    for number, manifest in records.manifests.items():
+        parent, count = records.manifests.get(number - 1), len(manifest.contributions)
+        close_us = to_microseconds(manifest.time_s)
+        if parent is None or count >= required_count or close_us >= stop_us:
+            continue
+        short_count += 1
+        open_us = to_microseconds(parent.time_s)
+        if (
+            not can_be_long  # A long round's close also depends on which relays are covered.
+            and start_us <= open_us
+            and close_us - open_us < window_us
+            and phases[scenario.find_phase_index(number - 1)].round.handoff
+            and measure_overlap_us(covered, open_us, open_us + horizon_us) == horizon_us
+        ):
+            check.add_finding(
+                f"version {number} holds {count} contributions, but round.commit_rule = "
+                f'"{scenario.round.commit_rule}" requires {required_count}, and its round closed '
+                f"after only {format_time(close_us - open_us)} of continuous coverage",
+                records.interruptions.has_gap(open_us, close_us),
+            )
+    if short_count:
+        check.notes.append(f"{short_count} versions hold fewer than {required_count} contributions")
