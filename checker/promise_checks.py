@@ -22,6 +22,11 @@ def compute_digest(path):
     return hashlib.sha256(path.read_bytes()).hexdigest() if path.exists() else None
 
 
+def has_failed(run):
+    """A job that failed has not drained, so its last work may have no outcome."""
+    return run.summary["status"] == "failed"
+
+
 def check_version_order(run):
     """P1: one digest per number, one parent chain, and no client's version decreases."""
     for number, manifest in enumerate(run.manifests):
@@ -203,7 +208,8 @@ def check_contribution_outcomes(run):
             if min(newest, len(run.manifests) - 1) - sent[key]["base_version"] <= limit:
                 yield f"reason is false: {row}"
     for key in sent:
-        yield from find_conflicting_outcomes(run, key, outcomes[key], key in merged)
+        if outcomes[key] or not has_failed(run):
+            yield from find_conflicting_outcomes(run, key, outcomes[key], key in merged)
     for version, entry in run.entries:
         if not 0 <= version - 1 - entry["base_version"] <= limit:
             yield f"{entry['id']} in version {version} is outside max_staleness_versions={limit}"
@@ -289,7 +295,8 @@ def check_sensor_steps(run):
                 run.counts["applied by mobile sensors"] += client in moved
             elif event != "step_sent" and not row.get("reason"):
                 yield f"no reason: {row}"
-    yield from (f"step {tag} has no outcome" for tag in sorted(pending))
+    if not has_failed(run):
+        yield from (f"step {tag} has no outcome" for tag in sorted(pending))
     if moved and not run.counts["applied by mobile sensors"]:
         yield "no mobile sensor applied a gradient"
 

@@ -195,9 +195,17 @@ class Coverage:
         self.crosslink_bytes_per_s = 125 * np.median(
             [span[2] for spans in run.crosslinks.values() for span in spans]
         )
-        self.lost_rows, self.depleted_spans = defaultdict(list), list_depleted_spans(run)
+        self.lost_rows, self.untrainable_spans = defaultdict(list), list_depleted_spans(run)
         for row in run.fleet_events["transmission_lost"]:
             self.lost_rows[min(row["source"], row["destination"])].append(row)  # by relay
+        for row in run.events["contribution_refused"]:  # A relay trains once on each version.
+            if (
+                run.summary.get("status") == "failed"
+                and row["reason"] in ("non_finite", "out_of_range")
+                and row["base_version"] == len(run.manifests) - 1
+            ):
+                commit_s = run.get_commit_times()[row["base_version"]]
+                self.untrainable_spans[row["client"]].append([commit_s, math.inf])
         self.recoveries = []  # no version is served or merged during each loss's W / 2
         for time_s, _ in self.losses:
             start_s = max([time_s, *(item[1] for item in self.recoveries)])
@@ -287,7 +295,7 @@ class Coverage:
     def finish_cycle(self, relay, time_s, closures=(), has_allowances=True):
         time_s = self.finish_fetch(relay, time_s, closures, has_allowances)
         time_s += self.run.info["training_duration_s"]
-        if any(start_s < time_s < end_s for start_s, end_s in self.depleted_spans[relay]):
+        if any(start_s < time_s < end_s for start_s, end_s in self.untrainable_spans[relay]):
             return math.inf
         return self.finish_transfer(relay, "upload", time_s, closures, has_allowances)
 
@@ -441,7 +449,8 @@ def check_commit_gaps(run):
                 f"pass_window_s is {window_s}, but the median opened pass lasts {median_s} s, "
                 f"and the median planned pass {planned_s} s"
             )
-    stop_s = run.fleet_events["training_stopped"][0]["time_s"]
+    stops = run.fleet_events["training_stopped"]  # A job that failed may have none.
+    stop_s = stops[0]["time_s"] if stops else run.summary["simulated_time_s"]
     times_s = [
         0,
         *sorted(time_s for time_s in run.get_commit_times().values() if time_s < stop_s),

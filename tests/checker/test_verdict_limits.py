@@ -16,7 +16,6 @@ def import_module(repository_directory, monkeypatch):
     return importlib.import_module
 
 
-@pytest.mark.xfail(strict=True, reason="check_commit_gaps needs the end of training")
 def test_diverged_job_fails_only_the_check_of_its_summary(repository_directory, tmp_path):
     overrides = {"record.payloads": True, "strategy.optimizer": "fedavg"}
     overrides |= {"strategy.learning_rate": 1e6, "stop.max_versions": 20}
