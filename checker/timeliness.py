@@ -59,6 +59,46 @@ def list_depleted_spans(run):
     return spans
 
 
+def list_silent_spans(run, faults):
+    """By relay, when each of its sensors is depleted, crashed, paused or cut off.
+
+    A relay whose sensors are all depleted is left to `list_depleted_spans`.
+    """
+    outages = {
+        node: [item for item in items if not item[2]]
+        for node, items in faults.items()
+        if node.startswith("sensor")
+    }
+    depletions_s = {row["client"]: row["time_s"] for row in run.events["battery_depleted"]}
+    edges_s = {edge for items in outages.values() for item in items for edge in item[:2]}
+    if not edges_s:
+        return {}
+    counts = run.info.get("relay_sensor_counts", ())
+    homes = (relay for relay, count in zip(run.relays, counts, strict=False) for _ in range(count))
+    relays = {f"sensor-{index}": relay for index, relay in enumerate(homes)}
+    rows = sorted(run.events["step_sent"] + run.events["sensor_moved"], key=itemgetter("time_s"))
+    edges_s |= {*depletions_s.values(), *(row["time_s"] for row in run.events["sensor_moved"])}
+    unusable = {f"sensor-{index}" for index in run.info.get("sensors_without_clips", ())}
+    spans, index = defaultdict(list), 0
+    for start_s, end_s in pairwise(sorted(edges_s)):
+        silent = {node for node, items in outages.items() if is_in_contact(items, start_s, start_s)}
+        while index < len(rows) and rows[index]["time_s"] <= start_s:
+            relays[rows[index]["client"]] = rows[index]["relay"]
+            index += 1
+        if not silent:
+            continue
+        able_relays = {
+            relay
+            for sensor, relay in relays.items()
+            if sensor not in silent
+            and sensor not in unusable
+            and start_s < depletions_s.get(sensor, math.inf)
+        }
+        for relay in {relays[sensor] for sensor in silent & relays.keys()} - able_relays:
+            spans[relay].append((start_s, end_s))
+    return spans
+
+
 def apply_faults(spans, faults):
     """Return the parts of the (start_s, end_s, kbit_s, satellite) `spans` that `faults` leave open."""
     for first_s, last_s, factor in faults:
@@ -206,6 +246,7 @@ class Coverage:
             ):
                 commit_s = run.get_commit_times()[row["base_version"]]
                 self.untrainable_spans[row["client"]].append([commit_s, math.inf])
+        self.silent_spans = list_silent_spans(run, self.faults)
         self.recoveries = []  # no version is served or merged during each loss's W / 2
         for time_s, _ in self.losses:
             start_s = max([time_s, *(item[1] for item in self.recoveries)])
@@ -294,7 +335,11 @@ class Coverage:
 
     def finish_cycle(self, relay, time_s, closures=(), has_allowances=True):
         time_s = self.finish_fetch(relay, time_s, closures, has_allowances)
-        time_s += self.run.info["training_duration_s"]
+        training_s = self.run.info["training_duration_s"]
+        for start_s, end_s in self.silent_spans.get(relay, ()):
+            if start_s < time_s + training_s and time_s < end_s + self.round_trip_s:
+                time_s = end_s + self.round_trip_s  # The relay must ask to learn of their return.
+        time_s += training_s
         if any(start_s < time_s < end_s for start_s, end_s in self.untrainable_spans[relay]):
             return math.inf
         return self.finish_transfer(relay, "upload", time_s, closures, has_allowances)

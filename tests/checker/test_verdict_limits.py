@@ -40,7 +40,6 @@ def create_run_with_two_sensors():
     return run
 
 
-@pytest.mark.xfail(strict=True, reason="the cycle ignores the sensors' faults")
 def test_relay_with_a_depleted_and_a_crashed_sensor_has_no_cycle(import_module):
     run = create_run_with_two_sensors()
     add_fault(run, "crash", ["sensor-0"], 50, 5000)
