@@ -278,8 +278,11 @@ class Coverage:
         )
         return hop_count * self.round_trip_s + byte_count / self.crosslink_bytes_per_s
 
-    def finish_transfer(self, relay, direction, time_s, closures, has_allowances):
-        """Charge the greater of the mean loss and the real losses, if `has_allowances`."""
+    def finish_transfer(self, relay, direction, time_s, closures, has_allowances, fetched_s=0):
+        """Charge the greater of the mean loss and the real losses, if `has_allowances`.
+
+        The control messages that were lost before `fetched_s` were charged to that fetch.
+        """
         is_upload = direction == "upload"
         spans = apply_faults((self.uplinks if is_upload else self.downlinks)[relay], closures)
         byte_count = self.update_byte_count if is_upload else self.run.info["version_byte_count"]
@@ -296,7 +299,8 @@ class Coverage:
                 row
                 for row in self.lost_rows[relay]
                 if row["time_s"] < end_s and time_s < row["end_s"]
-                if row["kind"] in ("control", "upload" if is_upload else "version")
+                if row["kind"] == ("upload" if is_upload else "version")
+                or (row["kind"] == "control" and row["time_s"] >= fetched_s)
             ]
             lost_s = self.measure_losses_s(spans, rows)
             previous_s, end_s = end_s, finish(byte_count, lost_s)
@@ -334,7 +338,7 @@ class Coverage:
         return self.finish_transfer(relay, "fetch", time_s, closures, has_allowances)
 
     def finish_cycle(self, relay, time_s, closures=(), has_allowances=True):
-        time_s = self.finish_fetch(relay, time_s, closures, has_allowances)
+        time_s = fetched_s = self.finish_fetch(relay, time_s, closures, has_allowances)
         training_s = self.run.info["training_duration_s"]
         for start_s, end_s in self.silent_spans.get(relay, ()):
             if start_s < time_s + training_s and time_s < end_s + self.round_trip_s:
@@ -342,7 +346,7 @@ class Coverage:
         time_s += training_s
         if any(start_s < time_s < end_s for start_s, end_s in self.untrainable_spans[relay]):
             return math.inf
-        return self.finish_transfer(relay, "upload", time_s, closures, has_allowances)
+        return self.finish_transfer(relay, "upload", time_s, closures, has_allowances, fetched_s)
 
     def is_continuous(self, start_s, end_s):
         """Return whether half of the relays can reach a live satellite throughout the range."""

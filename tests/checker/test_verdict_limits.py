@@ -68,3 +68,12 @@ def test_relay_in_contact_that_is_in_only_the_first_of_100_versions_fails(import
     run.entries = [(1, {"relay": "relay-0"})]
     run.get_commit_times = lambda: {item["version"]: item["time_s"] for item in run.manifests}
     assert list(import_module("promise_checks").check_rates(run))
+
+
+def test_lost_control_message_is_charged_to_one_transfer(import_module):
+    """The fetch and the upload take 11 s each, the training 20 s, and the loss counts as 10 s."""
+    run = create_run([(0, 640)])
+    row = {"time_s": 0, "end_s": 50, "source": "satellite-0", "destination": "relay-0"}
+    run.fleet_events["transmission_lost"].append(row | {"kind": "control"})
+    coverage = import_module("timeliness").Coverage(run)
+    assert coverage.finish_cycle("relay-0", 0) == pytest.approx(52)
