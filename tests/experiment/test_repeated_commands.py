@@ -23,7 +23,6 @@ def test_format_1_run_without_run_json_can_be_resumed_twice(tmp_path):
     assert resume_run(directory).summary == summary
 
 
-@pytest.mark.xfail(strict=True, reason="the change of stop.target_metric is refused")
 def test_removal_of_a_target_metric_extends_the_job(tmp_path):
     target = {"stop.target_metric": "accuracy", "stop.target_value": 0.01}
     stopped = resume_run(tmp_path / "run", target)
@@ -36,7 +35,6 @@ def test_removal_of_a_target_metric_extends_the_job(tmp_path):
     assert resume_run(tmp_path / "run").summary == extended.summary
 
 
-@pytest.mark.xfail(strict=True, reason="the whole sweep is refused")
 def test_sweep_continues_after_a_job_that_erased_its_disks(tmp_path):
     satellite_count = load_scenario(SCENARIO_PATH).constellation.satellite_count
     targets = [f"satellite-{index}" for index in range(satellite_count)]
@@ -51,7 +49,6 @@ def test_sweep_continues_after_a_job_that_erased_its_disks(tmp_path):
     assert load_run(added.directory).manifests
 
 
-@pytest.mark.xfail(strict=True, reason="only the report's error is raised")
 @pytest.mark.parametrize("outcome", ["failed", "invalid_input"])
 def test_error_of_the_report_includes_the_reason_of_a_failed_job(tmp_path, outcome):
     job = ScheduledJob("seed-1", load_scenario(), tmp_path)
@@ -62,7 +59,6 @@ def test_error_of_the_report_includes_the_reason_of_a_failed_job(tmp_path, outco
         scheduler.write_report(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="the message only says that run.json is absent")
 def test_run_whose_records_are_on_a_worker_is_explained(tmp_path):
     job = ScheduledJob("job", load_scenario(), tmp_path)
     initialize_run_directory(tmp_path, job.scenario, job.inputs)

@@ -160,7 +160,8 @@ def format_conflicts(recorded: Mapping[str, str], current: Mapping[str, str]) ->
     """Like `format_differences`, without those with which a job can continue."""
     ignored_keys = set(list_raised_limits(recorded, current))
     if not _has_target(current):
-        ignored_keys |= {"stop.class_recall_versions", "stop.exempt_classes"}
+        ignored_keys |= {"stop.target_metric", "stop.class_recall_versions", "stop.exempt_classes"}
+        ignored_keys |= set(TARGET_KEYS)
     recorded, current = (
         {
             key: value

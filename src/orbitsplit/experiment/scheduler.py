@@ -261,8 +261,14 @@ class Scheduler:
         task = self.create_task("report", directory, self.jobs[0])
         try:
             return Path(str(run_task(self.executor, task).report_path))
-        except InputError as error:  # It must not be mistaken for invalid settings.
-            raise JobError(f"the report task failed: {error}") from error
+        except (InputError, JobError) as error:  # Neither may be mistaken for invalid settings.
+            prefix = "the report task failed: " if isinstance(error, InputError) else ""
+            failures = [  # The caller gets no result, which would have given these reasons.
+                f"Job {job.name} failed: {job.summary.get('reason')}"
+                for job in self.jobs
+                if job.summary and job.get_status() == "failed"
+            ]
+            raise JobError("\n".join([f"{prefix}{error}", *failures])) from error
 
     def create_scenario_task(self, kind: TaskKind, job: ScheduledJob) -> Task:
         """Return a task that reads only the job's scenario, from a new directory in the cache."""

@@ -28,6 +28,7 @@ from orbitsplit.records.files import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, f
 from orbitsplit.records.layout import (
     EVENT_LOG,
     HISTORY_LOG_PATTERN,
+    INPUTS_FILE,
     JOB_DIRECTORY,
     LINK_LOG_PATTERN,
     METRICS_FILE,
@@ -303,6 +304,11 @@ def _explain_missing_run(path: Path) -> str:
         return "it is a file" if path.exists() else "it does not exist"
     if is_sweep_directory(path):
         return "it is a sweep, whose runs are in jobs/"
+    if (path / INPUTS_FILE).is_file():
+        return (
+            "it has no run.json, and so no records yet. Its job has not begun, or runs on a "
+            "cluster's worker, which sends them at its end; `orbitsplit status` shows its state"
+        )
     if nested_paths := sorted([*path.glob("*/run.json"), *path.glob("*/jobs")]):
         return f"it has no run.json; did you mean {nested_paths[0].parent}?"
     return "it has no run.json"

@@ -94,7 +94,7 @@ def decide_continuation(
         return Continuation("keep" if is_current else "relabel")
     if not stored.has_begun or (stored.rewind and stored.rewind.version_count == 0):
         return Continuation("start")
-    if inspection and (refusal := _check_inspection(stored, inspection)):
+    if inspection and (refusal := _check_inspection(stored, inspection, is_replaceable)):
         return refusal
     return Continuation("extend" if is_extended else "resume")
 
@@ -118,12 +118,16 @@ def _has_drain_reached_timeout(
     return drain_s >= read_limit(inputs, _GAP_LIMIT_KEY)
 
 
-def _check_inspection(stored: StoredJob, inspection: Inspection) -> Refusal | None:
+def _check_inspection(
+    stored: StoredJob, inspection: Inspection, is_replaceable: bool
+) -> Refusal | None:
     if inspection.model_difference:
         return Refusal(
             f"was started with another model: {inspection.model_difference}",
             "Restore the code and the files that the model is built from",
         )
+    if is_replaceable:  # It replays from the start. If that fails, the sweep's other jobs continue.
+        return None
     is_fork = stored.rewind is not None and stored.rewind.fork_source is not None
     if not (inspection.has_saved_state or stored.has_disks_on_cluster or is_fork):
         return Refusal(
