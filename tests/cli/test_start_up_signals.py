@@ -5,7 +5,6 @@ import subprocess
 import sys
 
 import psutil
-import pytest
 
 STOPPING_MODULE = """
 import os
@@ -44,20 +43,17 @@ def run_forking_program(directory, kill_count):
     return subprocess.run(arguments, capture_output=True, text=True, check=False)
 
 
-@pytest.mark.xfail(strict=True, reason="a killed forker is taken for the process limit")
 def test_children_of_a_killed_forker_are_started_again(tmp_path):
     result = run_forking_program(tmp_path, kill_count=2)
     assert result.stdout == f"{list(range(8))}\n", result.stderr
     assert not list(tmp_path.iterdir())
 
 
-@pytest.mark.xfail(strict=True, reason="a killed forker is taken for the process limit")
 def test_forkers_that_are_always_killed_are_named(tmp_path):
     stderr = run_forking_program(tmp_path, kill_count=20).stderr
     assert "processes could be started; the process that forks them was killed" in stderr
 
 
-@pytest.mark.xfail(strict=True, reason="nothing continues the stopped server")
 def test_fork_server_that_is_stopped_at_its_start_exits_with_the_launcher(
     start_command, tiny_scenario_path, wait_for_exit, tmp_path
 ):
@@ -80,6 +76,5 @@ def test_fork_server_that_is_stopped_at_its_start_exits_with_the_launcher(
             server.kill()
 
 
-@pytest.mark.xfail(strict=True, reason="the epilog omits it")
 def test_help_lists_the_exit_status_of_an_interruption(start_command):
     assert "130 interrupted" in " ".join(start_command("--help").expect_exit(0).stdout.split())

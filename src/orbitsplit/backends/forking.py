@@ -22,6 +22,7 @@ from orbitsplit.system_limits import count_cores
 
 MAX_FORKER_COUNT = 16
 CHILDREN_PER_FORKER = 8
+MAX_FORK_ATTEMPT_COUNT = 5
 SEND_INTERVAL_S = 0.001  # between attempts, at the limit of descriptors in transit
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
@@ -48,15 +49,42 @@ def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, so
     """Run `main(index, stream)` in a new process for each index. Return each pid and other end.
 
     A fork copies the page tables, which takes milliseconds. So short-lived forkers do it in
-    parallel, and this process adopts their children.
+    parallel, and this process adopts their children. Those of a killed forker are forked again.
     """
     _check_descriptor_limit(len(indices))
     become_subreaper()
+    children: dict[int, tuple[int, socket.socket]] = {}
+    for _ in range(MAX_FORK_ATTEMPT_COUNT):
+        added, is_forker_lost = _run_forkers([i for i in indices if i not in children], main)
+        children |= added
+        if len(children) == len(indices):
+            return [children[index] for index in indices]
+        if not is_forker_lost:
+            cause = "raise ulimit -u or the cgroup's pids.max"
+            break
+    else:
+        cause = (
+            f"the process that forks them was killed or failed {MAX_FORK_ATTEMPT_COUNT} times; "
+            "check the free memory"
+        )
+    for pid, stream in children.values():
+        stream.close()
+        kill_child(pid)
+    raise JobError(
+        f"only {len(children)} of {len(indices)} processes could be started; {cause}, "
+        "or lower --processes"
+    )
+
+
+def _run_forkers(
+    indices: Sequence[int], main: ChildMain
+) -> tuple[dict[int, tuple[int, socket.socket]], bool]:
+    """Return the children that have started, by index, and whether a forker ended abnormally."""
     parent_pid = os.getpid()
     forker_count = count_forkers(len(indices), count_cores())
 
     def run_forker(first: int, channel: socket.socket) -> None:
-        with contextlib.suppress(BlockingIOError):  # The process limit, which is reported below.
+        with contextlib.suppress(BlockingIOError):  # The process limit, which the caller reports.
             for index in indices[first::forker_count]:
                 pid, stream = _fork_process(partial(run_child, index, channel))
                 with stream:
@@ -73,20 +101,11 @@ def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, so
         for first in range(forker_count):
             forkers.append(fork_child(partial(run_forker, first)))
     children = _receive_children([channel for _, channel in forkers])
-    for forker_pid, _ in forkers:
-        os.waitpid(forker_pid, 0)
+    wait_statuses = [os.waitpid(forker_pid, 0)[1] for forker_pid, _ in forkers]
     for _, stream in children.values():
         with contextlib.suppress(ConnectionError):
             stream.send(b"\0")
-    if len(children) < len(indices):
-        for pid, stream in children.values():
-            stream.close()
-            kill_child(pid)
-        raise JobError(
-            f"only {len(children)} of {len(indices)} processes could be started; raise ulimit -u "
-            "or the cgroup's pids.max, or lower --processes"
-        )
-    return [children[index] for index in indices]
+    return children, any(wait_statuses)
 
 
 def map_in_children(

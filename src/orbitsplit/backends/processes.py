@@ -1,6 +1,7 @@
 """Linux process control: lifetime and reaping."""
 
 import ctypes
+import fcntl
 import itertools
 import os
 import platform
@@ -25,6 +26,16 @@ def die_with_parent(parent_pid: int | None = None, signal_number: int = signal.S
     _set_process_option(_PR_SET_PDEATHSIG, signal_number)
     if os.getppid() != expected_pid:
         os.kill(os.getpid(), signal.SIGKILL)
+
+
+def continue_at_pipe_close(read_descriptor: int, pid: int) -> None:
+    """Have the kernel send SIGCONT to `pid`, which holds the pipe's read end, when its writer exits.
+
+    Unlike `die_with_parent`, it also covers a child that is stopped before it runs its own code.
+    """
+    fcntl.fcntl(read_descriptor, fcntl.F_SETOWN, pid)
+    fcntl.fcntl(read_descriptor, fcntl.F_SETSIG, signal.SIGCONT)
+    fcntl.fcntl(read_descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
 
 def become_subreaper() -> None:

@@ -45,7 +45,8 @@ class ExitStatus(IntEnum):
 
 app = typer.Typer(
     help="Simulate hierarchical split federated learning across sensors, relays and satellites.",
-    epilog="Exit status: 0 success, 1 violation or failure, 2 invalid input, 3 target not reached.",
+    epilog="Exit status: 0 success, 1 violation or failure, 2 invalid input, 3 target not reached, "
+    "130 interrupted.",
     no_args_is_help=True,
     add_completion=False,
     pretty_exceptions_enable=False,

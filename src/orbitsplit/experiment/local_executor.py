@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from orbitsplit.backends.processes import continue_at_pipe_close
 from orbitsplit.backends.socket_directory import remove_orphaned_socket_directories
 from orbitsplit.backends.step_progress import STANDING_HOSTS_GROUP, StepTimes, create_table_file
 from orbitsplit.backends.transport import Connection, Poller
@@ -118,6 +119,7 @@ class LocalExecutor:
         finally:
             self._server.kill()
             self._server.wait()
+            self._pipe_writer.close()
             remove_orphaned_socket_directories()
 
     def _can_fit(self, task: Task, hosts_keys: Iterable[str]) -> bool:
@@ -166,20 +168,24 @@ class LocalExecutor:
         arguments = [str(server_end.fileno()), str(os.getpid()), json.dumps(self._machine)]
         arguments.append(str(table_descriptor))
         module_path = os.pathsep.join(os.path.abspath(entry) for entry in sys.path)
-        with server_end, open(table_descriptor, "rb"):
+        read_descriptor, write_descriptor = os.pipe()
+        self._pipe_writer = open(write_descriptor, "wb")  # noqa: SIM115
+        with server_end, open(table_descriptor, "rb"), open(read_descriptor, "rb"):
             self._server = subprocess.Popen(
                 [sys.executable, "-P", "-m", "orbitsplit.experiment.fork_server", *arguments],
                 stdin=subprocess.DEVNULL,
-                pass_fds=[server_end.fileno(), table_descriptor],
+                pass_fds=[server_end.fileno(), table_descriptor, read_descriptor],
                 env=os.environ | SERVER_ENVIRONMENT | {"PYTHONPATH": module_path},
                 start_new_session=True,  # Ctrl-C reaches only the launcher.
             )
+            continue_at_pipe_close(read_descriptor, self._server.pid)
         self._connection = Connection(stream, self._poller, self._handle_frame)
         self._watchdog = Watchdog(self._server.pid)
         self._has_started_task = False
 
     def _restart_server(self) -> None:
         exit_code = self._server.wait()
+        self._pipe_writer.close()
         if exit_code >= 0:
             raise JobError(f"the fork server ended with exit status {exit_code}")
         _wait_for_session(self._server.pid)
