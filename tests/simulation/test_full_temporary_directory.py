@@ -14,7 +14,6 @@ from orbitsplit.units import NEVER_US
 EXPECTED_MESSAGE = re.escape(f"No space left on device: '{tempfile.gettempdir()}")
 
 
-@pytest.mark.xfail(strict=True, reason="the OSError has no path")
 def test_failed_write_of_a_packet_body_names_the_directory(monkeypatch):
     hosts = Hosts(TINY_SCENARIO)
     frames = [hosts.send_packet(created_us)[-1][1] for created_us in (0, NEVER_US)]
@@ -25,7 +24,6 @@ def test_failed_write_of_a_packet_body_names_the_directory(monkeypatch):
             hosts.bodies[2].receive_body(frames[1])
 
 
-@pytest.mark.xfail(strict=True, reason="the OSError has no path")
 def test_failed_write_of_a_plan_names_the_directory(monkeypatch, tmp_path):
     (tmp_path / "full").symlink_to("/dev/full")
     monkeypatch.setattr(files, "_get_temporary_path", lambda path: tmp_path / "full")

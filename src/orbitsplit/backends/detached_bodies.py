@@ -9,6 +9,7 @@ import functools
 import os
 import tempfile
 from collections.abc import Callable
+from pathlib import Path
 from typing import IO
 
 import msgspec
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 from orbitsplit.backends.exchanges import PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, PacketBody, PeerFrame
 from orbitsplit.protocol.messages import Packet, SatelliteMessage
+from orbitsplit.records.files import add_path_to_errors
 from orbitsplit.simulation.control import Delivery, DetachedBody, decode_detached_body
 from orbitsplit.simulation.link_quality import get_link_quality
 from orbitsplit.simulation.placement import Placement
@@ -89,8 +91,9 @@ class DetachedBodies:
         while (key := next(iter(self._bodies))).created_us < frame.key.created_us - self._round_us:
             data = msgspec.msgpack.encode(self._bodies.pop(key))
             self._spilled[key] = (len(data), self._spill_file.tell())
-            self._spill_file.write(data)
-            self._spill_file.flush()
+            with add_path_to_errors(Path(tempfile.gettempdir())):
+                self._spill_file.write(data)
+                self._spill_file.flush()
         self._retry_batches()
 
     def find_body(self, key: DetachedBody) -> SatelliteMessage | None:

@@ -5,7 +5,7 @@ import ctypes
 import fcntl
 import hashlib
 import os
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
 from orbitsplit.errors import InputError
@@ -30,6 +30,17 @@ def hash_file(path: Path) -> str:
         return hashlib.file_digest(stream, "sha256").hexdigest()
 
 
+@contextlib.contextmanager
+def add_path_to_errors(path: Path) -> Iterator[None]:
+    """The OSError of a write has no filename, so its message would not say which disk is full."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno and error.filename is None:
+            error.filename = str(path)
+        raise
+
+
 def write_atomically(path: Path, data: bytes | memoryview, sync: bool = False) -> None:
     """Replace `path`, so that a reader sees the old or the new content and never a mixture.
 
@@ -37,7 +48,7 @@ def write_atomically(path: Path, data: bytes | memoryview, sync: bool = False) -
     """
     temporary_path = _get_temporary_path(path)
     try:
-        with temporary_path.open("wb") as stream:
+        with add_path_to_errors(path), temporary_path.open("wb") as stream:
             stream.write(data)
             if sync:
                 stream.flush()
