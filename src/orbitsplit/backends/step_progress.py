@@ -7,7 +7,7 @@ import mmap
 import os
 import time
 
-ENTRY_COUNT = 4096
+ENTRY_COUNT = 2048  # `ulimit -f` applies to the table's file too.
 STANDING_HOSTS_GROUP = 0
 
 
