@@ -1,0 +1,34 @@
+"""The estimate that admits a job covers the blocks of its sensors' moves."""
+
+import tracemalloc
+
+import pytest
+from tests.experiment.studies import TINY_SCENARIO
+
+from orbitsplit import load_scenario
+from orbitsplit.experiment.capacity import Resources, estimate_job_resources
+from orbitsplit.experiment.preview.costs import measure_job_size
+from orbitsplit.simulation.world import build_world
+from orbitsplit.units import SECOND_US
+
+
+def estimate_memory(world):
+    size = measure_job_size(world)
+    return estimate_job_resources(size, 1, Resources(100, 1, 1 << 40)).memory_byte_count
+
+
+@pytest.mark.xfail(strict=True, reason="the estimate ignores mobility")
+def test_estimate_covers_the_moves_of_fast_sensors(tmp_path):
+    worlds = []
+    for fraction in (0, 1):
+        overrides = {"fleet.sensors_per_relay": 300, "mobility.mobile_fraction": fraction}
+        overrides |= {"mobility.mean_dwell_s": 1} if fraction else {}
+        worlds.append(build_world(load_scenario(TINY_SCENARIO, overrides), tmp_path))
+    added_byte_count = estimate_memory(worlds[1]) - estimate_memory(worlds[0])
+    tracemalloc.start()
+    try:
+        worlds[1].mobility.prepare_until(1800 * SECOND_US)
+        peak_byte_count = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_byte_count <= added_byte_count <= 1.5 * peak_byte_count
