@@ -2,7 +2,6 @@
 
 import tracemalloc
 
-import pytest
 from tests.experiment.studies import TINY_SCENARIO
 
 from orbitsplit import load_scenario
@@ -17,7 +16,6 @@ def estimate_memory(world):
     return estimate_job_resources(size, 1, Resources(100, 1, 1 << 40)).memory_byte_count
 
 
-@pytest.mark.xfail(strict=True, reason="the estimate ignores mobility")
 def test_estimate_covers_the_moves_of_fast_sensors(tmp_path):
     worlds = []
     for fraction in (0, 1):
@@ -32,3 +30,13 @@ def test_estimate_covers_the_moves_of_fast_sensors(tmp_path):
     finally:
         tracemalloc.stop()
     assert peak_byte_count <= added_byte_count <= 1.5 * peak_byte_count
+
+
+def test_short_trace_is_not_extrapolated(tmp_path):
+    rows = [f"0,{sensor},{(sensor // 8 + 1) % 6}" for sensor in range(48)]
+    (tmp_path / "moves.csv").write_text("\n".join(["time_s,sensor,relay", *rows]))
+    scenario = load_scenario(TINY_SCENARIO, {"mobility.trace_path": str(tmp_path / "moves.csv")})
+    mobility = build_world(scenario, tmp_path).mobility
+    mobility.prepare_until(7200 * SECOND_US)
+    stored_byte_count = sum(path.stat().st_size for path in tmp_path.glob("mobility-*/*"))
+    assert 0.9 < mobility.estimate_cache_bytes(7200 * SECOND_US) / stored_byte_count < 1.1

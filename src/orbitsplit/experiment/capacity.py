@@ -153,7 +153,8 @@ def estimate_job_resources(size: JobSize, process_count: int, machine: Resources
         TASK_BYTE_COUNT
         + all_count * PROCESS_BYTE_COUNT
         + estimate_training_bytes(size, process_count, machine)
-        + _estimate_node_bytes(size, process_count),
+        + _estimate_node_bytes(size, process_count)
+        + size.mobility_byte_count,
     )
 
 
@@ -209,11 +210,17 @@ def check_memory(size: JobSize, machine: Resources) -> None:
     byte_count = estimate_job_resources(size, 1, machine).memory_byte_count
     available_byte_count = machine.memory_byte_count / USABLE_MEMORY_FRACTION
     if byte_count > available_byte_count:
+        remedy = "use a smaller model, batch or fleet"
+        if 2 * size.mobility_byte_count > byte_count:
+            remedy = (
+                f"the sensors' moves need {format_bytes(size.mobility_byte_count)}, so use fewer "
+                "mobile sensors or a longer mobility.mean_dwell_s"
+            )
         raise InputError(
             f"the job needs about {format_bytes(byte_count)} of memory even in one process, for "
             f"{size.satellite_count + size.relay_count:,} satellites and relays with a model of "
             f"{format_bytes(size.version_byte_count)}, but {read_memory_allowance().limit_name} "
-            f"allows {format_bytes(available_byte_count)}; use a smaller model, batch or fleet"
+            f"allows {format_bytes(available_byte_count)}; {remedy}"
         )
 
 

@@ -35,6 +35,7 @@ class JobSize(msgspec.Struct, frozen=True):
     runs_user_code: bool = False
     is_central: bool = False
     has_shared_memory: bool = True
+    mobility_byte_count: int = 0  # of memory, for the sensors' moves
 
 
 class Inspection(msgspec.Struct, frozen=True):

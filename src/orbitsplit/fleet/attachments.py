@@ -21,6 +21,7 @@ from orbitsplit.units import NEVER_US, SECOND_US, to_microseconds
 _FORMAT_VERSION = 2
 _HEADER_BYTES = 8  # A block's file has the number of rows, and then the rows.
 _RESIDENT_BLOCK_COUNT = 4
+_WORKING_BLOCK_COUNT = 4  # the temporary arrays while one block is computed and stored
 _MIN_BLOCK_S, _MAX_BLOCK_S = 300, 3600
 _TARGET_MOVES_PER_BLOCK = 500_000
 
@@ -94,9 +95,14 @@ class AttachmentBlocks:
 
     def estimate_cache_bytes(self, duration_us: int) -> int:
         """A block has a row for each mobile sensor, and one for each move."""
-        move_count = self._source.moves_per_second * self._block_us / SECOND_US
-        row_count = len(self._source.mobile_sensors) + round(move_count)
-        return (duration_us // self._block_us + 1) * row_count * _ROW_TYPE.itemsize
+        source, block_count = self._source, duration_us // self._block_us + 1
+        move_count = source.moves_per_second * block_count * self._block_us / SECOND_US
+        row_count = block_count * len(source.mobile_sensors)
+        return (row_count + round(min(move_count, source.total_move_count))) * _ROW_TYPE.itemsize
+
+    def estimate_memory_bytes(self) -> int:
+        """Return the peak of the process that computes the blocks. The others map their files."""
+        return (_RESIDENT_BLOCK_COUNT + _WORKING_BLOCK_COUNT) * self.estimate_cache_bytes(0)
 
     def get_block(self, time_us: int) -> AttachmentBlock:
         index = time_us // self._block_us

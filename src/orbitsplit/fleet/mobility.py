@@ -70,6 +70,9 @@ class Mobility:
         """Return about how much `prepare_until(duration_us)` stores."""
         return self._blocks.estimate_cache_bytes(duration_us)
 
+    def estimate_memory_bytes(self) -> int:
+        return self._blocks.estimate_memory_bytes()
+
     def prepare_until(self, until_us: int) -> None:
         """Store the moves up to `until_us` in the cache directory, for all processes to map."""
         if self._has_schedule:

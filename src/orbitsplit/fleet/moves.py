@@ -5,6 +5,7 @@ values are hashes of seed, purpose, sensor and a counter, so the order of evalua
 """
 
 import hashlib
+import math
 from pathlib import Path
 from typing import Protocol
 
@@ -45,6 +46,7 @@ class MoveSource(Protocol):
 
     mobile_sensors: Integers
     moves_per_second: float
+    total_move_count: float  # infinite if the moves never end
     digest: str
 
     def estimate_move_rate_hz(self, sensor: int, start_us: int, end_us: int) -> float:
@@ -83,6 +85,7 @@ class RandomWalk:
         drawn = generator.permutation(sensor_count)[: round(mobile_fraction * sensor_count)]
         self.mobile_sensors = np.sort(drawn[self._neighbor_counts[home_relay[drawn]] > 0])
         self.moves_per_second = len(self.mobile_sensors) / mean_dwell_s
+        self.total_move_count = math.inf
         self.digest = compute_cache_key(
             (seed, mean_dwell_s, slot_us), self.mobile_sensors, neighbors
         )
@@ -134,6 +137,7 @@ class Trace:
         self.mobile_sensors = np.flatnonzero(self._move_counts)
         duration_s = float(self._times_us.max(initial=SECOND_US)) / SECOND_US
         self.moves_per_second = len(self._times_us) / duration_s
+        self.total_move_count = float(len(self._times_us))
         self.digest = compute_cache_key((), self._times_us, self._relays, self._move_counts)
 
     def estimate_move_rate_hz(self, sensor: int, start_us: int, end_us: int) -> float:

@@ -92,6 +92,7 @@ def measure_job_size(world: World) -> JobSize:
         uses_pytorch=world.scenario.model.factory is not None or not kernels.is_available(),
         is_central=world.scenario.training.scheme == "central",
         has_shared_memory=world.scenario.runtime.shared_memory,
+        mobility_byte_count=world.mobility.estimate_memory_bytes(),
     )
 
 
