@@ -117,7 +117,7 @@ class Recording(Section):
 
 
 class Runtime(Section):
-    """How the simulator executes. These keys never change a result."""
+    """How the simulator executes. These keys change no result, unless a node's process is lost or a cluster's machines differ."""
 
     cell_lookahead: Annotated[
         bool, Meta(description="A relay and its sensors run ahead of the global clock.")
