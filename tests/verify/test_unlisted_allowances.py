@@ -112,7 +112,6 @@ def test_lost_control_message_is_charged_to_one_transfer(late):
     assert 2 in list_violated_rules(late)
 
 
-@expect_failure("any slowdown of all holders stops the clock of a repair")
 def test_slightly_slowed_holders_repair_in_time(create_builder):
     builder = create_builder(round_starts_s=(0, 200, 400, 600, 800, 1000))
     lose_copy(builder, 900)
@@ -167,3 +166,18 @@ def test_planned_fault_after_the_training_excuses_no_unlogged_gradient(builder):
     schedule_round(builder, [0, 0])
     builder.add_fault("pause", [8], 310, 311)  # The training finished at 240 s.
     builder.assert_violation("F3", "but did not log it")
+
+
+def test_repair_waits_for_holders_whose_links_carry_next_to_nothing(create_builder):
+    builder = create_builder(round_starts_s=(0, 200, 400, 600, 800, 1000))
+    lose_copy(builder, 901)
+    builder.add_fault("link_outage", [1, 2], 250, 900, rate_factor=1e-7)
+    assert builder.verify_files().get_check("P3").passed
+
+
+@expect_failure("slowed holders prolong the 3W, even if their links need only seconds for the copy")
+def test_repair_over_slowed_but_ample_crosslinks_is_due_in_three_windows(create_builder):
+    builder = create_builder(round_starts_s=(0, 200, 400, 600, 800, 1000))
+    lose_copy(builder, 700)
+    builder.add_fault("link_outage", [1, 2], 250, 900, rate_factor=0.5)
+    builder.assert_violation("P3", "version 1 was on 2 live satellites' disks")

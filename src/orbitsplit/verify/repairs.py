@@ -21,6 +21,7 @@ from orbitsplit.records.events import (
 from orbitsplit.units import compute_transmission_us, to_seconds
 from orbitsplit.verify.disk_contents import VersionEntry, create_entries
 from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
+from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.intervals import Interval, add_running_time, merge_intervals
 from orbitsplit.verify.measures import Adoption
 from orbitsplit.verify.run_records import RunRecords, format_time
@@ -171,11 +172,19 @@ class _CopyHistory:
     def _list_stopped_periods(
         self, start_us: int, end_us: int, holders: frozenset[int]
     ) -> list[Interval]:
-        """Return the exemptions, and when faults cut off or slowed all of the `holders`."""
+        """Return the exemptions, and the link time that faults took from all of the `holders`.
+
+        The clock runs at the fraction of its rate that the fastest holder has left.
+        """
         records = self._records
         periods = list_repair_periods(records, records.faults.list_losses())
         limits = [
-            (fault.time_us, fault.end_us, fault.nodes)
+            (
+                fault.time_us,
+                fault.end_us,
+                fault.nodes,
+                0.0 if is_disconnecting(fault) else fault.rate_factor,
+            )
             for fault in records.faults.faults
             if fault.kind in ("pause", "link_outage")
         ]
@@ -183,15 +192,19 @@ class _CopyHistory:
             exemptions = find_exemptions(records, records.contacts, start_us, end_us)
             periods += exemptions.periods
             limits += [
-                (item.start_us, item.end_us, [*item.nodes]) for item in exemptions.partitions
+                (item.start_us, item.end_us, [*item.nodes], 0.0) for item in exemptions.partitions
             ]
-        edges_us = sorted({edge_us for limit in limits for edge_us in limit[:2]})
-        for left_us, right_us in itertools.pairwise(edges_us):
-            limited = (
-                nodes for first_us, last_us, nodes in limits if first_us <= left_us < last_us
-            )
-            if holders and not holders.difference(*limited):
-                periods.append((left_us, right_us))
+        edges_us = {
+            min(max(edge_us, start_us), end_us) for limit in limits for edge_us in limit[:2]
+        }
+        for left_us, right_us in itertools.pairwise(sorted(edges_us)):
+            factors = dict.fromkeys(holders, 1.0)
+            for first_us, last_us, nodes, factor in limits:
+                for holder in holders.intersection(nodes) if first_us <= left_us < last_us else ():
+                    factors[holder] *= factor
+            running_us = int((right_us - left_us) * max(factors.values(), default=1.0))
+            if left_us + running_us < right_us:
+                periods.append((left_us, right_us - running_us))
         return merge_intervals(periods)
 
     def _change_disk(self, time_us: int, satellite: int, content: set[bytes], removal: str) -> None:
