@@ -99,7 +99,7 @@ def test_zeroed_frame_beyond_the_watermark_ends_the_log(tmp_path, log_path):
     log_path.write_bytes(b"".join([*FRAMES[:2], bytes(len(FRAMES[2])), FRAMES[3]]))
     LogSyncer(tmp_path, 9)
     assert list(read_rows(log_path)) == ROWS[:2]
-    assert list(read_rows(tmp_path / "events.log")) == [events.LogsInterrupted(9, 5, False)]
+    assert list(read_rows(tmp_path / "events.log")) == [events.LogsInterrupted(9, 5, True)]
 
 
 def test_zeroed_frame_under_the_watermark_is_an_error(tmp_path, log_path):

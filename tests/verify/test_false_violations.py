@@ -38,9 +38,32 @@ def test_gap_is_eligible_while_one_relay_has_not_diverged(builder):
     assert list_violated_rules(builder) == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="only a new boot id shows that unsynced rows were lost")
-@pytest.mark.parametrize("tail", [bytes(100), b""], ids=["zeroed", "truncated"])
+@pytest.mark.parametrize(
+    "tail",
+    [
+        pytest.param(bytes(100), id="zeroed"),
+        pytest.param(
+            b"",
+            id="truncated",
+            marks=pytest.mark.xfail(
+                strict=True, reason="a log that ends at a frame looks as after a kill"
+            ),
+        ),
+    ],
+)
 def test_unsynced_rows_that_a_disk_lost_without_a_reboot_are_an_omission(builder, tail):
+    verdict = resume_without_relay_rows(builder, tail)
+    assert verdict.passed, verdict.format_text()
+    assert verdict.get_check("P2").result == "partial"
+
+
+def test_incomplete_frame_of_a_kill_excuses_no_absent_row(builder):
+    tail = encode_frame([events.TrainingStarted(0, 0, 0, 1)])[:-1]
+    assert not resume_without_relay_rows(builder, tail).get_check("P2").passed
+
+
+def resume_without_relay_rows(builder, tail):
+    """Return the verdict after a cold start in the same boot, of a log that ends with `tail`."""
     lost_rows = [
         row
         for row in builder.history
@@ -53,6 +76,4 @@ def test_unsynced_rows_that_a_disk_lost_without_a_reboot_are_an_omission(builder
     watermark = Watermark(205 * SECOND_US, read_boot_id(), {})
     (directory / WATERMARK_FILE).write_bytes(msgspec.json.encode(watermark))
     LogSyncer(directory, 399 * SECOND_US).sync_run()
-    verdict = verify_run(directory)
-    assert verdict.passed, verdict.format_text()
-    assert verdict.get_check("P2").result == "partial"
+    return verify_run(directory)

@@ -274,4 +274,4 @@ class LogsInterrupted(Row, tag=63):
     """The job resumes at `time_us`. Its rows from `synced_us` until then had not been synced."""
 
     synced_us: int
-    has_rebooted: bool
+    has_rebooted: bool  # or a log shows in another way that written rows were lost

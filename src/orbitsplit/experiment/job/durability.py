@@ -52,12 +52,16 @@ class LogSyncer:
         self._watermark = Watermark(start_us, read_boot_id(), {}, FORMAT_VERSION)
         self._seen_log_names: set[str] = set()
         if inherited := read_watermark(run_directory):
+            interruption = inherited.create_interruption(start_us)
             for name in self.measure_logs():
                 byte_count, path = inherited.byte_counts.get(name, 0), run_directory / name
+                length = measure_whole_frames(path, byte_count if inherited.has_frame_ends() else 0)
                 truncate_unsynced_damage(path, byte_count, inherited.has_frame_ends())
+                # A kill leaves at most an incomplete frame, so other damage shows a lost cache.
+                interruption.has_rebooted |= path.stat().st_size < length
             if start_us:
                 with LogWriter(run_directory / EVENT_LOG) as event_log:
-                    event_log.write([inherited.create_interruption(start_us)])
+                    event_log.write([interruption])
         self._sync_logs(start_us)
 
     def advance_watermark(self, time_us: int) -> None:
