@@ -22,6 +22,9 @@ one seed of each setting, since the launcher has few of the cores. The disk's ne
 less what each continued job has stored. Cost: one more construction of each job's world, in parallel, before the first
 job starts.
 
+Sixteen seeds of the tiny scenario on 4 cores of a busy machine, run alternately, took 11.6, 14.6 and 17.1 s before,
+and 10.9, 15.9 and 16.5 s after. A PyTorch model's cost was not measured.
+
 ## Test
 
 tests/experiment/test_sweep_checks.py
