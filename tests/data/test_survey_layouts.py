@@ -10,7 +10,6 @@ def write_recordings(directory, *names):
         write_recording(directory / name, [], duration_s=2)
 
 
-@pytest.mark.xfail(strict=True, reason="any recording makes its directory a site")
 @pytest.mark.parametrize(
     ("table_directory", "audio_directory", "other_name"),
     [
@@ -43,14 +42,12 @@ def test_annotated_recording_with_another_name_is_a_site(tmp_path):
     assert list_labels(tmp_path) == [("south/night.wav", "wren", (0, 1))]
 
 
-@pytest.mark.xfail(strict=True, reason="the parent directory is taken for another site")
 def test_recording_that_was_moved_to_a_subdirectory_is_found(tmp_path):
     write_recordings(tmp_path, "audio/0600.wav", "audio/done/0700.wav")
     write_table(tmp_path / "all.txt", [(0, 1, "wren", "D:\\audio\\0700.wav")], "Begin Path")
     assert list_labels(tmp_path) == [("audio/done/0700.wav", "wren", (0, 1))]
 
 
-@pytest.mark.xfail(strict=True, reason="End File is searched without the directory of Begin Path")
 def test_end_file_is_in_the_directory_of_begin_path(tmp_path):
     write_recordings(tmp_path, "north/1.wav", "north/2.wav", "south/1.wav", "south/2.wav")
     rows = [

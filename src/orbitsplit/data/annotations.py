@@ -2,7 +2,7 @@
 
 import re
 from dataclasses import dataclass
-from pathlib import Path
+from pathlib import Path, PureWindowsPath
 from typing import Literal
 
 import numpy as np
@@ -167,12 +167,19 @@ def _list_end_files(
 ) -> list[str | None]:
     """Without a column, a selection may end in a file whose start in the sequence lies within it."""
     if column := _find_filled_column(table, _END_FILE_COLUMNS):
-        return [file or None for file in table[column].tolist()]
+        return list(map(_qualify_end_file, files, table[column].tolist()))
     order = np.argsort(file_starts_s, kind="stable")
     indices = np.searchsorted(file_starts_s[order], table[_END] - OFFSET_TOLERANCE_S) - 1
     rows = order[np.maximum(indices, 0)]  # of the last file that starts before each selection's end
     is_within = file_starts_s[rows] > table[_BEGIN]
     return [files[row] if flag else None for row, flag in zip(rows, is_within, strict=True)]
+
+
+def _qualify_end_file(file: str | None, end_file: str) -> str | None:
+    """Give an `end_file` without a directory that of `file`."""
+    if file and end_file and len(PureWindowsPath(end_file).parts) == 1:
+        return file.removesuffix(PureWindowsPath(file).name) + end_file
+    return end_file or None
 
 
 def _find_filled_column(table: Table, columns: tuple[str, ...]) -> str | None:

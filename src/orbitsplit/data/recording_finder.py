@@ -2,6 +2,7 @@
 
 import functools
 import os
+import re
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path, PureWindowsPath
@@ -10,14 +11,15 @@ from orbitsplit.data.decoding import has_audio
 from orbitsplit.errors import InputError
 
 AUDIO_SUFFIXES = (".wav", ".flac", ".mp3", ".ogg", ".opus", ".m4a", ".aif", ".aiff")
+_NUMBER = re.compile(r"[0-9a-f]*[0-9][0-9a-f]*")  # Some recorders write a hexadecimal time.
 
 
 class RecordingFinder:
     """Finds recordings among `paths` by name, whatever its case. All paths are below `root`.
 
     Recorders at different sites write equal names. So a recording in another directory than its
-    annotation file is not used if another directory of recordings, or another annotation file of
-    that recording's name, has more directory names in common with the other.
+    annotation file is not used if another site's directory, or another annotation file of that
+    recording's name, has more directory names in common with the other.
     """
 
     def __init__(self, root: Path, paths: Sequence[Path], annotation_paths: Sequence[Path]) -> None:
@@ -29,7 +31,7 @@ class RecordingFinder:
             for name in {path.name.casefold(), path.stem.casefold()}:
                 self._by_name[name].append(path)
         self._list_names = functools.cache(self._list_directory_names)
-        self._find_best_rank = functools.cache(self._compute_best_rank)
+        self._has_better_site = functools.cache(self._find_better_site)
         self._is_recording = functools.cache(_is_recording)
         self._annotation_directories: dict[str, set[Path]] = defaultdict(set)
         for path in annotation_paths:
@@ -81,8 +83,10 @@ class RecordingFinder:
 
         if not (ranked := sorted(paths, key=rank_path, reverse=True)):
             return None
-        rank, is_beside, _ = rank_path(ranked[0])
-        if not is_beside and rank < self._find_best_rank(directory, parts):
+        best = ranked[0]
+        if best.parent != directory and self._has_better_site(
+            best.parent, _get_name_pattern(best), directory, parts
+        ):
             return None
         if len(ranked) > 1 and rank_path(ranked[0]) == rank_path(ranked[1]):
             raise InputError(
@@ -91,14 +95,22 @@ class RecordingFinder:
             )
         return ranked[0]
 
-    def _compute_best_rank(self, directory: Path, parts: tuple[str, ...]) -> tuple[int, int]:
-        ranks = {
-            other: self._rank_directory(other, directory, parts) for other in self._by_directory
-        }
-        return next(
-            ranks[other]
-            for other in sorted(ranks, key=ranks.__getitem__, reverse=True)
-            if any(map(self._is_recording, self._by_directory[other]))
+    def _find_better_site(
+        self, directory: Path, pattern: str, annotation_directory: Path, parts: tuple[str, ...]
+    ) -> bool:
+        """Return whether a site that does not contain `directory` has a higher rank.
+
+        A site has a recording whose name has `pattern`, or that `annotation_directory` annotates.
+        """
+        rank = self._rank_directory(directory, annotation_directory, parts)
+        return any(
+            self._is_recording(path)
+            for other, paths in self._by_directory.items()
+            if self._rank_directory(other, annotation_directory, parts) > rank
+            and not directory.is_relative_to(other)
+            for path in paths
+            if _get_name_pattern(path) == pattern
+            or annotation_directory in self._annotation_directories.get(path.stem.casefold(), ())
         )
 
     def _rank_directory(
@@ -116,3 +128,9 @@ class RecordingFinder:
 
 def _is_recording(path: Path) -> bool:
     return path.suffix.lower() in AUDIO_SUFFIXES or has_audio(path)
+
+
+def _get_name_pattern(path: Path) -> str:
+    """Return the name with # for each number. All names without a number have one pattern."""
+    pattern, number_count = _NUMBER.subn("#", path.stem.casefold())
+    return pattern if number_count else ""
