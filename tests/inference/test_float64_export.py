@@ -1,7 +1,5 @@
 """A model that computes in float64 is exported with its constants' full precision."""
 
-import pytest
-
 from orbitsplit import export_run, run_job
 
 MODEL = """
@@ -23,7 +21,6 @@ def create(input_shape, class_count):
 """
 
 
-@pytest.mark.xfail(strict=True, reason="the exporter rounds a scalar to float32")
 def test_float64_phase_is_exported(repository_directory, tmp_path):
     (tmp_path / "model.py").write_text(MODEL)
     overrides = {"model.factory": f"{tmp_path / 'model.py'}:create", "stop.max_versions": 1}

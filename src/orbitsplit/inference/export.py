@@ -12,8 +12,12 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import onnx_ir
 import torch
 from onnx_ir.passes import common
+from onnxscript import opset18
+from onnxscript.function_libs.torch_lib.ops.core import aten_scalar_tensor
+from onnxscript.onnx_types import TensorType
 from torch import nn
 
 from orbitsplit.data.spectrogram import DYNAMIC_RANGE_DB
@@ -119,6 +123,7 @@ def _write_onnx(
         dynamic_shapes=shapes,
         dynamo=True,
         optimize=False,  # The optimiser takes constants up to 1e-8 for zero.
+        custom_translation_table={torch.ops.aten.scalar_tensor.default: _translate_scalar},
         verbose=False,
     )
     try:
@@ -138,6 +143,20 @@ def _write_onnx(
     # The nodes' metadata holds stack traces with the paths of this machine.
     common.ClearMetadataAndDocStringPass()(program.model)
     program.save(path)
+
+
+def _translate_scalar(
+    value: TensorType,
+    dtype: int = -1,
+    layout: str = "",
+    device: str = "",
+    pin_memory: bool = False,
+) -> Any:
+    """PyTorch's own translation of `aten.scalar_tensor` rounds a float64 scalar to float32."""
+    if isinstance(value, float) and dtype == onnx_ir.DataType.DOUBLE:
+        tensor: Any = onnx_ir.tensor(value, onnx_ir.DataType.DOUBLE)
+        return opset18.Constant(value=tensor)
+    return aten_scalar_tensor(value, dtype)
 
 
 def _has_dynamic_batch(program: Any) -> bool:

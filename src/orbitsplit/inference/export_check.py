@@ -48,7 +48,8 @@ def check_export(path: Path, module: nn.Module, inputs: torch.Tensor) -> None:
             continue
         raise InputError(
             f"PyTorch cannot export {path.name}: in ONNX Runtime, its {name} {difference} from the "
-            "model's. A layer is random in evaluation mode, or has an option that ONNX lacks"
+            "model's. A layer is random in evaluation mode, has an option that ONNX lacks, or "
+            "amplifies rounding errors"
         )
 
 
