@@ -14,7 +14,6 @@ COUNT_KEY, LIMIT_KEY = "constellation.satellite_count", "stop.max_versions"
 CURRENT_OVERRIDES = {"faults": [{"kind": "move", "at_s": 10, "targets": ["sensors"]}]}
 
 
-@pytest.mark.xfail(strict=True, reason="the exclusion does not exempt stored jobs")
 def test_stored_grid_of_satellite_counts_over_named_nodes_loads(tmp_path):
     rows = ["source,destination,start_s,end_s,kbit_s", "relay-0,satellite-0,0,100,10"]
     (tmp_path / "plan.csv").write_text("\n".join(rows))
@@ -29,7 +28,6 @@ def test_stored_grid_of_satellite_counts_over_named_nodes_loads(tmp_path):
     assert [job.scenario.constellation.satellite_count for job in jobs] == [20, 40]
 
 
-@pytest.mark.xfail(strict=True, reason="only a job that has begun has a former format")
 def test_job_that_is_added_to_an_earlier_sweep_has_its_format(tmp_path):
     directory = unpack_directory(3, "sweep", tmp_path / "sweep")
     jobs = resume_sweep(directory, tables="[grid]\nseed = [1, 2]\n").jobs
@@ -37,7 +35,6 @@ def test_job_that_is_added_to_an_earlier_sweep_has_its_format(tmp_path):
     assert all(job.verdict.passed for job in jobs)
 
 
-@pytest.mark.xfail(strict=True, reason="the removed setting is a difference of the inputs")
 def test_run_continues_after_its_refused_settings_are_removed(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(exclusions, "_list_format_4_exclusions", lambda _: [])
@@ -53,7 +50,6 @@ def test_run_continues_after_its_refused_settings_are_removed(tmp_path, monkeypa
         assert run.settings["faults"][0]["duration_s"] == 100
 
 
-@pytest.mark.xfail(strict=True, reason="the removed setting is a difference of the inputs")
 def test_sweep_continues_after_its_refused_settings_are_removed(tmp_path, monkeypatch):
     path, directory = tmp_path / "sweep.toml", tmp_path / "sweep"
     path.write_text(f'base = "{SCENARIO_PATH}"\ngrid.seed = [1]')

@@ -45,6 +45,7 @@ from orbitsplit.records.layout import (
 )
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Overrides, Scenario
+from orbitsplit.scenario.exclusions import restore_ignored_keys
 from orbitsplit.scenario.loading import StoredInputs, build_scenario, read_assignments
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
 
@@ -98,6 +99,7 @@ def run_job(
         assigned_keys = {item.key for item in read_assignments(path, overrides)}
         defaults = read_former_defaults(stored_directory)
         scenario = apply_former_defaults(scenario, defaults, assigned_keys, stored_directory)
+        scenario = restore_ignored_keys(scenario, stored_inputs)
     else:
         scenario = replace(scenario, former_defaults=None)
     scenario = inherit_format_version(scenario, Path(fork or directory))

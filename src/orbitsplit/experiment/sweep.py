@@ -44,6 +44,7 @@ from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, SWEEP_FILE
 from orbitsplit.records.run import check_format_version
 from orbitsplit.scenario import SEED_KEYS, Overrides, Sweep
+from orbitsplit.scenario.exclusions import restore_ignored_keys
 from orbitsplit.scenario.sweep import apply_sweep_overrides, read_sweep
 
 if TYPE_CHECKING:
@@ -67,6 +68,14 @@ class SweepRecord(msgspec.Struct):
         """Return the settings of a sweep from before format 4, which refuses some of them."""
         jobs = self.jobs.values() if self.format_version < 4 else ()
         return {item for job in jobs for item in job.inputs.items()}
+
+    def find_shared_former_inputs(self) -> dict[str, str]:
+        """Return those of `list_former_inputs` that all jobs have."""
+        return {
+            key: value
+            for key, value in self.list_former_inputs()
+            if all(job.inputs.get(key) == value for job in self.jobs.values())
+        }
 
 
 @dataclass(frozen=True)
@@ -188,6 +197,8 @@ def _load_jobs(
         apply_former_defaults(job.scenario, defaults, job.assigned_keys, directory)
         for job in sweep.jobs
     ]
+    shared_inputs = record.find_shared_former_inputs()
+    scenarios = [restore_ignored_keys(scenario, shared_inputs) for scenario in scenarios]
     paths = [directory / JOB_DIRECTORY / job.name for job in sweep.jobs]
     return [
         ScheduledJob(job.name, inherit_format_version(scenario, path), path, job.settings)

@@ -4,8 +4,9 @@ A default value is always accepted, because a resolved scenario lists every key.
 """
 
 import functools
+import json
 import operator
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -91,6 +92,33 @@ def reset_ignored_keys(
             functools.reduce(operator.getitem, key[:-1], table).pop(key[-1], None)
         scenario = convert_scenario(table)
     return scenario
+
+
+def restore_ignored_keys(scenario: Scenario, stored_inputs: Mapping[str, str]) -> Scenario:
+    """Return `scenario` with each stored value that its file omits because a new job refuses it."""
+
+    def has_stored_value(key: Key) -> bool:
+        text = json.dumps(_get_value(scenario, key), default=str)
+        return stored_inputs.get(format_key(key), text) == text
+
+    keys = [
+        key
+        for exclusion in (_list_exclusions(scenario) if stored_inputs else ())
+        if exclusion.was_accepted
+        for key in exclusion.list_keys()
+        if _is_default(scenario, key)
+        and not has_stored_value(key)
+        # An input file may have moved.
+        and all(has_stored_value(c) or str(c[-1]).endswith("path") for c in exclusion.list_causes())
+        and (exclusion.file_condition is None or exclusion.file_condition())
+    ]
+    if not keys:
+        return scenario
+    table = convert_to_toml(scenario)
+    for key in keys:
+        value = json.loads(stored_inputs[format_key(key)])
+        functools.reduce(operator.getitem, key[:-1], table)[key[-1]] = value
+    return convert_scenario(table)
 
 
 def _list_ignored_keys(scenario: Scenario, is_stored: StoredCondition) -> list[Key]:
@@ -295,7 +323,9 @@ def _list_link_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
             yield Exclusion("constellation", "satellite_count", "relay_nodes", True)
         elif constellation.format == "csv":
             condition = functools.partial(has_named_nodes, constellation.path)
-            yield Exclusion("constellation", "satellite_count", "path", True, condition)
+            yield Exclusion(
+                "constellation", "satellite_count", "path", True, condition, was_accepted=True
+            )
     for index, impairment in enumerate(links.impairments):
         if not impairment.late_fraction:
             yield Exclusion(f"links.impairments.{index}", "late_delay_s", "late_fraction", True)

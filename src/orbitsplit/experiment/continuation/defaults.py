@@ -1,6 +1,7 @@
 """The defaults of earlier releases, which a stored job keeps for every key that is not assigned."""
 
 import contextlib
+import functools
 import json
 from collections.abc import Collection, Mapping
 from pathlib import Path
@@ -12,10 +13,11 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.inputs import describe_settings, flatten_table
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, SWEEP_FILE
-from orbitsplit.records.run import Run
+from orbitsplit.records.run import FORMER_FORMAT_VERSIONS, Run
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.exclusions import reset_ignored_keys
+from orbitsplit.scenario.file_digests import FileStamp, read_file_stamp
 from orbitsplit.scenario.keys import Key, SettingError, format_key, format_value, walk_values
 from orbitsplit.scenario.migration import (
     FORMAT_1_TABLES,
@@ -86,10 +88,18 @@ def apply_former_defaults(
 
 
 def inherit_format_version(scenario: Scenario, directory: Path) -> Scenario:
-    """Return `scenario` with the `former_format_version` of the job in `directory`, or with none."""
+    """Return `scenario` with the `former_format_version` of the job in `directory`, or with none.
+
+    A sweep's job has its sweep's even before it begins, so that all have the same pass window.
+    """
     version = None
     with contextlib.suppress(InputError):
         version = Run(directory).settings.get("former_format_version")
+    if (
+        version is None
+        and (sweep_version := _read_sweep_version(directory)) in FORMER_FORMAT_VERSIONS
+    ):
+        version = sweep_version
     return replace(scenario, former_format_version=version)
 
 
@@ -129,17 +139,30 @@ def _infer_defaults_version(run: Run) -> int:
     """Format 3 does not record that a fork or an added job has an earlier release's defaults."""
     if (version := _infer_initial_format_version(run)) != 3:
         return version
-    parent = run.path.resolve().parent
-    if parent.name == JOB_DIRECTORY:
-        with contextlib.suppress(InputError):
-            record = read_json(parent.parent / SWEEP_FILE, dict[str, Any])
-            return int(record.get("format_version", 1))
+    if (sweep_version := _read_sweep_version(run.path)) is not None:
+        return sweep_version
     first_phase = (run.settings.get("before_fork") or [run.settings])[0]
     has_former_values = (
         first_phase.get("strategy", {}).get("revision") == 1
         and run.settings.get("constellation", {}).get("first_node_longitude_deg") == 0
     )
     return 2 if has_former_values else version
+
+
+def _read_sweep_version(job_directory: Path) -> int | None:
+    """Return the format in which the job's sweep began, if it is a sweep's job."""
+    parent = job_directory.resolve().parent
+    if parent.name == JOB_DIRECTORY:
+        with contextlib.suppress(InputError, OSError):
+            path = parent.parent / SWEEP_FILE
+            return _read_format_version(path, read_file_stamp(path))
+    return None
+
+
+@functools.lru_cache(maxsize=1)
+def _read_format_version(path: Path, stamp: FileStamp) -> int:
+    """Read sweep.json once for all of its jobs. `stamp` is part of the cache's key only."""
+    return int(read_json(path, dict[str, Any]).get("format_version", 1))
 
 
 def _build_format_1_scenario(
