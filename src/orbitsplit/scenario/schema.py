@@ -57,7 +57,7 @@ class Scenario(Section):
     former_format_version: Annotated[
         int | None,
         Meta(
-            description="Not a setting: `run` and `sweep` replace it by the format of the [earlier release](checkpoints.md) in which the job began, if it did."
+            description="Not a setting: `run` and `sweep` replace it by the format of the [earlier release](checkpoints.md) in which the job or its sweep began, if it did."
         ),
     ] = None
     former_defaults: Annotated[
