@@ -3,7 +3,6 @@
 import json
 
 import numpy as np
-import pytest
 import safetensors.numpy
 import torch
 from msgspec.structs import replace
@@ -17,7 +16,6 @@ FLOAT64_MODEL = format_model(
 ).replace("self.gain = gain", "self.register_buffer('gain', gain)")
 
 
-@pytest.mark.xfail(strict=True, reason="a former job's float64 tensors are no longer converted")
 def test_former_job_keeps_its_float32_buffer(tmp_path):
     write_study(tmp_path, MODEL_SETTINGS, {"model.py": FLOAT64_MODEL})
     for version, expected_type in {None: np.float64, 3: np.float32}.items():
@@ -26,7 +24,6 @@ def test_former_job_keeps_its_float32_buffer(tmp_path):
         assert tensors["0.0.gain"].dtype == expected_type
 
 
-@pytest.mark.xfail(strict=True, reason="a former job's float64 tensors are no longer converted")
 def test_model_of_a_former_job_loads_as_float32(tmp_path):
     run = run_study(write_study(tmp_path, MODEL_SETTINGS, {"model.py": FLOAT64_MODEL}))
     assert run.load_model()[0][0].gain.dtype == torch.float64

@@ -126,8 +126,11 @@ def _build_model(
             return torch_model.create_builtin_module(children, tensors).eval(), ProcessSettings()
         guard = _create_guard(run, settings, factory)
         settings, seed = guard.scenario.model, run.settings["seed"]
+        keeps_float64 = "former_format_version" not in run.settings
         with guard.guard_factories():
-            model = torch_model.create_user_module(settings, input_shape, class_count, seed)
+            model = torch_model.create_user_module(
+                settings, input_shape, class_count, seed, keeps_float64
+            )
         if (process_settings := read_process_settings()) != ProcessSettings():
             discard_reusable_sources()  # The next call needs the top level's effect too.
     try:

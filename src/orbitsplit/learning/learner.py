@@ -67,7 +67,12 @@ class Learner:
         self._scenario, self.dataset, self.partition = scenario, dataset, partition
         self._relay_count = relay_count
         model = build_split_model(
-            scenario.model, dataset.train_images, dataset.class_count, scenario.seed, training
+            scenario.model,
+            dataset.train_images,
+            dataset.class_count,
+            scenario.seed,
+            training,
+            keeps_float64=scenario.former_format_version is None,
         )
         frozen_names = model.division.frozen_names if model.division else ()
         tensors, untrained_names = model.initial_tensors, {*model.buffer_names, *frozen_names}

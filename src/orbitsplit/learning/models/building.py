@@ -28,6 +28,7 @@ def build_split_model(
     class_count: int,
     seed: int,
     training: Training = _DEFAULT_TRAINING,
+    keeps_float64: bool = True,
 ) -> SplitModel:
     """Return both halves and version 0. PyTorch is imported only if a stage needs it.
 
@@ -39,7 +40,9 @@ def build_split_model(
     if settings.factory is not None:
         from orbitsplit.learning.models.torch_model import split_user_model
 
-        return split_user_model(settings, training, images, class_count, seed, load_tensors)
+        return split_user_model(
+            settings, training, images, class_count, seed, load_tensors, keeps_float64
+        )
     model = _build_builtin_model(settings, images.shape[1:], class_count, seed)
     return (
         dataclasses.replace(model, initial_tensors=load_tensors(model)) if load_tensors else model

@@ -68,6 +68,7 @@ def split_user_model(
     class_count: int,
     seed: int,
     load_tensors: Callable[[SplitModel], Tensors] | None,
+    keeps_float64: bool,
 ) -> SplitModel:
     """Return the fastest division into stages that trains as the model does in PyTorch.
 
@@ -77,7 +78,7 @@ def split_user_model(
     plain_division = Division(uses_kernels=False, uses_kernel_mode=False)
 
     def create_module(tensors: Tensors | None) -> nn.Sequential:
-        module = create_user_module(settings, input_shape, class_count, seed)
+        module = create_user_module(settings, input_shape, class_count, seed, keeps_float64)
         if tensors is not None:
             _load_state(module, tensors)
         return module
@@ -129,10 +130,15 @@ def _load_state(module: nn.Sequential, tensors: Tensors) -> None:
 
 
 def create_user_module(
-    settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
+    settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int, keeps_float64: bool
 ) -> nn.Sequential:
-    """Return the model of `settings.factory`, initialised from `seed`."""
+    """Return the model of `settings.factory`, initialised from `seed`.
+
+    `keeps_float64` is false for a job that began in a former format, whose tensors are all float32.
+    """
     create_module = functools.partial(_call_factory, settings, input_shape, class_count, seed)
+    if not keeps_float64:
+        return create_module().float()
     return create_converted_module(create_module, settings.cut, input_shape)
 
 
