@@ -1,10 +1,8 @@
 """Measuring a witness's state does not fail a valid plug-in."""
 
-import pytest
 from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, run_study, write_study
 
 
-@pytest.mark.xfail(strict=True, reason="the witness reads an empty closure cell")
 def test_closure_with_an_unassigned_variable_is_accepted(tmp_path):
     header = """
         def create_schedule(decay=None):

@@ -13,7 +13,7 @@ import os
 import pickle
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
-from types import FunctionType, ModuleType
+from types import CellType, FunctionType, ModuleType
 from typing import Any, TextIO
 
 import numpy as np
@@ -87,7 +87,7 @@ class Witness:
             yield name.encode()
             if isinstance(value, FunctionType):
                 is_own = value.__module__ in self.copies.modules
-                cells = [cell.cell_contents for cell in value.__closure__ or ()] if is_own else ()
+                cells = list(map(_read_cell, value.__closure__ or ())) if is_own else ()
                 value = (cells, value.__defaults__, vars(value)) if is_own else None
             elif not is_leaf or callable(value) or _is_declaration(name, value):
                 continue
@@ -141,6 +141,13 @@ def is_same_result(first: Any, second: Any) -> bool:
         return np.array_equal(first, second, equal_nan=True)
     except (TypeError, ValueError, RuntimeError):  # The caller reports the invalid result.
         return True
+
+
+def _read_cell(cell: CellType) -> tuple[object, ...]:
+    """Return the value of a closure's variable, or an empty tuple if it is unassigned."""
+    with contextlib.suppress(ValueError):
+        return (cell.cell_contents,)
+    return ()
 
 
 def _is_declaration(name: str, value: object) -> bool:
