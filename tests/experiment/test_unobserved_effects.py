@@ -1,0 +1,40 @@
+"""What a job does not yet detect of its model's files and randomness."""
+
+import numpy as np
+import pytest
+from tests.experiment.studies import MODEL_SETTINGS, format_model, run_study, write_study
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a mapped file is checked only when it is opened"
+)
+def test_mapped_file_that_is_edited_during_a_job_stops_it(tmp_path):
+    # The shell's write stands for the user's. It happens once, after version 1.
+    edit = f"cd {tmp_path}; rm pending 2>&- && dd if=new.npy of=gain.npy conv=notrunc status=none"
+    header = f"""
+        import os
+        GAIN = np.load(Path(__file__).with_name("gain.npy"), mmap_mode="r")
+
+        def read_gain():
+            if os.path.exists("{tmp_path}/run/versions/000001.json"):
+                os.system("{edit}")
+            return float(GAIN[0])
+        """
+    source = format_model(header, gain="1", factor="read_gain()")
+    write_study(tmp_path, MODEL_SETTINGS, {"model.py": source, "pending": ""})
+    for name, gain in {"gain.npy": 1.0, "new.npy": 2.0}.items():
+        np.save(tmp_path / name, [gain])
+    assert run_study(tmp_path, overrides={"stop.max_versions": 3}).summary["status"] == "failed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job repeats no evaluation")
+def test_unseeded_generator_in_later_evaluations_ends_the_job(tmp_path):
+    noise = "np.random.default_rng().uniform()"
+    factor = f"(1 if self.training or self.step_count < 12 else {noise})"
+    source = (
+        format_model(gain="torch.zeros(())", factor=factor)
+        .replace("self.gain = gain", "self.register_buffer('step_count', gain)")
+        .replace("return inputs", "self.step_count += self.training\n        return inputs")
+    )
+    write_study(tmp_path, MODEL_SETTINGS, {"model.py": source})
+    assert run_study(tmp_path, overrides={"stop.max_versions": 10}).summary["status"] == "failed"
