@@ -1,13 +1,10 @@
-"""What a job does not yet detect of its model's files and randomness."""
+"""Effects on a model that no opened file and no training step shows."""
 
 import numpy as np
 import pytest
 from tests.experiment.studies import MODEL_SETTINGS, format_model, run_study, write_study
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a mapped file is checked only when it is opened"
-)
 def test_mapped_file_that_is_edited_during_a_job_stops_it(tmp_path):
     # The shell's write stands for the user's. It happens once, after version 1.
     edit = f"cd {tmp_path}; rm pending 2>&- && dd if=new.npy of=gain.npy conv=notrunc status=none"
@@ -24,6 +21,28 @@ def test_mapped_file_that_is_edited_during_a_job_stops_it(tmp_path):
     write_study(tmp_path, MODEL_SETTINGS, {"model.py": source, "pending": ""})
     for name, gain in {"gain.npy": 1.0, "new.npy": 2.0}.items():
         np.save(tmp_path / name, [gain])
+    summary = run_study(tmp_path, overrides={"stop.max_versions": 3}).summary
+    assert summary["status"] == "failed"
+    assert "gain.npy" in summary["reason"]
+    np.save(tmp_path / "gain.npy", [1.0])
+    options = {"overrides": {"stop.max_versions": 3}}
+    assert run_study(tmp_path, resume=True, **options).summary["status"] == "finished"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `np.memmap` names its file")
+def test_edit_of_a_file_that_a_layer_keeps_open_stops_the_job(tmp_path):
+    edit = f"cd {tmp_path}; rm pending 2>&- && echo 2 > gain.txt"
+    header = f"""
+        import os
+        DESCRIPTOR = os.open(Path(__file__).with_name("gain.txt"), os.O_RDONLY)
+
+        def read_gain():
+            if os.path.exists("{tmp_path}/run/versions/000001.json"):
+                os.system("{edit}")
+            return float(os.pread(DESCRIPTOR, 1, 0) or 2)
+        """
+    source = format_model(header, gain="1", factor="read_gain()")
+    write_study(tmp_path, MODEL_SETTINGS, {"model.py": source, "pending": "", "gain.txt": "1"})
     assert run_study(tmp_path, overrides={"stop.max_versions": 3}).summary["status"] == "failed"
 
 
