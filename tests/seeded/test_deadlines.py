@@ -40,6 +40,7 @@ SEEDS = {
     "deposed_gateway_trusts_its_own_reply": 10180779,
     "boot_queries_postpone_every_tick": 10042746,
     "upload_is_repeated_to_a_slow_gateway": 11000138,
+    "holder_tests_leave_no_successor": 15004618,
 }
 
 

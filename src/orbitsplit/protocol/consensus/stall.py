@@ -11,7 +11,7 @@ that test shows whether it is slow or the links are busy.
 """
 
 from orbitsplit.protocol.consensus.peers import PeerMonitor
-from orbitsplit.protocol.consensus.record import Member
+from orbitsplit.protocol.consensus.record import QUORUM_SIZE, Member
 from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import LinkTest
@@ -77,7 +77,11 @@ class StallDetector:
         self._tested_holders &= lagging_holders
         self._lagging_holders = lagging_holders
         if self._tested_holders and self._context.now_us > self._holder_deadline_us:
+            satellites = range(self._context.environment.plan.satellite_count)
             for member in sorted(self._tested_holders):
+                # One late reply fails the test, and a handoff needs a successor that is not slow.
+                if len(satellites) - sum(map(self._monitor.is_slow, satellites)) <= QUORUM_SIZE:
+                    break
                 self._context.count_branch("slow_archive_holder")
                 self._monitor.suspect_slow(member.satellite)
             self._lagging_holders = lagging_holders - self._tested_holders
