@@ -1,0 +1,52 @@
+"""The former disks and logs stay readable during a replay, and the new ones need room beside them."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from tests.experiment.releases import resume_run
+from tests.experiment.test_sweep_checks import limit_free_space
+
+from orbitsplit import InputError, load_scenario, verify_run
+from orbitsplit.experiment.capacity import count_stored_bytes
+from orbitsplit.experiment.continuation.backup import create_backup
+from orbitsplit.experiment.job_limits import check_job_disk
+from orbitsplit.experiment.preview.costs import measure_job_size
+from orbitsplit.simulation.world import build_world
+
+
+@pytest.fixture(scope="module")
+def complete_directory(tmp_path_factory):
+    return resume_run(tmp_path_factory.mktemp("complete") / "run").path
+
+
+@pytest.mark.xfail(strict=True, reason="a relative symbolic link dangles in before-replay/")
+@pytest.mark.parametrize("name", ["nodes", "history"])
+def test_relative_link_survives_an_interrupted_replay(complete_directory, tmp_path, name):
+    directory = shutil.copytree(complete_directory, tmp_path / "run")
+    (directory / name).rename(tmp_path / "moved")
+    (directory / name).symlink_to(Path("..", "moved"))
+    create_backup(directory)
+    assert verify_run(directory).passed
+    run = resume_run(directory, {"stop.max_versions": 5})
+    assert run.final_version == 5 and run.verdict.passed
+
+
+@pytest.mark.xfail(strict=True, reason="the estimate omits the second copy of the disks and logs")
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_replay_needs_space_for_a_second_copy(
+    complete_directory, tmp_path, monkeypatch, has_backup
+):
+    directory = shutil.copytree(complete_directory, tmp_path / "run")
+    # The estimate then covers few of the stored versions, as for a job with a target.
+    scenario = load_scenario(directory / "scenario.toml", {"stop.max_versions": 1})
+    world = build_world(scenario, tmp_path)
+    (directory / "nodes/satellite-0/padding").write_bytes(bytes(20_000_000))
+    byte_count = count_stored_bytes(directory / "nodes")
+    if has_backup:
+        create_backup(directory)
+    limit_free_space(monkeypatch, byte_count // 2)
+    with pytest.raises(InputError, match="of disk"):
+        check_job_disk(world, measure_job_size(world), directory, is_resumed=True)
+    limit_free_space(monkeypatch, 2 * byte_count)
+    check_job_disk(world, measure_job_size(world), directory, is_resumed=True)
