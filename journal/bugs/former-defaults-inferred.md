@@ -20,7 +20,8 @@ from the job's own format. The split was not among them.
 
 `scenario.toml` records them as `former_defaults`, which a fork takes from its source and a job from its sweep. The
 split is one of them. A job of format 3 has no such record: it has the defaults of its sweep's format or, outside a
-sweep, those of format 2 if it began with both `revision = 1` and a longitude of 0. A fork of an added job may still assign other values than those of format 1. Cost: one more key in `scenario.toml`, only in jobs
+sweep, those of format 2 if it began with both `revision = 1` and a longitude of 0 (see also format-3-fork-defaults.md).
+A fork of an added job may still assign other values than those of format 1. Cost: one more key in `scenario.toml`, only in jobs
 that descend from format 1 or 2.
 
 ## Test

@@ -141,12 +141,21 @@ def _infer_defaults_version(run: Run) -> int:
         return version
     if (sweep_version := _read_sweep_version(run.path)) is not None:
         return sweep_version
-    first_phase = (run.settings.get("before_fork") or [run.settings])[0]
-    has_former_values = (
-        first_phase.get("strategy", {}).get("revision") == 1
-        and run.settings.get("constellation", {}).get("first_node_longitude_deg") == 0
+    forks = run.settings.get("before_fork")
+    has_revision_1 = (forks or [run.settings])[0].get("strategy", {}).get("revision") == 1
+    # The revision alone may have been assigned, and so may another longitude.
+    has_second_indicator = (
+        bool(forks)
+        or run.settings.get("constellation", {}).get("first_node_longitude_deg") == 0
+        or run.settings.get("mobility", {}).get("max_distance_km") == UNLIMITED_DISTANCE_KM
     )
-    return 2 if has_former_values else version
+    if not (has_revision_1 and has_second_indicator):
+        return version
+    with contextlib.suppress(SettingError):
+        scenario = convert_scenario(run.settings)
+        if apply_format_1_defaults(scenario) == scenario:
+            return 1
+    return 2
 
 
 def _read_sweep_version(job_directory: Path) -> int | None:
