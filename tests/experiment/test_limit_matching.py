@@ -2,12 +2,9 @@
 
 import itertools
 
-import pytest
 from tests.experiment.test_job_matching import LIMIT_KEY, run_variants
 
 from orbitsplit.experiment.job_reuse import _match_jobs
-
-pytestmark = pytest.mark.xfail(strict=True, reason="the pairs are chosen greedily")
 
 
 def test_stored_job_leaves_its_name_if_no_other_fits_a_low_limit(tmp_path):

@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import shutil
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from orbitsplit.errors import InputError, JobError
@@ -99,7 +99,7 @@ def _match_jobs(requested: Mapping[str, Inputs], stored: Mapping[str, Inputs]) -
 
 
 def _match_limits(requested: dict[str, Inputs], stored: dict[str, Inputs]) -> dict[str, str]:
-    """Like `_match_jobs`, for jobs that differ only in `_FREE_PREFIXES`. It consumes both tables."""
+    """Like `_match_jobs`, for jobs that differ only in `_FREE_PREFIXES`. It changes both tables."""
 
     def rank_pair(name: str, stored_name: str) -> tuple[object, ...]:
         inputs, recorded = requested[name], stored[stored_name]
@@ -121,13 +121,49 @@ def _match_limits(requested: dict[str, Inputs], stored: dict[str, Inputs]) -> di
     names = {name: name for name in requested if requested[name] == stored.get(name)}
     for name in names:  # The usual case needs no comparison of all pairs.
         del requested[name], stored[name]
-    while requested and stored:
-        name, stored_name = min(
-            itertools.product(requested, stored), key=lambda pair: rank_pair(*pair)
-        )
-        names[name] = stored_name
-        del requested[name], stored[stored_name]
+    pairs = sorted(itertools.product(requested, stored), key=lambda pair: rank_pair(*pair))
+    # By stored job: the requested ones that lower none of its limits, the preferred one first.
+    candidates: dict[str, list[str]] = {stored_name: [] for stored_name in stored}
+    continuing_pairs = [
+        (name, stored_name)
+        for name, stored_name in pairs
+        if not list_raised_limits(requested[name], stored[stored_name])
+    ]
+    for name, stored_name in continuing_pairs:
+        candidates[stored_name].append(name)
+    _add_unused_pairs(names, continuing_pairs)
+    for stored_name in stored:
+        if stored_name not in names.values():
+            _augment_matching(names, stored_name, candidates, set())
+    _add_unused_pairs(names, pairs)
     return names
+
+
+def _add_unused_pairs(names: dict[str, str], pairs: Iterable[tuple[str, str]]) -> None:
+    """Add, in order, each pair whose requested and stored names are both absent from `names`."""
+    used_names = set(names.values())
+    for name, stored_name in pairs:
+        if name not in names and stored_name not in used_names:
+            names[name] = stored_name
+            used_names.add(stored_name)
+
+
+def _augment_matching(
+    names: dict[str, str],
+    stored_name: str,
+    candidates: Mapping[str, Sequence[str]],
+    visited_names: set[str],
+) -> bool:
+    """Match `stored_name` along an augmenting path. Return whether there is one."""
+    for name in sorted(candidates[stored_name], key=lambda name: name in names):
+        if name not in visited_names:
+            visited_names.add(name)
+            if name not in names or _augment_matching(
+                names, names[name], candidates, visited_names
+            ):
+                names[name] = stored_name
+                return True
+    return False
 
 
 def _identify_job(inputs: Mapping[str, str], ignored_prefixes: tuple[str, ...]) -> Identity:
