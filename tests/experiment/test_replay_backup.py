@@ -20,10 +20,10 @@ def complete_directory(tmp_path_factory):
     return resume_run(tmp_path_factory.mktemp("complete") / "run").path
 
 
-@pytest.mark.xfail(strict=True, reason="a relative symbolic link dangles in before-replay/")
 @pytest.mark.parametrize("name", ["nodes", "history"])
 def test_relative_link_survives_an_interrupted_replay(complete_directory, tmp_path, name):
     directory = shutil.copytree(complete_directory, tmp_path / "run")
+    (directory / "summary.json").unlink()
     (directory / name).rename(tmp_path / "moved")
     (directory / name).symlink_to(Path("..", "moved"))
     create_backup(directory)
@@ -32,7 +32,6 @@ def test_relative_link_survives_an_interrupted_replay(complete_directory, tmp_pa
     assert run.final_version == 5 and run.verdict.passed
 
 
-@pytest.mark.xfail(strict=True, reason="the estimate omits the second copy of the disks and logs")
 @pytest.mark.parametrize("has_backup", [False, True])
 def test_replay_needs_space_for_a_second_copy(
     complete_directory, tmp_path, monkeypatch, has_backup

@@ -18,7 +18,7 @@ from orbitsplit.experiment.preview.costs import (
     measure_job_size,
 )
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT
-from orbitsplit.records.layout import RUN_FILE
+from orbitsplit.records.layout import REPLAYED_ENTRIES, RUN_FILE, find_record_root
 from orbitsplit.scenario.link_budget import check_crosslink_rate
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US
@@ -76,8 +76,19 @@ def check_job_disk(world: World, size: JobSize, directory: Path, is_resumed: boo
     version_count = count_certain_versions(world)
     byte_count = estimate_disk_bytes(world, size, version_count)[1]
     if is_resumed:
-        byte_count -= count_stored_bytes(directory)
+        byte_count = max(byte_count - count_stored_bytes(directory), _count_replay_bytes(directory))
     check_disk_space(directory, byte_count, f"the job's first {version_count:,} versions")
+
+
+def _count_replay_bytes(directory: Path) -> int:
+    """Return what a replay adds: the former disks and logs stay until the new ones have caught up."""
+    byte_count = 0
+    for name in REPLAYED_ENTRIES:
+        root = find_record_root(directory, name)
+        byte_count += count_stored_bytes(root / name)
+        if root != directory:  # The entries of an interrupted replay are deleted first.
+            byte_count -= count_stored_bytes(directory / name)
+    return byte_count
 
 
 def fit_job(world: World, task: Task, machine: Resources) -> int:

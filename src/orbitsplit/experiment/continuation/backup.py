@@ -25,8 +25,9 @@ def create_backup(run_directory: Path) -> None:
     backup = run_directory / BACKUP_DIRECTORY
     backup.mkdir()
     for name in REPLAYED_ENTRIES:
-        if (run_directory / name).exists():
-            (run_directory / name).rename(backup / name)
+        if (path := run_directory / name).exists():
+            _make_link_absolute(path)
+            path.rename(backup / name)
     for directory in (backup, run_directory):
         sync_directory(directory)
 
@@ -83,6 +84,15 @@ def copy_log_prefixes(source: Path, target: Path, byte_counts: Mapping[str, int]
         (target / name).parent.mkdir(exist_ok=True)
         shutil.copyfile(source / name, target / name)
         os.truncate(target / name, byte_count)
+
+
+def _make_link_absolute(path: Path) -> None:
+    """A relative symbolic link at `path` would lose its target in the backup."""
+    if path.is_symlink() and not path.readlink().is_absolute():
+        temporary_path = path.with_name(f".{path.name}.tmp")
+        temporary_path.unlink(missing_ok=True)
+        temporary_path.symlink_to(path.resolve())
+        temporary_path.replace(path)
 
 
 def _move_user_files(source: Path, target: Path, parent: str) -> None:
