@@ -60,6 +60,8 @@ def test_too_few_descriptors(start_command, tiny_scenario_path, tmp_path):
 def test_failed_write_in_one_process_is_reported(start_command, tiny_scenario_path, tmp_path):
     command = start_command(
         *("run", tiny_scenario_path, "--output", tmp_path / "run", "--processes=1", "--no-report"),
+        # Python would install a .pyc file that the limit has truncated, and later imports would fail.
+        environment={"PYTHONDONTWRITEBYTECODE": "1"},
         shell_prefix="ulimit -f 60 && exec",
     ).expect_exit(1)
     assert "node.store: File too large" in (tmp_path / "run/summary.json").read_text(), (
