@@ -20,7 +20,6 @@ def extended_run(tmp_path_factory):
     return resume_run(directory, {"stop.max_versions": 8}, directory / "scenario.toml")
 
 
-@pytest.mark.xfail(strict=True, reason="only the last end of the job counts")
 def test_steps_of_the_former_end_are_no_violation(extended_run):
     rows = [row for row in extended_run.read_history() if isinstance(row, StepAbandoned)]
     stop_us = extended_run.read_stop_time_s() * 1e6

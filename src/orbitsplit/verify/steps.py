@@ -8,7 +8,7 @@ from functools import cached_property
 
 import numpy as np
 
-from orbitsplit.records.events import GradientsSent, TrainingFinished
+from orbitsplit.records.events import ColdStarted, GradientsSent, TrainingFinished
 from orbitsplit.records.row_tables import narrow_integers
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.faults import is_disconnecting
@@ -209,9 +209,12 @@ class StepChecker:
         is_true |= (reasons == "moved") & (
             self._find_last_moves(steps.sensor, steps.time_us)[0] >= sent_us
         )
-        is_true |= (reasons == "job_ended") & (
-            (steps.time_us >= records.stop_us) | (not records.is_finished)
-        )
+        is_at_end = (steps.time_us >= records.stop_us) | (not records.is_finished)
+        for start in records.get_rows(ColdStarted):
+            if start.reason == "resume":  # It may have extended a job that had ended.
+                halt_us = records.find_halt_us(start.time_us)
+                is_at_end |= (halt_us <= steps.time_us) & (steps.time_us <= start.time_us)
+        is_true |= (reasons == "job_ended") & is_at_end
         first_sensor = records.names.satellite_count + records.names.relay_count
         for index in _list_indices(~is_true):
             work = int(steps.relay[index]), int(steps.base_version[index])
