@@ -235,6 +235,7 @@ def test_tls_covers_the_connections_between_nodes(
     environment = {f"{prefix}REQUIRE_ENCRYPTION": "True", f"{prefix}TLS__CA_FILE": certificate}
     for role in ("SCHEDULER", "WORKER", "CLIENT"):
         environment |= {f"{prefix}TLS__{role}__CERT": certificate, f"{prefix}TLS__{role}__KEY": key}
+    environment |= version_gate.environment
     cluster, run = start_cluster(environment=environment), tmp_path / "run"
     arguments = ["run", scenario_path, "--output", run, LARGE_MODEL, "--set=stop.max_versions=12"]
     without_certificate = os.environ | {f"{prefix}TIMEOUTS__CONNECT": "2s"}
