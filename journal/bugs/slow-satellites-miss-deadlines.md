@@ -20,3 +20,6 @@ three of them miss again with another seed, and the fourth with its former round
 ## Test
 
 `tests/protocol/test_missed_deadlines.py` holds those variants as expected failures.
+
+With seeds 1 to 5, the four scenarios miss a deadline in 5 of 20 jobs, and in 6 of 20 at release 8374605. Of 12,000 seeded trials from
+seed 15010000, three miss P4: 15010338, 15017152 and 15020138. Each misses the same rule at that release.

@@ -24,7 +24,7 @@ even a read-only shared mapping of a sealed file.
 Dropping the payload at the aggregator is not enough: the gateway would repeat its own damaged copy. It therefore hashes
 a complete copy when the aggregator reports missing bytes, and asks the relay if that differs.
 
-The cost is one SHA-256 of a version for each relay and worker, and one of each payload at the aggregator.
+The cost is one SHA-256 of a version for each relay and worker, and one of each payload at the aggregator. The weekly sweep shows no resolvable difference (docs/performance.md); large models were not timed.
 
 ## Test
 
