@@ -15,8 +15,9 @@ A large length looks like a frame that a kill interrupted, and earlier releases'
 ## Fix
 
 A watermark now has its `format_version`, and from format 4 any invalid frame before it is an error. Elsewhere, a frame whose payload decodes
-is whole, so its header is damaged. In a complete run, garbage over both the header and the payload of a last frame still looks like an incomplete one,
-which a killed host can leave there.
+is whole, so its header is damaged. That left a complete run: garbage over both the header and the payload of a last frame looks like the incomplete
+one that a killed host can leave. So a job now ends by writing `final-watermark.json`, and an invalid frame before its lengths is an error.
+Runs that ended before format 4 have no such record.
 
 ## Test
 

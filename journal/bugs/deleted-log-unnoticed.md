@@ -19,7 +19,8 @@ The coordinator lists the logs at each version. It fails the job if one is absen
 that log. The launcher rejects such a result and repeats the job. The cost, not measured, is two directory listings for each version.
 
 The first attempt left out the checkpoints. Its tests passed, but on a real cluster the job continued from a checkpoint that omitted the log.
-A log that a worker loses between the job's end and the transfer is still left to `verify`.
+The second left a log that a worker loses between the job's end and the transfer. `final-watermark.json` now lists an ended job's logs, and both
+the launcher and `history` compare the files with it. The cost, not measured, is one more read of the logs' unsynced ends.
 
 ## Test
 

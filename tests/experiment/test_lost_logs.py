@@ -1,5 +1,6 @@
 """A log that is absent or shorter than its watermark never counts as whole, and a replay restores it."""
 
+import io
 import json
 import os
 import shutil
@@ -14,6 +15,7 @@ from orbitsplit import InputError, load_run
 from orbitsplit.errors import RestartError
 from orbitsplit.experiment.job.durability import mark_logs_synced
 from orbitsplit.records.events import LogsInterrupted
+from orbitsplit.records.export import write_history
 
 LOG_PATTERNS = ["events.log", "history/reader.log", "history/relay-0.log", "**/*.log"]
 DELETING_JOB = """
@@ -100,7 +102,6 @@ def test_job_that_loses_a_log_is_repeated(complete_directory, tmp_path, pattern,
     assert read_results(worker) == read_results(complete_directory)
 
 
-@pytest.mark.xfail(strict=True, reason="a complete run does not list its logs")
 def test_result_that_loses_a_log_after_the_job_is_rejected(complete_directory, tmp_path):
     worker = shutil.copytree(complete_directory, tmp_path / "worker")
     (worker / "history/relay-0.log").unlink()
@@ -109,3 +110,18 @@ def test_result_that_loses_a_log_after_the_job_is_rejected(complete_directory, t
         shutil.copy(worker / name, launcher)
     with pytest.raises(RestartError, match=r"history/relay-0\.log"):
         send_result(worker, launcher)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_export_names_a_short_log_of_a_complete_run(complete_directory, tmp_path, is_deleted):
+    directory = shutil.copytree(complete_directory, tmp_path / "run")
+    path = directory / "history/relay-0.log"
+    os.truncate(path, path.stat().st_size - 1)
+    if is_deleted:
+        path.unlink()
+    with pytest.raises(InputError, match=r"history/relay-0\.log is absent, or lacks rows"):
+        write_history(load_run(directory), io.StringIO())
+    actual, expected = io.StringIO(), io.StringIO()
+    write_history(load_run(directory), actual, links=True)
+    write_history(load_run(complete_directory), expected, links=True)
+    assert actual.getvalue() == expected.getvalue() != ""

@@ -37,7 +37,6 @@ def test_incomplete_frame_in_a_complete_run_is_ignored(tmp_path):
         assert list(Run(tmp_path).read_events()) == ROWS[:1]
 
 
-@pytest.mark.xfail(strict=True, reason="a complete run does not record its logs' lengths")
 def test_garbage_frame_in_a_complete_run_is_an_error(tmp_path):
     (tmp_path / "events.log").write_bytes(FRAMES[0] + FRAMES[1])
     LogSyncer(tmp_path, 5).sync_run()

@@ -2,6 +2,7 @@
 
 import itertools
 from collections.abc import Callable, Iterator
+from fnmatch import fnmatch
 from operator import attrgetter
 from typing import Any, TextIO
 
@@ -10,9 +11,11 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
+from orbitsplit.records.layout import EVENT_LOG, HISTORY_LOG_PATTERN, LINK_LOG_PATTERN
 from orbitsplit.records.names import format_contribution_id, parse_contribution_id
 from orbitsplit.records.row_order import sort_history, sort_transmissions
 from orbitsplit.records.run import Run
+from orbitsplit.records.watermark import find_short_logs
 from orbitsplit.units import NEVER_US, SECOND_US, to_microseconds, to_seconds
 
 Entry = dict[str, Any]
@@ -69,6 +72,13 @@ def write_history(
     """
     if links + fleet + (contribution is not None) > 1:
         raise InputError("--links, --fleet and --contribution cannot be combined")
+    if links or fleet:
+        patterns = [LINK_LOG_PATTERN, *([EVENT_LOG] if fleet else [])]
+    else:
+        patterns = [HISTORY_LOG_PATTERN, *([] if contribution is None else [EVENT_LOG])]
+    for name in find_short_logs(run.path):
+        if any(fnmatch(name, pattern) for pattern in patterns):
+            raise InputError(f"{run.path / name} is absent, or lacks rows that were synced")
     entries: Iterator[Entry]
     if links:
         entries = _export_transmissions(run)

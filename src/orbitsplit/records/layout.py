@@ -45,6 +45,7 @@ LINK_LOG_PATTERN = f"{LINK_DIRECTORY}/*.log"
 LOG_PATTERNS = (EVENT_LOG, HISTORY_LOG_PATTERN, LINK_LOG_PATTERN)
 CLOCK_FILE = "clock.json"
 WATERMARK_FILE = "watermark.json"
+FINAL_WATERMARK_FILE = "final-watermark.json"  # replaces it when the job ends
 
 CHECKPOINT_DIRECTORY = "checkpoints"
 CHECKPOINT_BLOB_DIRECTORY = f"{CHECKPOINT_DIRECTORY}/blobs"

@@ -73,7 +73,7 @@ def _create_damage_error(path: Path, offset: int) -> InputError:
 
 
 def _split_frames(
-    path: Path, data: bytes, is_synced: bool = False
+    path: Path, data: bytes, is_synced: bool = False, whole_byte_count: int = 0
 ) -> Iterator[tuple[memoryview, int]]:
     """Yield the payload and end offset of each valid frame, stopping at a torn tail."""
     view = memoryview(data)
@@ -81,7 +81,8 @@ def _split_frames(
     while offset + _HEADER.size <= len(data):
         payload = _read_payload(view, offset)
         if payload is None:
-            if not (_is_incomplete_frame if is_synced else _is_torn_tail)(view[offset:]):
+            is_tail = _is_incomplete_frame if is_synced else _is_torn_tail
+            if offset < whole_byte_count or not is_tail(view[offset:]):
                 raise _create_damage_error(path, offset)
             return
         offset += _HEADER.size + len(payload)
@@ -138,9 +139,15 @@ def truncate_unsynced_damage(
             stream.write(data[synced_byte_count:valid_length])
 
 
-def read_synced_rows(path: Path) -> Iterator[Row]:
-    """Yield the rows of a log that was synced to its end."""
-    return decode_rows(path, path.read_bytes(), is_synced=True)
+def read_synced_rows(path: Path, final_byte_count: int = 0) -> Iterator[Row]:
+    """Yield the rows of a log that was synced to its end.
+
+    Whole frames filled `final_byte_count` when the job ended. A shorter log yields what it has, so
+    that `verify` can judge it.
+    """
+    data = path.read_bytes()
+    whole_byte_count = final_byte_count if len(data) >= final_byte_count else 0
+    return decode_rows(path, data, is_synced=True, whole_byte_count=whole_byte_count)
 
 
 def read_rows(
@@ -157,13 +164,17 @@ def read_rows(
     return decode_rows(path, data)
 
 
-def decode_rows(path: Path, data: bytes, is_synced: bool = False) -> Iterator[Row]:
+def decode_rows(
+    path: Path, data: bytes, is_synced: bool = False, whole_byte_count: int = 0
+) -> Iterator[Row]:
     """Yield the rows of `data`, the content of the log that errors call `path`."""
-    return itertools.chain.from_iterable(_decode_frames(path, data, is_synced))
+    return itertools.chain.from_iterable(
+        _decode_frames(path, _split_frames(path, data, is_synced, whole_byte_count))
+    )
 
 
-def _decode_frames(path: Path, data: bytes, is_synced: bool) -> Iterator[list[Row]]:
-    for payload, end in _split_frames(path, data, is_synced):
+def _decode_frames(path: Path, frames: Iterator[tuple[memoryview, int]]) -> Iterator[list[Row]]:
+    for payload, end in frames:
         try:
             yield _DECODER.decode(payload)
         except msgspec.DecodeError as error:

@@ -46,7 +46,7 @@ from orbitsplit.records.layout import (
 from orbitsplit.records.log import read_rows, read_synced_rows
 from orbitsplit.records.names import NodeNames
 from orbitsplit.records.scheduled_rounds import resolve_schedules
-from orbitsplit.records.watermark import Watermark, read_watermark
+from orbitsplit.records.watermark import Watermark, read_final_watermark, read_watermark
 from orbitsplit.units import to_seconds
 
 if TYPE_CHECKING:
@@ -257,11 +257,13 @@ class Run:
     def _read_logs(self, pattern: str) -> Iterator[Row]:
         root, watermark = find_record_root(self.path, pattern), self.read_watermark()
         has_ended = (self.path / SUMMARY_FILE).exists()
+        recorded = watermark or read_final_watermark(self.path)
+        byte_counts = recorded.byte_counts if recorded else {}
 
         def read_log(path: Path) -> Iterator[Row]:
+            byte_count = byte_counts.get(str(path.relative_to(root)), 0)
             if watermark is None:
-                return read_synced_rows(path) if has_ended else read_rows(path)
-            byte_count = watermark.byte_counts.get(str(path.relative_to(root)), 0)
+                return read_synced_rows(path, byte_count) if has_ended else read_rows(path)
             return read_rows(path, byte_count, watermark.has_frame_ends())
 
         return itertools.chain.from_iterable(map(read_log, sorted(root.glob(pattern), key=str)))

@@ -2,6 +2,7 @@
 
 `watermark.json` exists only while a log may hold rows that are not synced. So a job that finds one
 was interrupted, and any part of a log beyond the recorded byte count may be missing or zeroed.
+`final-watermark.json` replaces it when the job ends, so that a later loss of rows is found too.
 """
 
 from collections.abc import Mapping
@@ -11,7 +12,7 @@ import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.events import LogsInterrupted
-from orbitsplit.records.layout import WATERMARK_FILE, find_record_root
+from orbitsplit.records.layout import FINAL_WATERMARK_FILE, WATERMARK_FILE, find_record_root
 from orbitsplit.records.log import measure_whole_frames
 
 
@@ -40,7 +41,17 @@ class Watermark(msgspec.Struct):
 
 
 def read_watermark(run_directory: Path) -> Watermark | None:
-    path = run_directory / WATERMARK_FILE
+    return _read_file(run_directory / WATERMARK_FILE)
+
+
+def read_final_watermark(run_directory: Path) -> Watermark | None:
+    """Return None if the job has not ended, has continued since, or ended before format 4."""
+    if (find_record_root(run_directory, WATERMARK_FILE) / WATERMARK_FILE).exists():
+        return None
+    return _read_file(run_directory / FINAL_WATERMARK_FILE)
+
+
+def _read_file(path: Path) -> Watermark | None:
     try:
         return msgspec.json.decode(path.read_bytes(), type=Watermark)
     except FileNotFoundError:
@@ -53,6 +64,14 @@ def measure_recorded_logs(run_directory: Path, watermark: Watermark) -> dict[str
     """Return the length of each of the watermark's logs that a reader finds."""
     paths = {name: find_record_root(run_directory, name) / name for name in watermark.byte_counts}
     return {name: path.stat().st_size for name, path in paths.items() if path.exists()}
+
+
+def find_short_logs(run_directory: Path) -> list[str]:
+    """Return the logs that are absent, or that end before their synced length."""
+    watermark = read_watermark(find_record_root(run_directory, WATERMARK_FILE))
+    if not (watermark := watermark or read_final_watermark(run_directory)):
+        return []
+    return watermark.list_short_logs(measure_recorded_logs(run_directory, watermark))
 
 
 def fit_watermark(run_directory: Path, watermark: Watermark) -> Watermark:

@@ -14,7 +14,7 @@ from orbitsplit.records import layout
 from orbitsplit.records.files import format_version_stem, hash_file
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import Run
-from orbitsplit.records.watermark import measure_recorded_logs
+from orbitsplit.records.watermark import find_short_logs
 
 
 def accept_staged_records(run_directory: Path, copied_version_count: int = 0) -> None:
@@ -65,9 +65,7 @@ def _list_defects(
         names += [layout.RUN_FILE] if (stored.path / layout.RUN_FILE).exists() else []
         version_count = copied_version_count
     yield from (f"lacks {name}" for name in names if not (staged.path / name).exists())
-    if watermark := staged.read_watermark():
-        short_names = watermark.list_short_logs(measure_recorded_logs(staged.path, watermark))
-        yield from (f"lacks synced rows of {name}" for name in short_names)
+    yield from (f"lacks synced rows of {name}" for name in find_short_logs(staged.path))
     last_kept_number = max(kept_numbers, default=-1)
     numbers = [int(path.stem) for path in staged.list_manifest_paths()]
     for number in range(max(version_count - 1, last_kept_number, *numbers) + 1):

@@ -20,6 +20,7 @@ from orbitsplit.records.files import (
 from orbitsplit.records.layout import (
     AUDIT_DIRECTORY,
     EVENT_LOG,
+    FINAL_WATERMARK_FILE,
     LOG_PATTERNS,
     NODE_DIRECTORY,
     PAYLOAD_DIRECTORY,
@@ -63,6 +64,7 @@ class LogSyncer:
                 with LogWriter(run_directory / EVENT_LOG) as event_log:
                     event_log.write([interruption])
         self._sync_logs(start_us)
+        (run_directory / FINAL_WATERMARK_FILE).unlink(missing_ok=True)
 
     def advance_watermark(self, time_us: int) -> None:
         """Sync the logs if that is due. Every row before `time_us` must have been written."""
@@ -73,10 +75,14 @@ class LogSyncer:
         self._sync_logs(self._watermark.time_us)
 
     def sync_run(self) -> None:
-        """Sync the job's files, and remove the watermark unless a sync has failed. No row may follow."""
+        """Sync the job's files, and make the watermark final unless a sync has failed. No row may follow."""
         if self.has_failed:
             return
-        synced_logs = self.measure_logs().items() & self._watermark.byte_counts.items()
+        byte_counts = self.measure_logs()
+        synced_logs = byte_counts.items() & self._watermark.byte_counts.items()
+        final_counts = self._get_expected_counts() | self._measure_grown_logs(byte_counts)
+        final = msgspec.structs.replace(self._watermark, byte_counts=final_counts)
+        write_atomically(self._directory / FINAL_WATERMARK_FILE, msgspec.json.encode(final))
         skipped_paths = [*SYNCED_DIRECTORY_NAMES, *(name for name, _ in synced_logs)]
         sync_tree(self._directory, [*skipped_paths, *list_entries(self._directory).foreign])
         (self._directory / WATERMARK_FILE).unlink(missing_ok=True)
@@ -107,21 +113,32 @@ class LogSyncer:
         Its writer would not notice. The watermark then stays, and names that log.
         """
         byte_counts = self.measure_logs()
-        expected_counts = dict.fromkeys(self._seen_log_names, 0) | self._watermark.byte_counts
-        watermark = msgspec.structs.replace(self._watermark, byte_counts=expected_counts)
+        watermark = msgspec.structs.replace(
+            self._watermark, byte_counts=self._get_expected_counts()
+        )
         if names := watermark.list_short_logs(byte_counts):
             self.has_failed = True
             _write_watermark(self._directory, watermark)
             raise JobError(f"{names[0]} was deleted or truncated while the job ran")
         return byte_counts
 
+    def _get_expected_counts(self) -> dict[str, int]:
+        return dict.fromkeys(sorted(self._seen_log_names), 0) | self._watermark.byte_counts
+
+    def _measure_grown_logs(self, byte_counts: dict[str, int]) -> dict[str, int]:
+        """Return the length, without an incomplete frame, of each log that is new or has grown."""
+        synced_counts = self._watermark.byte_counts
+        return {
+            name: measure_whole_frames(self._directory / name, synced_counts.get(name, 0))
+            for name, byte_count in byte_counts.items()
+            if byte_count > synced_counts.get(name, -1)
+        }
+
     def _sync_logs(self, time_us: int) -> None:
         started_s, byte_counts = time.monotonic(), self.check_logs()
-        paths = []
-        for name, byte_count in byte_counts.items():
-            if byte_count != (synced_count := self._watermark.byte_counts.get(name)):
-                paths.append(path := self._directory / name)
-                byte_counts[name] = measure_whole_frames(path, synced_count or 0)
+        grown_counts = self._measure_grown_logs(byte_counts)
+        byte_counts |= grown_counts
+        paths = [self._directory / name for name in grown_counts]
         with self.record_failure():
             sync_paths([*paths, *{path.parent for path in paths}])
         self._watermark = Watermark(time_us, self._watermark.boot_id, byte_counts, FORMAT_VERSION)
