@@ -24,7 +24,6 @@ def suspend_refreshes(monkeypatch):
     monkeypatch.setenv("TERM", "dumb")
 
 
-@pytest.mark.xfail(strict=True, reason="only a running job's status is sampled")
 def test_short_job_shows_its_last_status_once(tmp_path, capsys):
     report_states(tmp_path, ["running", "running", "verifying", "ended"])
     assert capsys.readouterr().err.splitlines() == [

@@ -85,6 +85,7 @@ class _Progress:
         self._live = live
         self._start_time_s = time.monotonic()
         self._refresh_time_s = 0.0
+        self._was_running = False
         self._ended_names: set[str] = set()
         self._restart_counts: Counter[str] = Counter()
         self._last_lines: dict[str, tuple[object, float]] = {}  # Evaluated version and time.
@@ -92,12 +93,15 @@ class _Progress:
     def update(self, jobs: Sequence[ScheduledJob]) -> None:
         self._print_events(jobs)
         now_s = time.monotonic()
-        if now_s - self._refresh_time_s < REFRESH_INTERVAL_S:
+        running_jobs = [job for job in jobs if job.state == "running"]
+        # A single job's last versions, or all of them, can fall between two refreshes.
+        is_last_line = self._was_running and not (running_jobs or self._live) and len(jobs) == 1
+        self._was_running = bool(running_jobs)
+        if now_s - self._refresh_time_s < REFRESH_INTERVAL_S and not is_last_line:
             return
         self._refresh_time_s = now_s
-        statuses = {
-            job.name: Run(job.directory).status or {} for job in jobs if job.state == "running"
-        }
+        shown_jobs = jobs if is_last_line else running_jobs
+        statuses = {job.name: Run(job.directory).status or {} for job in shown_jobs}
         if self._live is not None:
             self._live.update(self._render_table(jobs, statuses, now_s), refresh=True)
             return
