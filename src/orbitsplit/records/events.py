@@ -134,10 +134,17 @@ class BatteryDepleted(SensorRow, tag=28):
 
 
 class FramesRepeated(SensorRow, tag=29):
-    """What a battery pays for its link's repeats, beside the `StepSent` before this row."""
+    """The link's repeats of the message that the sensor has just accepted, and of its reply."""
 
     received_byte_count: int
     sent_byte_count: int
+
+
+class ActivationsUnsent(SensorRow, tag=31):
+    """The step that began at `time_us` ended while it was computed, so nothing was transmitted."""
+
+    base_version: int
+    repeated_byte_count: int  # the `sent_byte_count` of its `FramesRepeated`
 
 
 class StepRow(SensorRow):

@@ -36,6 +36,7 @@ EVENT_NAMES: dict[type[Row], str] = {
     events.BatteriesReported: "batteries_reported",
     events.BatteryDepleted: "battery_depleted",
     events.FramesRepeated: "frames_repeated",
+    events.ActivationsUnsent: "activations_unsent",
     events.SensorsDepleted: "sensors_depleted",
     events.SensorMoved: "sensor_moved",
     events.StepSent: "step_sent",

@@ -20,6 +20,7 @@ _COLUMNAR_TYPES = (
     events.StepSent,
     events.StepApplied,
     events.SensorAdopted,
+    events.FramesRepeated,
     events.GradientsSent,
     events.Transmission,
 )

@@ -1,6 +1,8 @@
 """A client's history log. It outlives the client, so it also records what a crash destroyed."""
 
+from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.messages import ContributionHeader
+from orbitsplit.protocol.training.sensor import list_unsent_activations
 from orbitsplit.records import events
 from orbitsplit.records.events import Row, StepRow
 from orbitsplit.simulation.storage import Storage
@@ -64,24 +66,27 @@ def read_battery_levels(storage: Storage, name: str) -> dict[int, float]:
     return levels
 
 
-def close_steps(storage: Storage, name: str, time_us: int) -> None:
+def close_steps(environment: Environment, storage: Storage, name: str, time_us: int) -> None:
     """Record as abandoned each open step in a log whose writer was killed."""
     open_rows: dict[int, StepRow] = {}
+    repeated_byte_counts: dict[int, int] = {}
     for row in storage.read_log(name):
         if isinstance(row, events.StepSent):
-            open_rows[row.sensor] = row
+            open_rows[row.sensor], repeated_byte_counts[row.sensor] = row, 0
+        elif isinstance(row, events.FramesRepeated):
+            repeated_byte_counts[row.sensor] = row.sent_byte_count
         elif isinstance(row, STEP_OUTCOMES):
             open_rows.pop(row.sensor, None)
-    rows: list[Row] = [
-        events.StepAbandoned(
-            max(time_us, row.time_us),
-            row.sensor,
-            row.relay,
-            row.attachment,
-            row.base_version,
-            row.step,
-            "crash",
+    rows: list[Row] = []
+    for sensor, step in open_rows.items():
+        end_us, version = max(time_us, step.time_us), step.base_version
+        unsent = events.ActivationsUnsent(
+            step.time_us, sensor, version, repeated_byte_counts[sensor]
         )
-        for row in open_rows.values()
-    ]
+        rows += list_unsent_activations(environment, unsent, end_us)
+        rows.append(
+            events.StepAbandoned(
+                end_us, sensor, step.relay, step.attachment, version, step.step, "crash"
+            )
+        )
     storage.append_log(name, rows)

@@ -21,7 +21,6 @@ from orbitsplit.protocol.training.steps import (
     StepTag,
     measure_step_message,
 )
-from orbitsplit.simulation.link_quality import get_sensor_link_quality
 from orbitsplit.simulation.world import World
 from orbitsplit.units import compute_transmission_us
 
@@ -86,29 +85,19 @@ def draw_sensor_repeats(
     )
 
 
-def list_repeated_bytes(world: World, sensor: int, tag: StepTag) -> list[tuple[int, int]]:
-    """Return the repeated bytes that `sensor` receives and sends in each step of the round of `tag`.
-
-    The first step has those of the invitation and of the front layers too.
-    """
-    loss_fraction = get_sensor_link_quality(world, tag.relay).loss_fraction
+def count_repeated_bytes(
+    world: World, loss_fraction: float, sensor: int, tag: StepTag
+) -> tuple[int, int]:
+    """Return the repeated bytes of the message that `sensor` answers with `tag`, and of that reply."""
     step_count = world.get_phase(tag.base_version).scenario.training.steps_per_round
-    if not loss_fraction:
-        return [(0, 0)] * step_count
-    kbit_s, tags = (
-        world.sensors.kbit_s.item(sensor),
-        [replace(tag, step=step) for step in range(step_count + 1)],
+    request = (
+        Gradient({}, replace(tag, step=tag.step - 1))
+        if tag.step
+        else Invitation({}, tag, b"", 0, 0)
     )
-    steps: list[tuple[list[StepMessage], list[StepMessage]]] = [
-        ([Gradient({}, item)], [Activations({}, item)]) for item in tags[:-1]
-    ]
-    steps[0][0].append(Invitation({}, tags[0], b"", 0, 0))
-    steps[0][1].append(FrontWeights({}, tags[-1]))
-
-    def count_bytes(messages: list[StepMessage]) -> int:
-        return sum(
-            draw_sensor_repeats(world, loss_fraction, sensor, message, kbit_s).count_bytes()
-            for message in messages
-        )
-
-    return [(count_bytes(received), count_bytes(sent)) for received, sent in steps]
+    reply = Activations({}, tag) if tag.step < step_count else FrontWeights({}, tag)
+    kbit_s = world.sensors.kbit_s.item(sensor)
+    return (
+        draw_sensor_repeats(world, loss_fraction, sensor, request, kbit_s).count_bytes(),
+        draw_sensor_repeats(world, loss_fraction, sensor, reply, kbit_s).count_bytes(),
+    )

@@ -20,7 +20,8 @@ from orbitsplit.protocol.training.steps import (
 from orbitsplit.records.layout import HISTORY_DIRECTORY
 from orbitsplit.simulation.control import NodeRanges
 from orbitsplit.simulation.history import close_steps
-from orbitsplit.simulation.selective_repeat import list_repeated_bytes
+from orbitsplit.simulation.link_quality import get_sensor_link_quality
+from orbitsplit.simulation.selective_repeat import count_repeated_bytes
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
@@ -94,11 +95,13 @@ class SensorGroup:
             return deliver_round(self._effects, sensors, message)
         if isinstance(message, Invitation | RoundExtension):
             self._expiries.append((message.expires_us, list(message.attachments)))
+        loss_fraction = get_sensor_link_quality(self._world, message.tag.relay).loss_fraction
+        count_repeats = (
+            partial(count_repeated_bytes, self._world, loss_fraction) if loss_fraction else None
+        )
         if self._batteries:
-            return self._batteries.deliver_message(
-                sensors, time_us, message, partial(list_repeated_bytes, self._world)
-            )
-        return deliver_message(self._world, sensors, time_us, message)
+            return self._batteries.deliver_message(sensors, time_us, message, count_repeats)
+        return deliver_message(self._world, sensors, time_us, message, count_repeats)
 
     def finish_exchange(self, global_us: int) -> None:
         """Time out the rounds that no cell can still reach, and write the history."""
@@ -114,12 +117,14 @@ class SensorGroup:
     def write_history(self) -> None:
         if history := self._effects.history:
             self._storage.append_log(self._log_name, history)
+            if self._batteries:
+                self._batteries.release_history()
             history.clear()
 
     def _close_inherited_steps(self, now_us: int) -> None:
         if not self._has_read_log:
             self._has_read_log = True
-            close_steps(self._storage, self._log_name, now_us)
+            close_steps(self._world, self._storage, self._log_name, now_us)
             if self._batteries:
                 self._batteries.apply_history(self._storage.read_log(self._log_name))
 

@@ -1,11 +1,12 @@
 """The sensors' batteries, with `energy.deplete_batteries`.
 
-A sensor pays for each step that it sends, with its repeated frames, and joins a round only if it can pay for all of it. So a
-battery ends no open step. The charge is a function of the sensor's history, which outlives a crash.
+A sensor pays for each step's arithmetic, and for each message that it accepts or transmits, with its repeated frames. It joins a
+round only if it can pay for all of it, so a battery ends no open step. The charge is a function of the sensor's history, which outlives a crash.
 """
 
+import functools
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 from orbitsplit.errors import InputError
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.training.effects import TrainingEffects
-from orbitsplit.protocol.training.sensor import Sensor, deliver_message
+from orbitsplit.protocol.training.sensor import RepeatLookup, Sensor, deliver_message
 from orbitsplit.protocol.training.steps import (
     Activations,
     FromSensor,
@@ -23,21 +24,34 @@ from orbitsplit.protocol.training.steps import (
     ToSensor,
     measure_round_messages,
 )
-from orbitsplit.records.events import BatteryDepleted, FramesRepeated, Row, StepSent
+from orbitsplit.records.events import (
+    ActivationsUnsent,
+    BatteryDepleted,
+    FramesRepeated,
+    Row,
+    StepApplied,
+    StepSent,
+)
 from orbitsplit.scenario.sections.energy import Energy
 from orbitsplit.units import WATT_HOUR_J
 
 WATT_HOUR_NJ = WATT_HOUR_J * 1e9
-# By a sensor and a tag of its round: the repeated bytes that it receives and sends in each step.
-RepeatLookup = Callable[[int, StepTag], list[tuple[int, int]]]
 
 
 class RoundCosts(NamedTuple):
-    """What one sensor spends."""
+    """What one sensor spends on each message, and on a step's arithmetic."""
 
-    setup_nj: float  # the invitation and the return of the front layers
-    step_nj: float  # the activations, the gradient and the arithmetic
-    round_nj: float
+    invitation_nj: float
+    activations_nj: float
+    gradient_nj: float
+    front_weights_nj: float
+    compute_nj: float
+    step_count: int
+
+    @property
+    def round_nj(self) -> float:
+        step_nj = self.compute_nj + self.activations_nj + self.gradient_nj
+        return self.invitation_nj + self.step_count * step_nj + self.front_weights_nj
 
 
 def compute_radio_nj(energy: Energy, received_byte_count: int, sent_byte_count: int) -> float:
@@ -48,11 +62,14 @@ def compute_radio_nj(energy: Energy, received_byte_count: int, sent_byte_count: 
 def compute_round_costs(environment: Environment, base_version: int) -> RoundCosts:
     phase, energy = environment.get_phase(base_version), environment.scenario.energy
     sizes = measure_round_messages(StepTag(0, base_version, 0, 0), environment)
-    compute_nj = phase.learner.count_sensor_step_flops() * energy.compute_nj_per_flop
-    setup_nj = compute_radio_nj(energy, sizes.invitation, sizes.front_weights)
-    step_nj = compute_radio_nj(energy, sizes.gradient, sizes.activations) + compute_nj
-    step_count = phase.scenario.training.steps_per_round
-    return RoundCosts(setup_nj, step_nj, setup_nj + step_count * step_nj)
+    return RoundCosts(
+        compute_radio_nj(energy, sizes.invitation, 0),
+        compute_radio_nj(energy, 0, sizes.activations),
+        compute_radio_nj(energy, sizes.gradient, 0),
+        compute_radio_nj(energy, 0, sizes.front_weights),
+        phase.learner.count_sensor_step_flops() * energy.compute_nj_per_flop,
+        phase.scenario.training.steps_per_round,
+    )
 
 
 def check_battery_capacity(environment: Environment) -> None:
@@ -75,50 +92,66 @@ class Batteries:
         self._capacity_nj = environment.scenario.energy.battery_wh * WATT_HOUR_NJ
         self._spent_nj: dict[int, float] = {}
         self._depleted: set[int] = set()
+        self._applied_row_count = 0  # of `effects.history`
 
     def apply_history(self, rows: Iterable[Row]) -> None:
-        costs: dict[int, RoundCosts] = {}
+        energy = self._environment.scenario.energy
+        get_costs = functools.cache(functools.partial(compute_round_costs, self._environment))
         for row in rows:
             if isinstance(row, StepSent):
-                if row.base_version not in costs:
-                    costs[row.base_version] = compute_round_costs(
-                        self._environment, row.base_version
-                    )
-                setup_nj, step_nj, _ = costs[row.base_version]
-                cost_nj = step_nj + (0 if row.step else setup_nj)
-                self._spent_nj[row.sensor] = self._spent_nj.get(row.sensor, 0.0) + cost_nj
+                costs = get_costs(row.base_version)
+                cost_nj = costs.compute_nj + costs.activations_nj
+                cost_nj += 0 if row.step else costs.invitation_nj
+            elif isinstance(row, StepApplied):
+                costs = get_costs(row.base_version)
+                is_last = row.step + 1 == costs.step_count
+                cost_nj = costs.gradient_nj + (costs.front_weights_nj if is_last else 0)
             elif isinstance(row, FramesRepeated):
-                energy = self._environment.scenario.energy
-                self._spent_nj[row.sensor] += compute_radio_nj(
-                    energy, row.received_byte_count, row.sent_byte_count
-                )
-            elif isinstance(row, BatteryDepleted):
-                self._depleted.add(row.sensor)
+                cost_nj = compute_radio_nj(energy, row.received_byte_count, row.sent_byte_count)
+            elif isinstance(row, ActivationsUnsent):
+                cost_nj = -get_costs(row.base_version).activations_nj
+                cost_nj -= compute_radio_nj(energy, 0, row.repeated_byte_count)
+            else:
+                if isinstance(row, BatteryDepleted):
+                    self._depleted.add(row.sensor)
+                continue
+            self._spent_nj[row.sensor] = self._spent_nj.get(row.sensor, 0.0) + cost_nj
+
+    def release_history(self) -> None:
+        """Apply the rest of `effects.history`, which the caller then clears."""
+        self._apply_new_rows()
+        self._applied_row_count = 0
 
     def deliver_message(
-        self, sensors: list[Sensor], now_us: int, message: ToSensor, list_repeats: RepeatLookup
+        self,
+        sensors: list[Sensor],
+        now_us: int,
+        message: ToSensor,
+        count_repeats: RepeatLookup | None,
     ) -> FromSensor | None:
         """Like `deliver_message`. The replies to an invitation and to a last gradient have levels."""
-        reporting, history, tag = [], self._effects.history, message.tag
+        reporting, tag = [], message.tag
         if isinstance(message, Invitation):
             reporting = [sensor.index for sensor in sensors if sensor.can_join(now_us, message)]
+            self._apply_new_rows()
             for index in reporting:
-                self._detect_depletion(index, now_us, tag.base_version, list_repeats(index, tag))
+                self._detect_depletion(index, now_us, tag, count_repeats)
             sensors = [sensor for sensor in sensors if sensor.index not in self._depleted]
-        row_count = len(history)
-        reply = deliver_message(self._environment, sensors, now_us, message)
-        for row in history[row_count:]:
-            if isinstance(row, StepSent) and any(counts := list_repeats(row.sensor, tag)[row.step]):
-                history.append(FramesRepeated(now_us, row.sensor, *counts))
-        self.apply_history(history[row_count:])
+        reply = deliver_message(self._environment, sensors, now_us, message, count_repeats)
+        self._apply_new_rows()
         if isinstance(reply, FrontWeights):
             reporting = list(reply.attachments)
             for index in reporting:
-                self._detect_depletion(index, now_us, tag.base_version, [])
+                self._detect_depletion(index, now_us, tag, None)
         if not reporting:
             return reply
         levels = {sensor: self._get_level(sensor) for sensor in reporting}
         return replace(reply or Activations({}, tag), battery_levels=levels)
+
+    def _apply_new_rows(self) -> None:
+        history = self._effects.history
+        self.apply_history(history[self._applied_row_count :])
+        self._applied_row_count = len(history)
 
     def _get_level(self, sensor: int) -> float:
         """Return the remaining fraction of the charge. Only a depleted battery has 0."""
@@ -126,13 +159,15 @@ class Batteries:
         return 0.0 if sensor in self._depleted else max(level, sys.float_info.min)
 
     def _detect_depletion(
-        self, sensor: int, now_us: int, base_version: int, repeats: list[tuple[int, int]]
+        self, sensor: int, now_us: int, tag: StepTag, count_repeats: RepeatLookup | None
     ) -> None:
-        """Deplete `sensor` if it cannot pay for a round with the repeated bytes `repeats`."""
-        cost_nj = compute_round_costs(self._environment, base_version).round_nj
-        cost_nj += sum(
-            compute_radio_nj(self._environment.scenario.energy, *item) for item in repeats
-        )
+        """Deplete `sensor` if it cannot pay for the round of `tag`, with its repeated frames."""
+        costs = compute_round_costs(self._environment, tag.base_version)
+        cost_nj = costs.round_nj
+        if count_repeats:
+            for step in range(costs.step_count + 1):
+                byte_counts = count_repeats(sensor, replace(tag, step=step))
+                cost_nj += compute_radio_nj(self._environment.scenario.energy, *byte_counts)
         is_short = self._spent_nj.get(sensor, 0.0) > self._capacity_nj - cost_nj
         if is_short and sensor not in self._depleted:
             self._depleted.add(sensor)

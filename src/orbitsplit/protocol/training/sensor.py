@@ -5,6 +5,8 @@ since, so its adopted number never falls. Its moves and timeouts send nothing, s
 applied when it next has a message, at their own times.
 """
 
+from collections.abc import Callable
+
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.steps import (
@@ -23,11 +25,14 @@ from orbitsplit.protocol.training.steps import (
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US
 
+# By a sensor and its reply's tag: the repeated bytes of the message that it answers, and of the reply.
+RepeatLookup = Callable[[int, StepTag], tuple[int, int]]
+
 
 class Sensor:
     __slots__ = (
         "_boot_us", "_effects", "_environment", "_expires_us", "_invited", "_next_move_us",
-        "_relay", "_sent_us", "_version", "attachment", "index", "tag",
+        "_relay", "_repeated_byte_count", "_sent_us", "_version", "attachment", "index", "tag",
     )  # fmt: skip
 
     def __init__(
@@ -43,6 +48,7 @@ class Sensor:
         self._invited = (-1, -1)  # base version and time of the last invitation in this attachment
         self.tag: StepTag | None = None  # the step that awaits its gradient
         self._sent_us = boot_us
+        self._repeated_byte_count = 0  # of that step's activations
         self._expires_us = NEVER_US
 
     def advance_time(self, now_us: int) -> None:
@@ -68,7 +74,22 @@ class Sensor:
     def abandon_step(self, time_us: int, reason: str) -> None:
         if self.tag:
             time_us = max(time_us, self._sent_us)  # a cell may have run ahead of a cold start
+            version = self.tag.base_version
+            self._effects.history += list_unsent_activations(
+                self._environment,
+                events.ActivationsUnsent(
+                    self._sent_us, self.index, version, self._repeated_byte_count
+                ),
+                time_us,
+            )
             self._fail_step(events.StepAbandoned, time_us, self.tag, reason)
+
+    def record_repeats(self, now_us: int, received_byte_count: int, sent_byte_count: int) -> None:
+        self._repeated_byte_count = sent_byte_count
+        if received_byte_count or sent_byte_count:
+            self._effects.history.append(
+                events.FramesRepeated(now_us, self.index, received_byte_count, sent_byte_count)
+            )
 
     def can_join(self, now_us: int, invitation: Invitation) -> bool:
         self.advance_time(now_us)
@@ -155,7 +176,7 @@ class Sensor:
         self.attachment = max(time_us // 1000, self.attachment + 1)
 
     def _send_step(self, now_us: int, tag: StepTag) -> None:
-        self.tag, self._sent_us = tag, now_us
+        self.tag, self._sent_us, self._repeated_byte_count = tag, now_us, 0
         self._effects.history.append(
             events.StepSent(
                 now_us, self.index, tag.relay, self.attachment, tag.base_version, tag.step
@@ -175,6 +196,14 @@ class Sensor:
             )
         )
         self.tag, self._expires_us = None, NEVER_US
+
+
+def list_unsent_activations(
+    environment: Environment, row: events.ActivationsUnsent, abandoned_us: int
+) -> list[events.Row]:
+    """Return `row` if its step was still being computed at `abandoned_us`, and else nothing."""
+    step_us = environment.get_phase(row.base_version).sensors.step_us.item(row.sensor)
+    return [row] if abandoned_us <= row.time_us + step_us else []
 
 
 def deliver_round(
@@ -202,8 +231,23 @@ def deliver_message(
     sensors: list[Sensor],
     now_us: int,
     message: ToSensor,
+    count_repeats: RepeatLookup | None,
 ) -> FromSensor | None:
-    """Give `message` to `sensors`. Return the reply of those that have one."""
+    """Give `message` to `sensors`. Return the reply of those that have one.
+
+    `count_repeats` is None if their links lose no frame.
+    """
+    reply = _collect_reply(environment, sensors, now_us, message)
+    if reply and count_repeats:
+        for sensor in sensors:
+            if sensor.index in reply.attachments:
+                sensor.record_repeats(now_us, *count_repeats(sensor.index, reply.tag))
+    return reply
+
+
+def _collect_reply(
+    environment: Environment, sensors: list[Sensor], now_us: int, message: ToSensor
+) -> FromSensor | None:
     tag = message.tag
     if isinstance(message, StepRefusal):
         for sensor in sensors:
