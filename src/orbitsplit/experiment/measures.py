@@ -18,7 +18,12 @@ from orbitsplit.records.row_tables import RowStore
 from orbitsplit.records.run import Run
 from orbitsplit.scenario.forks import list_forks
 from orbitsplit.units import WATT_HOUR_J, to_microseconds, to_seconds
-from orbitsplit.verify.energy import estimate_energy
+from orbitsplit.verify.energy import (
+    TRAFFIC_ROW_TYPES,
+    Traffic,
+    estimate_energy,
+    list_sensor_traffic,
+)
 from orbitsplit.verify.measures import compute_inclusion_waits
 
 TIER_LABELS = {
@@ -52,7 +57,8 @@ def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict
     stop_s = run.read_stop_time_s() or get_end_time_s(run)
     stop_us = to_microseconds(stop_s)
     manifests = run.manifests[: len(run.training_metrics)]
-    measures |= _measure_traffic(run, rows.get_rows(events.TrainingFinished), metrics, stop_us)
+    sensor_traffic = list_sensor_traffic(run, rows.get_table)
+    measures |= _measure_traffic(run, sensor_traffic, metrics, stop_us)
     relays = _measure_relays(run, rows, manifests, stop_us)
     event_rows = sorted(run.read_events(), key=attrgetter("time_us"))
     return measures | {
@@ -61,7 +67,7 @@ def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict
         "steps": _measure_steps(rows),
         "commit_gaps": checked["P4"],
         "takeovers": list_takeovers(event_rows, run.info["pass_window_s"]),
-        "sensor_energy": _estimate_energy(run, rows, measures["bytes"], stop_s),
+        "sensor_energy": _estimate_energy(run, rows, sensor_traffic, stop_s),
         "regions": _summarize_regions(relays, run.info["region_names"]),
         "relays": relays,
     }
@@ -77,10 +83,11 @@ def get_end_time_s(run: Run) -> float:
 def count_uploaded_bytes(run: Run, times_s: list[float]) -> list[int]:
     """Return the bytes that sensors and relays had uploaded at each of the ascending `times_s`."""
     times_us = [to_microseconds(time_s) for time_s in times_s]
-    byte_counts = [0.0] * (len(times_us) + 1)
-    for row in run.read_relay_history():
-        if isinstance(row, events.TrainingFinished):
-            byte_counts[bisect.bisect_left(times_us, row.time_us)] += row.received_byte_count
+    byte_counts = np.zeros(len(times_us) + 1)
+    rows = RowStore(row for row in run.read_history() if type(row) in TRAFFIC_ROW_TYPES)
+    for part in list_sensor_traffic(run, rows.get_table)["sensor_uplink"]:
+        indices = np.searchsorted(times_us, part.times_us)
+        byte_counts += np.bincount(indices, part.byte_counts, len(byte_counts))
     first_relay = run.names.satellite_count
     for link in run.read_transmissions():
         if link.source_node >= first_relay and link.kind == "upload":
@@ -100,14 +107,11 @@ def list_class_recalls(metric_row: Mapping[str, Any]) -> dict[int, float]:
 
 
 def _measure_traffic(
-    run: Run, trainings: list[events.TrainingFinished], metrics: list[dict[str, Any]], stop_us: int
+    run: Run, sensor_traffic: dict[str, list[Traffic]], metrics: list[dict[str, Any]], stop_us: int
 ) -> dict[str, Any]:
     """Return the bytes of each tier until `stop_us`: in total, by kind, and up to each version's commit."""
     # End, bytes, end, bytes...
     transfers: defaultdict[tuple[str, str], array[float]] = defaultdict(lambda: array("d"))
-    for training in trainings:
-        transfers["sensor_uplink", "step"].extend((training.time_us, training.received_byte_count))
-        transfers["sensor_downlink", "step"].extend((training.time_us, training.sent_byte_count))
     first_relay = run.names.satellite_count
     for row in run.read_transmissions():
         if row.source_node >= first_relay:
@@ -118,9 +122,17 @@ def _measure_traffic(
     commits_us = [to_microseconds(row["time_s"]) for row in metrics]
     by_kind: dict[str, dict[str, int]] = {tier: {} for tier in TIER_LABELS}
     cumulative = {tier: np.zeros(len(metrics) + 1) for tier in TIER_LABELS}
+    columns = [
+        (tier, "step", part.times_us, part.byte_counts.astype(np.float64))
+        for tier, parts in sensor_traffic.items()
+        for part in parts
+        if len(part.times_us)
+    ]
     for (tier, kind), values in sorted(transfers.items()):
-        ends_us, byte_counts = np.asarray(values).reshape(-1, 2).T
-        by_kind[tier][kind] = round(byte_counts[ends_us <= stop_us].sum())
+        columns.append((tier, kind, np.asarray(values)[::2], np.asarray(values)[1::2]))
+    for tier, kind, ends_us, byte_counts in columns:
+        byte_count = round(byte_counts[ends_us <= stop_us].sum())
+        by_kind[tier][kind] = by_kind[tier].get(kind, 0) + byte_count
         rounds = np.searchsorted(commits_us, ends_us)
         cumulative[tier] += np.bincount(rounds, byte_counts, len(metrics) + 1).cumsum()
     return {
@@ -243,10 +255,9 @@ def _summarize_regions(relays: list[dict[str, Any]], names: list[str]) -> list[d
 
 
 def _estimate_energy(
-    run: Run, rows: RowStore, byte_counts: dict[str, int], end_s: float
+    run: Run, rows: RowStore, traffic: dict[str, list[Traffic]], end_s: float
 ) -> dict[str, Any]:
-    steps, repeats = rows.get_table(events.StepSent), rows.get_rows(events.FramesRepeated)
-    energy = estimate_energy(run, steps, repeats, byte_counts, to_microseconds(end_s))
+    energy = estimate_energy(run, rows.get_table(events.StepSent), traffic, to_microseconds(end_s))
     model = run.settings["energy"]
     fraction = energy["max_sensor_j"] / (model["battery_wh"] * WATT_HOUR_J)
     return {

@@ -6,35 +6,34 @@ import numpy as np
 
 from orbitsplit.records import events
 from orbitsplit.units import to_seconds
-from orbitsplit.verify.energy import estimate_energy
+from orbitsplit.verify.energy import Traffic, estimate_energy, list_sensor_traffic
 from orbitsplit.verify.measures import compute_inclusion_waits
 from orbitsplit.verify.run_records import RunRecords
 
 
 def compute_quantities(records: RunRecords) -> dict[str, Any]:
     """Return a job's columns of results.csv. docs/reports.md defines them."""
-    byte_counts = _count_bytes(records)
+    traffic = list_sensor_traffic(records.run, records.get_table)
+    byte_counts = _count_bytes(records, traffic)
     quantities: dict[str, Any] = {
         f"{tier}_byte_count": count for tier, count in byte_counts.items()
     }
     if "model" in records.run.info:
-        steps, repeats = records.get_table(events.StepSent), records.get_rows(events.FramesRepeated)
-        energy = estimate_energy(records.run, steps, repeats, byte_counts, records.stop_us)
+        steps = records.get_table(events.StepSent)
+        energy = estimate_energy(records.run, steps, traffic, records.stop_us)
         quantities["sensor_energy_j"] = energy["total_j"]
         quantities["max_sensor_energy_j"] = energy["max_sensor_j"]
     return quantities | _measure_inclusions(records)
 
 
-def _count_bytes(records: RunRecords) -> dict[str, int]:
+def _count_bytes(records: RunRecords, traffic: dict[str, list[Traffic]]) -> dict[str, int]:
     links, first_relay = records.transmissions, records.names.satellite_count
-    trainings = [
-        row for row in records.get_rows(events.TrainingFinished) if row.time_us <= records.stop_us
-    ]
     byte_counts = np.where(links.end_us <= records.stop_us, links.byte_count, 0)
     is_uplink, is_downlink = links.source >= first_relay, links.destination >= first_relay
     return {
-        "sensor_uplink": sum(row.received_byte_count for row in trainings),
-        "sensor_downlink": sum(row.sent_byte_count for row in trainings),
+        tier: sum(part.count_bytes(records.stop_us) for part in parts)
+        for tier, parts in traffic.items()
+    } | {
         "relay_uplink": round(byte_counts[is_uplink].sum()),
         "relay_downlink": round(byte_counts[is_downlink].sum()),
         "crosslink": round(byte_counts[~is_uplink & ~is_downlink].sum()),
