@@ -16,7 +16,7 @@ stop, or that its sensor leaves.
 ## Fix
 
 With batteries, the estimate applies their own rule to the sensors' rows, with the message sizes that `run.json` now has. A run that began under
-an earlier release lacks those, and keeps the former estimate. So does a job without batteries, whose sensors log no repeats.
+an earlier release lacks those, and keeps the former estimate. A job without batteries did too, until [open-round-costs.md](open-round-costs.md).
 
 ## Test
 
