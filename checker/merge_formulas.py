@@ -12,6 +12,8 @@ from user_code import (
     decode_words,
 )
 
+FLAG_PREFIX = "is_set/"
+
 
 class PayloadFormat:
     """The fixed-point words of a run whose version 0 has the `tensors`."""
@@ -30,12 +32,14 @@ class PayloadFormat:
             is_float = tensors[name].dtype.kind == "f"
             self.scales[name] = 2**20 if is_float else 1
             has_one_axis = tensors[name].squeeze().ndim <= 1
-            if is_float and has_one_axis and run.scenario["strategy"].get("revision", 1) > 1:
+            is_wide = has_one_axis or name in run.info.get("wide_buffer_names", ())
+            if is_float and is_wide and run.scenario["strategy"].get("revision", 1) > 1:
                 self.wide_names.append(name)
 
     def compute_words(self, payload):
         """Return the words by (word index, tensor name), in the payload's order."""
         self.scales |= {name: 2**20 for name in sorted(payload) if name.startswith(EXTRAS_PREFIX)}
+        self.scales |= {name: 1 for name in sorted(payload) if name.startswith(FLAG_PREFIX)}
         words = {(0, name): np.rint(payload[name] * scale) for name, scale in self.scales.items()}
         for name in self.wide_names:
             words[1, name] = np.trunc(words[0, name] / 2**31)
@@ -63,22 +67,42 @@ class PayloadFormat:
         }
 
 
-def compute_buffer(name, versions, entries, change, optimizer):
-    """Return the buffer `name` of the version after the last of `versions`, by number."""
-    parent = versions[max(versions)][name]
+def compute_buffer(name, versions, entries, change, optimizer, mean_flags):
+    """Return the buffer `name` of the version after the last of `versions`, by number.
+
+    `mean_flags` is None unless the buffer has sentinels.
+    """
+    parent, initial = versions[max(versions)][name], versions[0][name]
     is_float = parent.dtype.kind == "f"
+    has_sentinel = ~(np.abs(initial) < 2**31) & (mean_flags is not None)
+
+    def find_unset(value):
+        is_equal = np.isclose(value.astype(np.float32), initial.astype(np.float32), 0, 0, True)
+        return has_sentinel & is_equal
+
+    def clear_unset(value):
+        is_omitted = np.where(has_sentinel, find_unset(value), ~np.isfinite(parent))
+        return np.where(is_omitted, 0, value).astype(np.float64)
+
     if optimizer.revision > 1:
         weights = Counter()
         for entry in entries:
             weights[entry["base_version"]] += entry["weight"]
-        finite_parent, total = np.where(np.isfinite(parent), parent, 0), 0
+        start, total = clear_unset(parent), 0
         for number, weight in sorted(weights.items()):
-            base = np.where(np.isfinite(parent), versions[number][name], 0)
-            total = total + weight * (base.astype(np.float64) - finite_parent)
+            total = total + weight * (clear_unset(versions[number][name]) - start)
         is_scaled = is_float and optimizer.name != "fedavg"
         fraction = min(1, 2 * len(entries) / optimizer.peak_count) if is_scaled else 1
-        change = fraction * (change + total / weights.total())
+        mean_change = change + total / weights.total()
+        change = fraction * mean_change
     updated = (parent + (change if is_float else np.rint(change).astype(int))).astype(parent.dtype)
     if name.endswith("running_var"):
-        return np.where(updated < 0, parent / 256 if optimizer.revision > 1 else parent, updated)
+        updated = np.where(updated < 0, parent / 256 if optimizer.revision > 1 else parent, updated)
+    if mean_flags is not None:
+        shares = np.zeros(parent.shape)
+        shares[has_sentinel] = mean_flags
+        mean = (start + mean_change) / np.where(shares > 0, shares, 1)
+        value = np.where(find_unset(parent), mean, start + fraction * (mean - start))
+        value = np.where(shares > 0, value, initial).astype(parent.dtype)
+        updated = np.where(has_sentinel, value, updated)
     return updated

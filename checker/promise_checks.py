@@ -6,7 +6,7 @@ from itertools import islice, pairwise
 
 import numpy as np
 from durability import check_copies_through_time
-from merge_formulas import PayloadFormat, compute_buffer
+from merge_formulas import FLAG_PREFIX, PayloadFormat, compute_buffer
 from safetensors.numpy import load_file
 from server_steps import ServerOptimizer
 from timeliness import check_commit_gaps, check_delivery, check_open_rounds
@@ -95,6 +95,7 @@ def check_merge_arithmetic(run):
         staleness = sum(entry["weight"] * (number - 1 - entry["base_version"]) for entry in entries)
         changes = payload_format.compute_changes(sums, total_weight)
         buffer_changes = {name: changes.pop(name) for name in buffer_names}
+        flags = {name: changes.pop(FLAG_PREFIX + name, None) for name in buffer_names}
         extras = {
             name: changes.pop(name) for name in list(changes) if name.startswith(EXTRAS_PREFIX)
         }
@@ -114,12 +115,13 @@ def check_merge_arithmetic(run):
         for name, step in steps.items():
             expected[name] = (parent[name].astype(np.float64) + step).astype(np.float32)
         for name, change in buffer_changes.items():
-            expected[name] = compute_buffer(name, versions, entries, change, optimizer)
+            expected[name] = compute_buffer(name, versions, entries, change, optimizer, flags[name])
         versions[number] = load_file(run.directory / f"versions/{number:06d}.safetensors")
         for name in sorted(expected.keys() - versions[number].keys()):
             yield f"version {number}: {name} is missing"
         for name, actual in sorted(versions[number].items()):
-            if not np.array_equal(expected[name], actual):
+            has_nan_sentinel = name in buffer_names and np.isnan(versions[0][name]).any()
+            if not np.array_equal(expected[name], actual, equal_nan=has_nan_sentinel):
                 error = np.abs(np.subtract(expected[name], actual, dtype=np.float64)).max()
                 yield f"version {number}: {name} differs by up to {error:.3g}"
         run.counts["recomputed versions"] += 1
