@@ -42,5 +42,5 @@ against 0.33 and 0.48 with it, and 0.32 and 0.48 in revision 1).
 ## The range
 
 A coarser scale would lose small variances, and a scale that follows the parent would differ between the bases in one
-sum. A second word keeps the sum linear. Only per-channel buffers get it, so that masks and filter banks do not double.
-A buffer of two or more long axes still has the range of 2048.
+sum. A second word keeps the sum linear. At first only per-channel buffers got it, so that masks and filter banks did not double.
+Now [all do](bugs/buffer-range.md).

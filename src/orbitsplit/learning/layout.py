@@ -81,9 +81,11 @@ class Layout:
         """Return the layout of only `names`."""
         return Layout({name: np.broadcast_to(0, self.shapes[name]) for name in names}, names)
 
-    def flatten_tensors(self, tensors: Mapping[str, Array]) -> FloatArray:
-        """Return a new float32 vector."""
-        vector = np.empty(self.value_count, np.float32)
+    def flatten_tensors(
+        self, tensors: Mapping[str, Array], dtype: type[np.floating[Any]] = np.float32
+    ) -> Array:
+        """Return a new vector of `dtype`."""
+        vector = np.empty(self.value_count, dtype)
         for name, indices in self.slices.items():
             vector[indices] = tensors[name].reshape(-1)
         return vector

@@ -96,6 +96,7 @@ class Learner:
         self._unbound_model = model
         self._pickled_model: Array | None = None  # of a user's model, in a copy
         self.buffer_names = model.buffer_names
+        self.wide_buffer_names = _list_wide_buffers(scenario, model, tensors)
         self._has_channels_last_input = model.has_channels_last_input
         self.value_count = self.merger.layout.value_count
         self.front_byte_count = 4 * model.front.layout.value_count
@@ -200,6 +201,7 @@ class Learner:
             self._relay_count,
             self.version_format,
             self.aliases,
+            self.wide_buffer_names,
         )
 
     @functools.cached_property
@@ -371,6 +373,19 @@ class Learner:
 
 
 _rebuild_shared_model = functools.lru_cache(maxsize=16)(rebuild_builtin_model)
+
+
+def _list_wide_buffers(scenario: Scenario, model: SplitModel, tensors: Tensors) -> list[str]:
+    """Return the floating-point buffers, unless the job keeps a former payload format."""
+    if scenario.former_format_version is not None or scenario.strategy.revision == 1:
+        return []
+    # With that setting they stand for constants, whose size on the links must not double.
+    narrow_names = () if scenario.model.omit_frozen_parameters else model.untrained_parameter_names
+    return [
+        name
+        for name in model.buffer_names
+        if tensors[name].dtype.kind == "f" and name not in narrow_names
+    ]
 
 
 def _name_stages(model: SplitModel) -> list[list[str]]:

@@ -287,6 +287,7 @@ def _load_merger(
                 strategy,
                 version_format,
                 facts.parameter_aliases,
+                facts.wide_buffer_names,
             )
         except InputError as error:
             omission = f"{UNLOADED_CODE_OMISSION} ({error})"

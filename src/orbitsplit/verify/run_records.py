@@ -51,6 +51,7 @@ class RunFacts(msgspec.Struct):
     version_byte_count: int
     round_duration_s: float | None = None  # None in early formats
     frozen_names: list[str] = []
+    wide_buffer_names: list[str] = []
     parameter_aliases: dict[str, str] = {}
     region_names: list[str] = []
     relay_sensor_counts: list[int] = []  # at the start, when sensors are numbered by relay

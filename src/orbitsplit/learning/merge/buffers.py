@@ -4,7 +4,7 @@ A buffer is a value, not a sum of steps. A stale contribution's change is relati
 version, so the aggregator keeps the earlier values of the buffers in the strategy's state file.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
@@ -25,13 +25,18 @@ class BufferHistory:
             self._values.setdefault(name, {})[int(version)] = state.pop(key)
 
     def compute_base_offset(
-        self, name: str, parent: Array, base_weights: Mapping[int, int]
+        self,
+        name: str,
+        parent: Array,
+        base_weights: Mapping[int, int],
+        clear_sentinels: Callable[[Array], Array],
     ) -> Array:
         """Return the mean of base - `parent`, given the total weight of each base version."""
+        parent = clear_sentinels(parent)
         values, total = self._values.get(name, {}), np.zeros(parent.shape)
         for base_version, weight in sorted(base_weights.items()):
             if versions := [version for version in values if version >= base_version]:
-                base = values[min(versions)]
+                base = clear_sentinels(values[min(versions)])
                 with np.errstate(invalid="ignore"):  # An unchanged element may be infinite.
                     difference = np.subtract(base, parent, dtype=np.float64)
                 total += weight * np.where(np.isfinite(parent), difference, 0)

@@ -24,7 +24,7 @@ class FixedPointFormat:
         ]
 
     @np.errstate(all="ignore")
-    def quantize_change(self, change: FloatArray) -> Array | None:
+    def quantize_change(self, change: Array) -> Array | None:
         """Return the int32 words, or None if a value is not finite or exceeds their range."""
         words, wide_indices = np.empty(sum(self.segment_sizes), np.int32), self._wide_indices
         low_words, high_words = np.split(words, [self._value_count])

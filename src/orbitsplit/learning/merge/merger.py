@@ -30,7 +30,6 @@ from orbitsplit.learning.layout import (
     THREAD_VALUE_COUNT,
     Array,
     Buffer,
-    FloatArray,
     Layout,
     Tensors,
     format_tensors,
@@ -40,6 +39,7 @@ from orbitsplit.learning.layout import (
 from orbitsplit.learning.merge.buffers import BufferHistory, list_channel_buffers, update_buffer
 from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.merge.fixed_point import FixedPointFormat
+from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer, has_large_value
 from orbitsplit.learning.plugins.algorithm import (
     EXTRAS_PREFIX,
     describe_shapes,
@@ -104,10 +104,12 @@ class Merger:
         strategy: MergeStrategy | None = None,
         version_format: VersionFormat | None = None,
         aliases: Mapping[str, str] | None = None,
+        wide_buffer_names: Collection[str] = (),
     ) -> None:
         """`strategy` replaces the scenario's, for an audit. By default no tensor is frozen.
 
         `aliases` maps each further name of a tied parameter to its first, which plug-ins see alone.
+        `wide_buffer_names` have high words whatever their shape, and flags for their sentinels.
         """
         self.aliases = dict(aliases or {})
         self.version_format = version_format or VersionFormat({}, ())
@@ -117,7 +119,17 @@ class Merger:
             EXTRAS_PREFIX + name: np.zeros(shape, np.float32)
             for name, shape in describe_shapes(self.algorithm)[1].items()
         }
-        self.layout = Layout(tensors | extras, [*tensors, *extras])
+        self.large_buffers = {
+            name: LargeBuffer(value)
+            for name, value in tensors.items()
+            if name in wide_buffer_names and has_large_value(value)
+        }
+        flags = {
+            FLAG_PREFIX + name: np.zeros(buffer.has_sentinel.sum())
+            for name, buffer in self.large_buffers.items()
+            if buffer.has_sentinel.any()
+        }
+        self.layout = Layout(tensors | extras | flags, [*tensors, *extras, *flags])
         self._settings = scenario.strategy
         self._relay_count = relay_count
         self.parameter_names = [name for name in tensors if name not in buffer_names]
@@ -128,9 +140,12 @@ class Merger:
         scales = dict.fromkeys(self.parameter_names, 2.0 ** training.get_fixed_point_bits())
         for name in self._buffer_names:
             scales[name] = BUFFER_SCALE if tensors[name].dtype.kind == "f" else 1
-        scales |= dict.fromkeys(extras, BUFFER_SCALE)
+        scales |= dict.fromkeys(extras, BUFFER_SCALE) | dict.fromkeys(flags, 1)
         # A variance is in the squared unit of its layer's input, so one word's range is too small.
-        wide_names = list_channel_buffers(tensors, self._buffer_names)
+        wide_names = sorted(
+            tensors.keys()
+            & {*list_channel_buffers(tensors, self._buffer_names), *wide_buffer_names}
+        )
         self._format = FixedPointFormat(
             self.layout, scales, wide_names if self._settings.revision > 1 else []
         )
@@ -179,6 +194,7 @@ class Merger:
                 None,
                 version_format,
                 aliases,
+                wide_buffer_names,
             )
             for phase in scenario.list_phases()[:-1]
         ]
@@ -213,7 +229,7 @@ class Merger:
             return self
         return [*self._earlier_mergers, self][self._scenario.find_phase_index(base_version)]
 
-    def encode_change(self, change: FloatArray) -> Update:
+    def encode_change(self, change: Array) -> Update:
         """Quantise `change`, a vector in the order of `layout`."""
         words, defect = self._format.quantize_change(change), None
         if words is None:
@@ -263,7 +279,7 @@ class Merger:
         )
 
     def decode_change(self, payload: Buffer) -> Tensors:
-        """Return each tensor's change, and the extras. Float64 holds them exactly."""
+        """Return each tensor's change, the extras and the flags. Float64 holds them exactly."""
         change = self._format.restore_change(self._codec.decode_values(payload).astype(np.float64))
         return self.layout.view_tensors(change)
 
@@ -364,10 +380,15 @@ class Merger:
             base_weights[entry.base_version] += entry.weight
         for name in self._buffer_names:
             parent, change = tensors[name], changes[name]
+            large_buffer = self.large_buffers.get(name)
             if revision > 1:
-                change = change + history.compute_base_offset(name, parent, base_weights)
-                change = fraction * change if parent.dtype.kind == "f" else change
-            tensors[name] = update_buffer(name, parent, change, revision)
+                clear = large_buffer.clear_sentinels if large_buffer else np.asarray
+                change = change + history.compute_base_offset(name, parent, base_weights, clear)
+            step = fraction * change if parent.dtype.kind == "f" else change
+            tensors[name] = update_buffer(name, parent, step, revision)
+            if large_buffer and (flags := changes.get(FLAG_PREFIX + name)) is not None:
+                values = large_buffer.merge_change(parent, change, flags, fraction)
+                tensors[name][large_buffer.has_sentinel] = values
             if revision > 1:
                 history.record_change(name, version - 1, parent, tensors[name])
 
@@ -453,10 +474,18 @@ def build_merger(
     relay_count: int,
     version_format: VersionFormat | None = None,
     aliases: Mapping[str, str] | None = None,
+    wide_buffer_names: Collection[str] = (),
 ) -> Merger:
     """Return the merger of a job. `buffer_names` are the tensors that are not trained."""
     return Merger(
-        scenario, initial_version_file, buffer_names, relay_count, None, version_format, aliases
+        scenario,
+        initial_version_file,
+        buffer_names,
+        relay_count,
+        None,
+        version_format,
+        aliases,
+        wide_buffer_names,
     )
 
 

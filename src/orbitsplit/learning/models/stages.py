@@ -305,6 +305,7 @@ class SplitModel:
     has_probability_output: bool = False
     division: Division | None = None
     tied_names: Sequence[Sequence[str]] = ()  # the names of each tensor that has several
+    untrained_parameter_names: Sequence[str] = ()
     # What each half's backward pass saves, against two gradients a product and one for the first
     skipped_flops: tuple[int, int] = (0, 0)
 

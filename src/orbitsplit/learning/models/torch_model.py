@@ -311,6 +311,7 @@ class TracedModel:
             skipped_flops=self._count_skipped_flops(),
             division=division,
             tied_names=self._tied_names,
+            untrained_parameter_names=self.untrained_parameter_names,
             child_count=len(self.module),
             has_channels_last_input=True,
             has_probability_output=isinstance(

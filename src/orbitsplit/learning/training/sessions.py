@@ -9,7 +9,7 @@ its reply in it. One buffer then carries all steps of a sensor, and nothing is c
 import array
 import functools
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -28,6 +28,7 @@ from orbitsplit.learning.layout import (
 )
 from orbitsplit.learning.merge.buffers import remove_statistics_lag
 from orbitsplit.learning.merge.merger import Merger, Update
+from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer
 from orbitsplit.learning.models.stages import Batch, Chain, SplitModel
 from orbitsplit.learning.training import fused
 from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
@@ -38,6 +39,7 @@ _SEED_INCREMENT = 0x9E3779B97F4A7C15
 _WORD_MASK = 2**64 - 1
 # It takes a chain, the gradient of its parameters, which it overwrites, and those parameters.
 GradientCorrection = Callable[[Chain, FloatArray, FloatArray], None]
+Terms = Sequence[tuple[FloatArray, int]]  # each node's weights and clip count
 
 
 @dataclass(frozen=True)
@@ -201,17 +203,17 @@ class BackSession:
     @np.errstate(all="ignore")
     def finish_round(self, fronts: Sequence[tuple[int, Buffer, int]]) -> Update:
         """Average the (sensor, weights, clip count) `fronts`, and encode the model's change."""
-        model = self._setup.model
+        model, large_buffers = self._setup.model, self._setup.merger.large_buffers
         front_terms = [(np.frombuffer(front, np.float32), count) for _, front, count in fronts]
         if self._setup.settings.scheme == "splitfed_v1":
             back_terms = [(self._get_half(sensor).weights, count) for sensor, _, count in fronts]
         else:
             back_terms = [(self._get_half(None).weights, 1)]
         if self._setup.settings.scheme != "central":  # It merges no buffers.
-            _check_buffers(model.front, self._base_front, front_terms)
-            _check_buffers(model.back, self._base_back, back_terms)
-        changes = model.front.layout.view_tensors(_average_change(self._base_front, front_terms))
-        changes |= model.back.layout.view_tensors(_average_change(self._base_back, back_terms))
+            _check_buffers(model.front, self._base_front, front_terms, large_buffers)
+            _check_buffers(model.back, self._base_back, back_terms, large_buffers)
+        changes = _compute_changes(model.front, self._base_front, front_terms, large_buffers)
+        changes |= _compute_changes(model.back, self._base_back, back_terms, large_buffers)
         if self._setup.has_lag_correction:
             base = model.front.layout.view_tensors(self._base_front)
             base |= model.back.layout.view_tensors(self._base_back)
@@ -220,7 +222,8 @@ class BackSession:
 
     def _encode_changes(self, changes: Tensors) -> Update:
         merger = self._setup.merger
-        return merger.encode_change(merger.layout.flatten_tensors(changes))
+        dtype = np.float64 if merger.large_buffers else np.float32
+        return merger.encode_change(merger.layout.flatten_tensors(changes, dtype))
 
     def _get_half(self, sensor: int | None) -> ModelHalf:
         if sensor not in self._halves:
@@ -265,21 +268,39 @@ class BackSession:
         return compute_logit_gradient(logits, items, offsets, setup.settings.batch_size)
 
 
-def _check_buffers(chain: Chain, base: FloatArray, terms: Sequence[tuple[FloatArray, int]]) -> None:
+def _check_buffers(
+    chain: Chain, base: FloatArray, terms: Terms, omitted_names: Container[str]
+) -> None:
     """Raise `JobError` if a non-finite element of a buffer in `base` is finite in one of `terms`."""
     start = chain.parameter_count
-    indices = start + np.flatnonzero(~np.isfinite(base[start:]))
-    for weights, _ in terms:
-        for index in indices[np.isfinite(weights[indices])][:1]:
-            name = next(name for name, part in chain.layout.slices.items() if index < part.stop)
+    if np.isfinite(base[start:]).all():
+        return
+    for name, part in chain.layout.slices.items():
+        is_checked = part.start >= start and name not in omitted_names
+        if is_checked and any(
+            np.any(np.isfinite(w[part]) > np.isfinite(base[part])) for w, _ in terms
+        ):
             raise JobError(
-                f"the buffer {name} changes from {base[index]} to a finite value, but a "
-                "contribution holds differences, which must be finite. Give it a finite initial "
-                "value, for example by calling the layer on one batch in model.factory"
+                f"the buffer {name} changes from a non-finite to a finite value. That needs "
+                "register_buffer, and a job of this release with strategy.revision = 2"
             )
 
 
-def _average_change(base: FloatArray, terms: Sequence[tuple[FloatArray, int]]) -> FloatArray:
+def _compute_changes(
+    chain: Chain, base: FloatArray, terms: Terms, large_buffers: Mapping[str, LargeBuffer]
+) -> Tensors:
+    """Return the mean change of each tensor of `chain`, and the flags of `large_buffers`."""
+    layout = chain.layout
+    changes = layout.view_tensors(_average_change(base, terms))
+    for name in layout.shapes.keys() & large_buffers.keys():
+        values = [(layout.view_tensor(weights, name), count) for weights, count in terms]
+        changes[name], changes[FLAG_PREFIX + name] = large_buffers[name].compute_change(
+            layout.view_tensor(base, name), values
+        )
+    return changes
+
+
+def _average_change(base: FloatArray, terms: Terms) -> FloatArray:
     """Return the mean of `weights - base` over the (weights, clip count) `terms`."""
     total_count = max(sum(count for _, count in terms), 1)
     change = np.zeros_like(base)
