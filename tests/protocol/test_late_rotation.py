@@ -9,7 +9,6 @@ from tests.seeded.promises import select_rows
 from orbitsplit.records import events
 
 
-@pytest.mark.xfail(strict=True, reason="each upload forces another commit before the rotation")
 @pytest.mark.parametrize("commit_rule", ["timer", "buffer"])
 def test_stream_of_uploads_does_not_delay_a_rotation(commit_rule, tmp_path):
     """The shared downlink serves one relay in about the time of a commit."""

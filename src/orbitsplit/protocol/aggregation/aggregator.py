@@ -152,7 +152,7 @@ class Aggregator:
             self._context.count_branch("deposed_aggregator_sees_later_base")
             self._step_down()
             return
-        if self._commit_rule.defer_submission(gateway, submission):
+        if self._commit_rule.defer_submission(gateway, submission, self._is_rotation_urgent()):
             self._context.count_branch("submission_deferred")
             return
         if submission.payload is None and self._ledger.needs_payload(header):
@@ -395,6 +395,13 @@ class Aggregator:
     def _has_handoff(self) -> bool:
         phase = self._context.environment.get_phase(self._ledger.get_latest().number)
         return phase.scenario.round.handoff
+
+    def _is_rotation_urgent(self) -> bool:
+        """Return whether the commit of a new contribution would make a due rotation late."""
+        now_us = self._context.now_us
+        if now_us < self._succession.get_handoff_us() or self._has_handoff():
+            return False
+        return self._would_delay_handoff(now_us + self._is_writing * self._context.timing.write_us)
 
     def _get_close_us(self) -> int:
         if not self._ledger.manifest:

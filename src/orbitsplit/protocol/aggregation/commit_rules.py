@@ -41,8 +41,10 @@ class CommitRule:
         count = self._required_count
         return count is not None and len(self._ledger.manifest) >= count
 
-    def defer_submission(self, gateway: int, submission: Submission) -> bool:
-        """Queue `submission` if it belongs to a later round. Return whether it does.
+    def defer_submission(
+        self, gateway: int, submission: Submission, is_term_ending: bool = False
+    ) -> bool:
+        """Queue `submission` if it belongs to a later round or term. Return whether it does.
 
         A query for a queued payload stays unanswered, or its relay would upload again.
         """
@@ -56,7 +58,7 @@ class CommitRule:
         reserved = self._list_reserved_relays()
         # A round opens during its parent's write, before the queue is applied to it.
         is_next = header.relay in reserved or self._find_next_header(reserved) is None
-        if is_next and not self._must_wait(header, reserved):
+        if is_next and not is_term_ending and not self._must_wait(header, reserved):
             return False
         self._queue[header] = (gateway, submission)
         return True
