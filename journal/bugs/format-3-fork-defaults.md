@@ -18,7 +18,8 @@ Outside a sweep, only `revision = 1` together with a longitude of 0 showed forme
 
 Unlimited moves, or a `[[before_fork]]` table, count as that longitude does. A job that also has every value of format 1
 keeps those. An unchanged fork with another longitude and no mobility looks like a run that assigned `revision = 1`, so its
-resume is still refused until that key is set.
+resume is refused until that key is set. Format 3 stores nothing that tells the two apart, and accepting both would silently
+ignore a removed `revision = 1`. The changelog has the upgrade step.
 
 ## Test
 

@@ -17,8 +17,9 @@ them.
 
 ## Fix
 
-It builds every pending job's world, with the crosslinks' checks, and uses that job's own size. On a cluster it builds
-one seed of each setting, since the launcher has few of the cores. The disk's need is the sum of the jobs' estimates,
+It builds every pending job's world, with the crosslinks' checks, and uses that job's own size. The first fix built only
+one seed of each setting for a cluster, whose launcher has few of the cores. That missed input which is invalid for some seeds,
+so the launcher now builds them all; that cost was not measured on a cluster. The disk's need is the sum of the jobs' estimates,
 less what each continued job has stored. Cost: one more construction of each job's world, in parallel, before the first
 job starts.
 
@@ -27,4 +28,4 @@ and 10.9, 15.9 and 16.5 s after. A PyTorch model's cost was not measured.
 
 ## Test
 
-tests/experiment/test_sweep_checks.py
+tests/experiment/test_sweep_checks.py and tests/experiment/test_open_sweep_checks.py

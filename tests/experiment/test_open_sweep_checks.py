@@ -1,4 +1,4 @@
-"""Two decisions about a stored or a requested job that are made with too little information."""
+"""A sweep checks every seed, and an ambiguous stored setting is refused by name."""
 
 import pytest
 from tests.experiment.releases import OPTIONS, SCENARIO_PATH, resume_run, resume_sweep
@@ -7,10 +7,8 @@ from tests.experiment.test_format_3_forks import convert_to_format_3
 from orbitsplit import InputError, run_job
 from orbitsplit.experiment import sweep
 
-XFAIL = pytest.mark.xfail(strict=True, reason="for a cluster, one seed of each setting is checked")
 
-
-@pytest.mark.parametrize("is_local", [True, pytest.param(False, marks=XFAIL)])
+@pytest.mark.parametrize("is_local", [True, False])
 def test_invalid_seed_refuses_the_sweep_before_any_training(is_local, tmp_path, monkeypatch):
     check_jobs = sweep._check_jobs
     monkeypatch.setattr(
@@ -21,11 +19,12 @@ def test_invalid_seed_refuses_the_sweep_before_any_training(is_local, tmp_path, 
         resume_sweep(tmp_path / "sweep", tables=tables)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="revision = 1 may have been assigned")
-def test_unchanged_format_3_fork_without_mobility_keeps_its_revision(tmp_path):
+def test_ambiguous_revision_of_a_format_3_fork_is_named(tmp_path):
     assigned = {"constellation.first_node_longitude_deg": 30, "mobility.mobile_fraction": 0}
     inherited = assigned | {"strategy.revision": 1, "stop.max_versions": 1}
     source = run_job(SCENARIO_PATH, tmp_path / "source", overrides=inherited, **OPTIONS)
     fork = resume_run(tmp_path / "fork", inherited, fork=source.path, at_version=0)
     convert_to_format_3(fork.path)
-    assert resume_run(fork.path, assigned | {"stop.max_versions": 2}).final_version == 2
+    with pytest.raises(InputError, match=r"strategy\.revision"):
+        resume_run(fork.path, assigned | {"stop.max_versions": 2})
+    assert resume_run(fork.path, inherited | {"stop.max_versions": 2}).final_version == 2

@@ -15,7 +15,6 @@ from orbitsplit.experiment.scheduler import (
     ScheduledJob,
     Scheduler,
 )
-from orbitsplit.experiment.sweep import select_checked_jobs
 
 
 class ScriptedExecutor:
@@ -114,17 +113,6 @@ def test_changed_input_file_is_refused(tmp_path):
     path.write_text("time_s,sensor,relay\n100,0,1\n")
     with pytest.raises(InputError, match=r"mobility.trace_path = .*moves.csv. has changed"):
         require_same_inputs(recorded, describe_inputs(scenario), "run")
-
-
-def test_checked_jobs_cover_each_table_but_not_each_seed(tmp_path):
-    jobs = [
-        ScheduledJob(
-            f"{cut}-{seed}", load_scenario(None, {"model.cut": cut, "seed": seed}), tmp_path
-        )
-        for cut in (1, 2)
-        for seed in (1, 2, 3)
-    ]
-    assert [job.name for job in select_checked_jobs(jobs)] == ["1-1", "2-1"]
 
 
 def test_job_runs_again_if_an_input_was_changed_and_restored_meanwhile(tmp_path):

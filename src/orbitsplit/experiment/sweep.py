@@ -43,7 +43,7 @@ from orbitsplit.experiment.tracing import trace_jobs
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, SWEEP_FILE
 from orbitsplit.records.run import check_format_version
-from orbitsplit.scenario import SEED_KEYS, Overrides, Sweep
+from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.exclusions import restore_ignored_keys
 from orbitsplit.scenario.sweep import apply_sweep_overrides, read_sweep
 
@@ -161,14 +161,6 @@ def run_sweep(
     return SweepResult(directory, jobs, format_rows(jobs), verdict, report_path)
 
 
-def select_checked_jobs(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:
-    """Return one job of each group that differs only in its seeds."""
-    selected_jobs: dict[object, ScheduledJob] = {}
-    for job in jobs:
-        selected_jobs.setdefault(_identify_group(job), job)
-    return list(selected_jobs.values())
-
-
 def _fit_process_limit(process_limit: int | None) -> int | None:
     """Return a limit that excludes standing hosts, if the machine has no room for their processes."""
     process_count = measure_machine().process_count
@@ -232,14 +224,13 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bo
     """Build the jobs' worlds in parallel, and set every job's `size`.
 
     Raises InputError for the first invalid world, or if the jobs cannot fit the disk or, with
-    `is_local`, the memory. The contact plans stay in the cache. A cluster's launcher has few of
-    the cores, so it builds one seed of each setting.
+    `is_local`, the memory. The contact plans stay in the cache.
     """
-    machine, sample = measure_machine(), jobs if is_local else select_checked_jobs(jobs)
+    machine = measure_machine()
     # Contact plans need no data set, so they use the cores that are idle while that loads.
     planned_jobs = {
         (job.scenario.get_world_seed(), job.scenario.fleet, job.scenario.constellation): job
-        for job in sample
+        for job in jobs
     }
     contact_tasks = [
         scheduler.create_scenario_task("contacts", job)
@@ -249,16 +240,15 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bo
         job.name: msgspec.structs.replace(
             scheduler.create_scenario_task("check", job), resume=job.continuation.is_replayed
         )
-        for job in sample
+        for job in jobs
     }
     if jobs:
         task = scheduler.create_scenario_task("inputs", jobs[0])
         scheduler.executor.prepare_jobs(msgspec.structs.replace(task, pending_count=len(jobs)))
     results = run_tasks(scheduler.executor, [*contact_tasks, *check_tasks.values()])
-    group_tasks = {_identify_group(job): check_tasks[job.name] for job in sample}
     byte_count = 0
     for job in jobs:
-        result = results[check_tasks.get(job.name) or group_tasks[_identify_group(job)]]
+        result = results[check_tasks[job.name]]
         job.size = result.size  # A job of unknown size runs alone.
         try:
             if result.outcome == "invalid_input":
@@ -272,7 +262,3 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bo
         byte_count += max(result.disk_byte_count - stored_byte_count, 0)
     # Each job checks the room for its temporary files as it starts.
     check_disk_space(scheduler.cache_directory.parent, byte_count, f"{len(jobs):,} jobs")
-
-
-def _identify_group(job: ScheduledJob) -> frozenset[tuple[str, str]]:
-    return frozenset(item for item in job.inputs.items() if item[0] not in SEED_KEYS)
