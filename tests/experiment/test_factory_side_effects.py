@@ -1,9 +1,12 @@
 """Factories that keep caches and logs, or load code through a library."""
 
+import copy
 import pickle
+import subprocess
 import sys
 
 import pytest
+import torch
 from tests.experiment.studies import (
     MODEL_SETTINGS,
     format_model,
@@ -93,9 +96,51 @@ def test_file_that_is_edited_during_the_trace_is_an_input(tmp_path):
         run.load_model()
 
 
+PICKLED_LAYERS = """
+import dataclasses, enum, functools
+
+class Mode(enum.Enum):
+    FAST = 3
+
+@dataclasses.dataclass
+class Options:
+    mode: Mode
+    functions: list
+
+def scale(value, factor):
+    return value * factor
+
+def add_one(module, inputs, output):
+    return output + 1
+
+GAIN = Options(Mode.FAST, [functools.partial(scale, factor=2), Options])
+"""
+LOAD_PICKLES = """
+import pickle, sys, torch
+from library import layers
+clips = torch.ones(2, 1, 12, 12)
+for model in (torch.load("model.pt", weights_only=False), pickle.load(open("model.pkl", "rb"))):
+    assert type(model[0][0]) is layers.Gain and model[0][0].gain.mode is layers.Mode.FAST
+    assert torch.equal(model(clips), torch.load("logits.pt"))
+assert not [name for name in sys.modules if name.startswith("orbitsplit")]
+"""
+
+
 @pytest.mark.xfail(strict=True, reason="the model's classes have their copies' prefixed names")
-def test_pickle_of_a_loaded_model_names_the_users_module(tmp_path):
-    """Another process can then load it, if it can import that module."""
-    files = {"model.py": "from layers import create", "layers.py": format_model(gain="2")}
-    run = run_study(write_study(tmp_path, MODEL_SETTINGS, files))
-    assert b"orbitsplit_factory_" not in pickle.dumps(run.load_model())
+def test_pickle_of_a_loaded_model_loads_in_another_program(tmp_path):
+    source = format_model(PICKLED_LAYERS, factor="self.gain.functions[0](self.gain.mode.value)")
+    hook = "front[1].register_forward_hook(add_one)\n    return nn.Sequential(front"
+    files = {
+        "model.py": "from library.layers import create",
+        "library/__init__.py": "",
+        "library/layers.py": source.replace("return nn.Sequential(front", hook),
+    }
+    model = run_study(write_study(tmp_path, MODEL_SETTINGS, files)).load_model()
+    torch.save(model(torch.ones(2, 1, 12, 12)), tmp_path / "logits.pt")
+    torch.save(model, tmp_path / "model.pt")
+    (tmp_path / "model.pkl").write_bytes(pickle.dumps(copy.deepcopy(model)))
+    subprocess.run([sys.executable, "-c", LOAD_PICKLES], cwd=tmp_path, check=True)
+    # This process cannot import `library`, and may have loaded another study's.
+    for layer in (pickle.loads(pickle.dumps(model))[0][0], copy.copy(model[0][0])):
+        assert type(layer) is type(model[0][0])
+        assert layer.gain.functions[1] is type(model[0][0].gain)
