@@ -126,7 +126,6 @@ assert not [name for name in sys.modules if name.startswith("orbitsplit")]
 """
 
 
-@pytest.mark.xfail(strict=True, reason="the model's classes have their copies' prefixed names")
 def test_pickle_of_a_loaded_model_loads_in_another_program(tmp_path):
     source = format_model(PICKLED_LAYERS, factor="self.gain.functions[0](self.gain.mode.value)")
     hook = "front[1].register_forward_hook(add_one)\n    return nn.Sequential(front"

@@ -14,6 +14,7 @@ from torch import nn
 from orbitsplit.data.datasets import load_dataset, standardize_images
 from orbitsplit.data.preprocessing import Preprocessing, describe_preprocessing
 from orbitsplit.errors import InputError, format_user_error
+from orbitsplit.inference.pickling import register_reducers
 from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.learning.process_settings import (
     ProcessSettings,
@@ -106,7 +107,9 @@ def resolve_version(run: Run, version: int | None) -> int:
 
 
 def load_model(run: Run, version: int | None, factory: str | None) -> nn.Sequential:
-    return _build_model(run, resolve_version(run, version), factory)[0]
+    model = _build_model(run, resolve_version(run, version), factory)[0]
+    register_reducers(model)
+    return model
 
 
 def _build_model(

@@ -350,6 +350,11 @@ def get_shared_copies(sources: Sources, call_key: str) -> ModuleCopies:
     return copies
 
 
+def find_plain_name(module_name: str) -> str | None:
+    """Return the name by which a program imports the module, if `module_name` is that of a copy."""
+    return _ANY_PREFIX.sub("", module_name) if _ANY_PREFIX.match(module_name) else None
+
+
 def get_active_copies() -> ModuleCopies | None:
     return _thread.active
 
