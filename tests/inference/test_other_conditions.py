@@ -23,8 +23,12 @@ class Compression(nn.Module):
     def forward(self, inputs):
         return torch.log(inputs.relu() + 1e-10) / 10
 
-def create(input_shape, class_count, has_sum):
-    first = nn.AvgPool2d(2, divisor_override=1) if has_sum else Compression()
+class Noise(nn.Module):
+    def forward(self, inputs):
+        return inputs + torch.rand_like(inputs)
+
+def create(input_shape, class_count, is_random):
+    first = Noise() if is_random else Compression()
     return nn.Sequential(nn.Sequential(first, nn.Conv2d(1, 2, 3)), nn.Flatten(), nn.LazyLinear(class_count))
 """
 
@@ -120,7 +124,7 @@ def test_clips_on_another_scale_are_not_evaluated(arrays, train_model, tmp_path,
 @pytest.mark.parametrize("has_small_values", [True, False])
 def test_export_keeps_small_constants(arrays, train_model, tmp_path, has_small_values):
     onnxruntime = pytest.importorskip("onnxruntime")
-    model = {"model.factory": f"{tmp_path}/model.py:create", "model.arguments.has_sum": False}
+    model = {"model.factory": f"{tmp_path}/model.py:create", "model.arguments.is_random": False}
     arrays = convert_images(arrays, lambda images: images * (1e-11 if has_small_values else 1))
     run = train_model(arrays, **({} if has_small_values else model))
     export_run(run, tmp_path / "onnx")
@@ -132,7 +136,7 @@ def test_export_keeps_small_constants(arrays, train_model, tmp_path, has_small_v
 
 
 def test_export_that_differs_is_not_written(arrays, train_model, tmp_path):
-    model = {"model.factory": f"{tmp_path}/model.py:create", "model.arguments.has_sum": True}
+    model = {"model.factory": f"{tmp_path}/model.py:create", "model.arguments.is_random": True}
     with pytest.raises(InputError, match=r"model\.onnx.* differ"):
         export_run(train_model(arrays, **model), tmp_path / "onnx")
     assert not (tmp_path / "onnx").exists()
