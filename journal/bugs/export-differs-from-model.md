@@ -15,7 +15,7 @@ The exporter's optimiser takes constants up to 1e-8 for zero, and nothing compar
 ## Fix
 
 The optimiser is off, and each file is compared with PyTorch in ONNX Runtime, which is now a dependency. Its telemetry is on by default, so it is turned off before the import.
-`divisor_override` is refused, not translated. An export takes longer by the three comparisons, and its graph has more nodes.
+`divisor_override` is [translated](export-refuses-valid-layers.md). An export takes longer by the three comparisons, and its graph has more nodes.
 
 ## Test
 

@@ -14,7 +14,7 @@ PyTorch's exporter writes a Python scalar as a float32 constant and casts that t
 
 ## Fix
 
-`inference/export.py` translates `aten.scalar_tensor` itself for float64, and leaves other types to the exporter. The comparison's message also names rounding errors.
+`inference/export_operators.py` translates `aten.scalar_tensor` itself for float64, and leaves other types to the exporter. The comparison's message also names rounding errors.
 
 ## Test
 

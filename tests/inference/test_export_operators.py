@@ -115,7 +115,6 @@ def create_float64_branches():
         (create_float64_branches, torch.float64),
     ],
 )
-@pytest.mark.xfail(strict=True, reason="the export is refused or differs")
 def test_exported_operators_equal_pytorch(tmp_path, create_branches, dtype):
     torch.manual_seed(0)
     module = export_branches(path := tmp_path / "model.onnx", create_branches(), dtype)
@@ -126,7 +125,6 @@ def test_exported_operators_equal_pytorch(tmp_path, create_branches, dtype):
         np.testing.assert_allclose(actual, expected.detach().numpy(), rtol=0, atol=limit)
 
 
-@pytest.mark.xfail(strict=True, reason="the export is refused or differs")
 def test_tie_of_a_rounding_layer_is_no_difference(tmp_path):
     """The file's threshold is one float32 step from the model's, with one value between them."""
     inputs = torch.linspace(-1, 1, 16 * 8).reshape(16, 8)
@@ -138,7 +136,6 @@ def test_tie_of_a_rounding_layer_is_no_difference(tmp_path):
         check_export(path, Branches([lambda x: x > float(threshold) + 0.02]), inputs)
 
 
-@pytest.mark.xfail(strict=True, reason="the export is refused or differs")
 def test_export_has_the_version_of_a_buffer_that_evaluation_updates(repository_directory, tmp_path):
     (tmp_path / "model.py").write_text(PEAK_MODEL)
     overrides = {"model.factory": f"{tmp_path / 'model.py'}:create", "stop.max_versions": 1}

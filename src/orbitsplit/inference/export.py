@@ -12,17 +12,20 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import onnx_ir
 import torch
 from onnx_ir.passes import common
-from onnxscript import opset18
-from onnxscript.function_libs.torch_lib.ops.core import aten_scalar_tensor
-from onnxscript.onnx_types import TensorType
 from torch import nn
 
 from orbitsplit.data.spectrogram import DYNAMIC_RANGE_DB
 from orbitsplit.errors import InputError, format_user_error
-from orbitsplit.inference.export_check import check_export, select_clips
+from orbitsplit.inference.export_check import (
+    check_export,
+    compute_outputs,
+    preserve_state,
+    select_clips,
+)
+from orbitsplit.inference.export_operators import TRANSLATIONS
+from orbitsplit.inference.export_passes import narrow_operators, pin_pooling_shapes
 from orbitsplit.inference.loading import Classifier, load_classifier
 from orbitsplit.inference.outputs import stage_output
 from orbitsplit.learning.process_settings import isolate_caller
@@ -72,15 +75,15 @@ def export_run(
             classifier.settings
         ),  # It also excludes other threads, as the exporter needs.
     ):
-        with torch.no_grad():
-            activations = front(clips).contiguous()
+        activations = torch.from_numpy(compute_outputs(front, clips)[0])
         for name, module, inputs, tensor_names in (
             ("model", nn.Sequential(front, back), clips, ("clips", "scores", "logits")),
             ("front", front, clips, ("clips", "activations")),
             ("back", back, activations, ("activations", "scores", "logits")),
         ):
             path = directory / f"{name}.onnx"
-            _write_onnx(path, module, inputs[:_EXAMPLE_CLIP_COUNT].clone(), *tensor_names)
+            with preserve_state(module):
+                _write_onnx(path, module, inputs[:_EXAMPLE_CLIP_COUNT].clone(), *tensor_names)
             check_export(path, module, inputs)
         description = _describe_classifier(classifier) | {
             "digest": run.read_manifest(classifier.version)["digest"],
@@ -123,7 +126,7 @@ def _write_onnx(
         dynamic_shapes=shapes,
         dynamo=True,
         optimize=False,  # The optimiser takes constants up to 1e-8 for zero.
-        custom_translation_table={torch.ops.aten.scalar_tensor.default: _translate_scalar},
+        custom_translation_table=TRANSLATIONS,
         verbose=False,
     )
     try:
@@ -140,23 +143,12 @@ def _write_onnx(
     if program is None or not _has_dynamic_batch(program):
         raise InputError(f"PyTorch cannot export {path.name} for a variable number of clips")
     common.RemoveUnusedNodesPass()(program.model)
+    pin_pooling_shapes(program.model)
+    narrow_operators(program.model)
+    common.NameFixPass()(program.model)
     # The nodes' metadata holds stack traces with the paths of this machine.
     common.ClearMetadataAndDocStringPass()(program.model)
     program.save(path)
-
-
-def _translate_scalar(
-    value: TensorType,
-    dtype: int = -1,
-    layout: str = "",
-    device: str = "",
-    pin_memory: bool = False,
-) -> Any:
-    """PyTorch's own translation of `aten.scalar_tensor` rounds a float64 scalar to float32."""
-    if isinstance(value, float) and dtype == onnx_ir.DataType.DOUBLE:
-        tensor: Any = onnx_ir.tensor(value, onnx_ir.DataType.DOUBLE)
-        return opset18.Constant(value=tensor)
-    return aten_scalar_tensor(value, dtype)
 
 
 def _has_dynamic_batch(program: Any) -> bool:

@@ -1,6 +1,9 @@
 """Compares an exported ONNX file with the PyTorch module that it was made from."""
 
+import contextlib
+import copy
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -11,10 +14,15 @@ from torch import nn
 from orbitsplit.data.datasets import read_split
 from orbitsplit.errors import InputError
 from orbitsplit.inference.loading import Classifier, find_data_settings
+from orbitsplit.learning.seeding import seed_generators
 from orbitsplit.records.run import Run
 
 CLIP_COUNT = 16
 TOLERANCE = 1e-3  # as a fraction of an output's largest magnitude
+# A tie is a value so near a step of `round` or `sign` that the two runtimes round it differently.
+TIE_OFFSET = 2e-5  # as a fraction of an input
+MAX_TIE_FRACTION = 0.25  # of an output's values
+_TIE_DIRECTION_COUNT = 4
 
 
 def select_clips(run: Run, classifier: Classifier) -> torch.Tensor:
@@ -31,21 +39,57 @@ def select_clips(run: Run, classifier: Classifier) -> torch.Tensor:
         return torch.from_numpy((mean + deviation * noise).astype(np.float32))
 
 
+@contextlib.contextmanager
+def preserve_state(module: nn.Module) -> Iterator[None]:
+    """Restore the `state_dict` afterwards, because a layer may update it in evaluation mode."""
+    state = copy.deepcopy(module.state_dict())
+    try:
+        yield
+    finally:
+        module.load_state_dict(state)
+
+
+def compute_outputs(module: nn.Module, inputs: torch.Tensor) -> list[NDArray[np.float32]]:
+    """Return each output of `module`. All calls start from the same tensors and random state."""
+    with torch.no_grad(), preserve_state(module):
+        seed_generators(0)
+        outputs = module(inputs.clone())
+        return [
+            each.numpy().copy() for each in (outputs if isinstance(outputs, tuple) else [outputs])
+        ]
+
+
+def _measure_ties(
+    module: nn.Module, inputs: torch.Tensor, index: int, expected: NDArray[np.float32]
+) -> NDArray[np.float32]:
+    """Return how far output `index` moves from `expected` if `inputs` move by rounding errors."""
+    generator, changes = torch.Generator().manual_seed(0), np.zeros_like(expected)
+    for _ in range(_TIE_DIRECTION_COUNT):
+        offsets = TIE_OFFSET * inputs * torch.randn(inputs.shape, generator=generator)
+        for moved in (inputs + offsets, inputs - offsets):
+            changes = np.fmax(changes, np.abs(compute_outputs(module, moved)[index] - expected))
+    return np.nan_to_num(changes, posinf=0)
+
+
+@np.errstate(invalid="ignore")
 def check_export(path: Path, module: nn.Module, inputs: torch.Tensor) -> None:
     """Raise InputError unless ONNX Runtime computes the outputs of `module` from the file."""
-    with torch.no_grad():
-        outputs = module(inputs)
-    expected_outputs = outputs if isinstance(outputs, tuple) else (outputs,)
-    actual_outputs = _run_file(path, inputs.numpy())
-    for (name, actual), tensor in zip(actual_outputs.items(), expected_outputs, strict=True):
-        expected = tensor.numpy()
-        limit = TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=0)
+    pairs = zip(
+        _run_file(path, inputs.numpy()).items(), compute_outputs(module, inputs), strict=True
+    )
+    for index, ((name, actual), expected) in enumerate(pairs):
+        peak = np.abs(expected[np.isfinite(expected)]).max(initial=0)
         if actual.shape != expected.shape:
             difference = f"have shape {actual.shape} instead of {expected.shape}"
-        elif not np.allclose(actual, expected, rtol=0, atol=limit, equal_nan=True):
-            difference = f"differ by up to {np.abs(actual - expected).max():.3g}"
         else:
-            continue
+            is_wrong = ~np.isclose(actual, expected, rtol=0, atol=TOLERANCE * peak, equal_nan=True)
+            errors = np.abs(actual - expected)[is_wrong]
+            if not is_wrong.any() or (
+                is_wrong.mean() <= MAX_TIE_FRACTION
+                and np.all(errors <= 2 * _measure_ties(module, inputs, index, expected)[is_wrong])
+            ):
+                continue
+            difference = f"differ by up to {errors.max():.3g}"
         raise InputError(
             f"PyTorch cannot export {path.name}: in ONNX Runtime, its {name} {difference} from the "
             "model's. A layer is random in evaluation mode, has an option that ONNX lacks, or "
