@@ -4,8 +4,6 @@ import os
 import subprocess
 import sys
 
-import pytest
-
 from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
 
 PROGRAM = """
@@ -14,16 +12,11 @@ from orbitsplit.learning.memory import read_anonymous_memory, release_free_memor
 initial_byte_count = read_anonymous_memory()
 payloads = [b"x" * 200_000 for _ in range(40)]
 del payloads
-release_free_memory(initial_byte_count)
+release_free_memory()
 print(read_anonymous_memory() - initial_byte_count)
 """
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a host keeps up to MAX_RETAINED_BYTE_COUNT, so a job grows until every host has that",
-)
 def test_host_returns_the_memory_of_a_busy_role():
     environment = os.environ | SERVER_ENVIRONMENT
     output = subprocess.check_output([sys.executable, "-c", PROGRAM], env=environment)

@@ -10,7 +10,6 @@ from orbitsplit.learning.learner import Update
 from orbitsplit.learning.memory import (
     MIN_LARGE_VERSION_BYTE_COUNT,
     HeapLimit,
-    read_anonymous_memory,
     release_free_memory,
 )
 from orbitsplit.simulation.control import (
@@ -70,7 +69,6 @@ class HostRunner:
             -(-satellite_count // SATELLITES_PER_TRIM_ROUND) * world.timing.round_us
         )
         self._trim_due_us = self._trim_period_us or NEVER_US
-        self._initial_byte_count = read_anonymous_memory() if satellite_count else 0
 
     def begin_slot(self, time_us: int, horizon_us: int) -> None:
         self._unsettled = self.host.begin_slot(time_us, horizon_us)
@@ -143,7 +141,7 @@ class HostRunner:
             self._heap_limit.release_growth()
         elif self.host.now_us >= self._trim_due_us:
             self._trim_due_us = self.host.now_us + self._trim_period_us
-            release_free_memory(self._initial_byte_count)
+            release_free_memory()
         return True
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:

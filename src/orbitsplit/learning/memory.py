@@ -39,9 +39,8 @@ def read_anonymous_memory() -> int:
     return (int(resident_count) - int(shared_count)) * mmap.PAGESIZE
 
 
-def release_free_memory(initial_byte_count: int) -> None:
-    """Trim the heap if the process has grown much since `read_anonymous_memory`."""
-    if _is_glibc and read_anonymous_memory() - initial_byte_count > MAX_RETAINED_BYTE_COUNT:
+def release_free_memory() -> None:
+    if _is_glibc:
         _libc.malloc_trim(ctypes.c_size_t(0))
 
 
