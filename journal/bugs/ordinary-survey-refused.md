@@ -14,8 +14,7 @@ Any file that was not text counted as a recording, any line with "Begin Time" as
 
 ## Fix
 
-A file with an unusual suffix must decode, a header must be followed by rows, and only `Species` is checked for misspellings. More names of time columns are recognised;
-an index with still other names is read as whole files.
+A file with an unusual suffix must decode, a header must be followed by rows, and only `Species` is checked for misspellings. Time columns are [found by names and values](index-column-taken-for-time.md).
 
 ## Test
 

@@ -20,17 +20,15 @@ def write_index(directory, columns, *rows):
         ("t1", "12.5", "3"),
         ("T1,T2,T3", "12.5,13,14", "9,8,7"),
         ("MinT,MaxT", "-2,9", "4,11"),
-        ("file_start,file_end", "2026-05-01 06:00,2026-05-01 06:05", "06:00,06:05"),
+        ("file_start,file_end", "2026-05-01 06:00,2026-05-01 06:05", ","),
         ("finish", "yes", "no"),
     ],
 )
-@pytest.mark.xfail(strict=True, reason="the evidence is not used")
 def test_column_that_holds_no_segment_is_ignored(tmp_path, columns, first, second):
     source = write_index(tmp_path, columns, f"a.wav,owl,{first}", f"b.wav,wren,{second}")
     assert list_labels(source) == [("a.wav", "owl", None), ("b.wav", "wren", None)]
 
 
-@pytest.mark.xfail(strict=True, reason="the evidence is not used")
 def test_times_of_repeated_rows_are_refused_whatever_their_names(tmp_path):
     rows = ["a.wav,owl,x,1,2.5", "a.wav,owl,y,4,6", "b.wav,wren,z,,"]
     with pytest.raises(InputError, match=r"'von' and 'bis'.*start_s and end_s"):
@@ -49,13 +47,14 @@ def test_other_pairs_of_numbers_are_ignored(tmp_path, columns, rows):
     assert len(list_labels(write_index(tmp_path, columns, *rows))) == 2
 
 
-def test_lone_start_is_refused(tmp_path):
+@pytest.mark.parametrize("columns", ["event_start,duration", "min_t,max_t", "T1,T2"])
+@pytest.mark.parametrize("cells", ["1,2", "1.500,2.500", '"1,5","2,5"', "0:59.5,1:02"])
+def test_times_are_refused_in_any_notation(tmp_path, columns, cells):
     with pytest.raises(InputError, match="start_s"):
-        find_recordings(write_index(tmp_path, "event_start,duration", "a.wav,owl,7,2"))
+        find_recordings(write_index(tmp_path, columns, f"a.wav,owl,{cells}"))
 
 
 @pytest.mark.parametrize("site", ["", "north/"])
-@pytest.mark.xfail(strict=True, reason="the evidence is not used")
 def test_table_labels_the_next_date_of_its_site(tmp_path, site):
     names = [f"{site}2026-05-0{day}/2026050{day}_0600.wav" for day in (1, 2)]
     write_recordings(tmp_path, *names)
@@ -64,13 +63,12 @@ def test_table_labels_the_next_date_of_its_site(tmp_path, site):
     assert list_labels(tmp_path) == [(names[0], "owl", (0, 1)), (names[1], "wren", (0, 1))]
 
 
-@pytest.mark.xfail(strict=True, reason="the evidence is not used")
 def test_name_with_its_site_is_labelled_from_any_directory(tmp_path):
     write_recordings(tmp_path, "north/North_0600.wav", "south/South_0600.wav")
-    for directory in ("north", "second", "south"):
-        write_table(tmp_path / directory / "North_0600.txt", [(0, 1, directory)])
+    for directory, species in (("north", "owl"), ("second", "wren"), ("south", "pipit")):
+        write_table(tmp_path / directory / "North_0600.txt", [(0, 1, species)])
     labels = [label[:2] for label in list_labels(tmp_path)]
-    assert labels == [("north/North_0600.wav", name) for name in ("north", "second", "south")]
+    assert labels == [("north/North_0600.wav", name) for name in ("owl", "wren", "pipit")]
 
 
 @pytest.mark.parametrize(
@@ -79,6 +77,7 @@ def test_name_with_its_site_is_labelled_from_any_directory(tmp_path):
         ("north/20260502", "south/20260501", "20260502_0600", "20260501_0600"),
         ("20260502", "south", "20260502_0600", "20260502_0700"),
         ("2026", "2027", "20260502_0600", "20260502_0700"),
+        ("rec", "south", "rec_0600", "rec_0700"),
         ("2", "1", "rec_2", "rec_1"),
         ("site1", "site12", "site12_0600", "site12_0700"),
         ("north", "north ridge", "north_ridge_0600", "north_ridge_0700"),

@@ -29,12 +29,10 @@ def predict_tones(arrays, train_model, tmp_path):  # noqa: F811
     return predict_tones
 
 
-@pytest.mark.xfail(strict=True, reason="the evidence is not used")
 def test_rate_below_that_of_every_training_recording_is_skipped(predict_tones):
     assert predict_tones() == [[8000], []]
 
 
-@pytest.mark.xfail(strict=True, reason="the evidence is not used")
 def test_rate_that_one_training_recording_may_have_had_gets_a_warning(predict_tones, arrays):  # noqa: F811
     def clear_high_bands(images):
         images[arrays["train_recordings"] == 0, 8:] = 0

@@ -9,8 +9,10 @@ from pathlib import Path, PureWindowsPath
 
 from orbitsplit.data.decoding import has_audio
 from orbitsplit.errors import InputError
+from orbitsplit.tables.names import normalize_column
 
 AUDIO_SUFFIXES = (".wav", ".flac", ".mp3", ".ogg", ".opus", ".m4a", ".aif", ".aiff")
+_DATE = re.compile(r"(19|20)\d\d[01]\d[0-3]\d")
 _NUMBER = re.compile(r"[0-9a-f]*[0-9][0-9a-f]*")  # Some recorders write a hexadecimal time.
 
 
@@ -19,7 +21,8 @@ class RecordingFinder:
 
     Recorders at different sites write equal names. So a recording in another directory than its
     annotation file is not used if another site's directory, or another annotation file of that
-    recording's name, has more directory names in common with the other.
+    recording's name, has more directory names in common with the other. A recording whose own
+    name says which directory it belongs to is used anyway.
     """
 
     def __init__(self, root: Path, paths: Sequence[Path], annotation_paths: Sequence[Path]) -> None:
@@ -32,6 +35,7 @@ class RecordingFinder:
                 self._by_name[name].append(path)
         self._list_names = functools.cache(self._list_directory_names)
         self._has_better_site = functools.cache(self._find_better_site)
+        self._is_distinctive = functools.cache(self._identifies_directory)
         self._is_recording = functools.cache(_is_recording)
         self._annotation_directories: dict[str, set[Path]] = defaultdict(set)
         for path in annotation_paths:
@@ -46,7 +50,9 @@ class RecordingFinder:
         rank = self._rank_directory(path.parent, annotation_path.parent, ())
         others = self._annotation_directories[stem]
         is_taken = any(self._rank_directory(path.parent, other, ()) > rank for other in others)
-        return None if is_taken else path
+        return (
+            None if is_taken and not self._names_directory(path, annotation_path.parent) else path
+        )
 
     def find_named(self, file: str, annotation_path: Path) -> Path | None:
         """Return the recording of a table's `file`, which may be a path on another machine."""
@@ -84,8 +90,10 @@ class RecordingFinder:
         if not (ranked := sorted(paths, key=rank_path, reverse=True)):
             return None
         best = ranked[0]
-        if best.parent != directory and self._has_better_site(
-            best.parent, _get_name_pattern(best), directory, parts
+        if (
+            best.parent != directory
+            and self._has_better_site(best.parent, _get_name_pattern(best), directory, parts)
+            and not self._names_directory(best, directory, parts)
         ):
             return None
         if len(ranked) > 1 and rank_path(ranked[0]) == rank_path(ranked[1]):
@@ -94,6 +102,35 @@ class RecordingFinder:
                 "its recording, and name it after the recording's whole file name"
             )
         return ranked[0]
+
+    def _names_directory(
+        self, path: Path, annotation_directory: Path, parts: tuple[str, ...] = ()
+    ) -> bool:
+        """Return whether the name of `path` has each directory name that the annotation's lacks.
+
+        `north/north_0600.wav` is no other site's, and two dates' directories are not two sites.
+        """
+        own_names = self._list_names(path.parent)
+        annotation_names = self._list_names(annotation_directory).union(parts)
+        names, other_names = own_names - annotation_names, annotation_names - own_names
+        has_date, has_only_dates = any(map(_is_date, names)), all(map(_is_date, other_names))
+        return (
+            bool(names)
+            and (has_only_dates or not has_date)
+            and all(_contains_name(path, name) and self._is_distinctive(name) for name in names)
+            and not any(_contains_name(path, name) for name in other_names)
+        )
+
+    def _identifies_directory(self, name: str) -> bool:
+        """Return whether `name` is a date, or a word in no name of a recording elsewhere."""
+        if not any(map(str.isalpha, name)):  # Any other number can be in a file's name by chance.
+            return _is_date(name)
+        return not any(
+            _contains_name(path, name) and self._is_recording(path)
+            for directory, paths in self._by_directory.items()
+            if name not in self._list_names(directory)
+            for path in paths
+        )
 
     def _find_better_site(
         self, directory: Path, pattern: str, annotation_directory: Path, parts: tuple[str, ...]
@@ -128,6 +165,16 @@ class RecordingFinder:
 
 def _is_recording(path: Path) -> bool:
     return path.suffix.lower() in AUDIO_SUFFIXES or has_audio(path)
+
+
+def _contains_name(path: Path, name: str) -> bool:
+    """Return whether whole words of the file's name spell `name`, whatever their separators."""
+    pattern = r"[\W_]*".join(map(re.escape, normalize_column(name)))
+    return bool(re.search(rf"(?<![^\W_]){pattern}(?![^\W_])", path.stem.casefold()))
+
+
+def _is_date(name: str) -> bool:
+    return bool(_DATE.fullmatch(normalize_column(name)))
 
 
 def _get_name_pattern(path: Path) -> str:

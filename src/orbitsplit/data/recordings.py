@@ -10,6 +10,7 @@ import numpy as np
 
 from orbitsplit.data.annotated_files import read_annotations
 from orbitsplit.data.annotations import detect_format, read_audacity_labels
+from orbitsplit.data.index_times import TIME_UNIT, check_unnamed_times
 from orbitsplit.data.recording_finder import AUDIO_SUFFIXES, RecordingFinder
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import check_column, parse_node_column
@@ -26,14 +27,13 @@ _SPLIT_NAMES = {
     **dict.fromkeys(("test", "testing"), "test"),
 }
 _NO_CALL_REASON = "its annotation file has no rows; --no-call-class would use it"
-_NO_RECORDING_REASON = "no recording named {} was found in a directory of its site"
-_UNIT = "(time)?(s|secs?|seconds|ms|samples?)?$"
-_SUBJECT = "^(t|time|segment|clip|call|event|selection|annotation|label|window|file)?"
+_NO_RECORDING_REASON = (
+    "no recording named {} was found in a directory of its site; if it is elsewhere, put the "
+    "annotation file beside or above it"
+)
 _SYNONYMS = {
-    "start_s": f"{_SUBJECT}(start|begin|onset|offset|from|[tx]min|mint|mintime){_UNIT}"
-    f"|^(t|time)(0|1|min){_UNIT}",
-    "end_s": f"{_SUBJECT}(end|stop|finish|offset|to|[tx]max|maxt|maxtime){_UNIT}"
-    f"|^(t|time)(2|max){_UNIT}",
+    "start_s": f"^(t|time|segment|clip|call)?(start|begin|onset|offset){TIME_UNIT}|^(from|tmin)s?$",
+    "end_s": f"^(t|time|segment|clip|call)?(end|stop|offset){TIME_UNIT}|^(to|tmax)s?$",
     "split": "split|^(fold|set|subset|partition|(is)?(train|test)(ing)?|traintest)$",
     "sensor": "^(sensor|recorder|device|client)(id|name|index|number)?$",
 }
@@ -250,6 +250,7 @@ def _read_segments(table: Table) -> list[tuple[float, float] | None]:
     if ("start_s" in table) != ("end_s" in table):
         raise InputError(f"{table.path}: a segment needs both of the columns start_s and end_s")
     if "start_s" not in table:
+        check_unnamed_times(table)
         return [None] * table.row_count
     starts_s, ends_s = table["start_s"], table["end_s"]
     is_whole = np.isnan(starts_s) & np.isnan(ends_s)

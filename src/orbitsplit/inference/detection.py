@@ -19,6 +19,7 @@ from orbitsplit.data.splits import Skip
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.inference.loading import BATCH_SIZE, Classifier, load_classifier
 from orbitsplit.inference.outputs import stage_output
+from orbitsplit.inference.sample_rates import TrainedFrequencies
 from orbitsplit.learning.metrics import compute_log_scores
 from orbitsplit.records.run import load_run
 from orbitsplit.tables.writer import format_cell
@@ -94,10 +95,13 @@ def predict_audio(
             stream = staged_path.open("w", encoding="utf-8", errors="surrogateescape", newline="")
             streams.append(stack.enter_context(stream))
         writer = _DetectionWriter(streams, origin, report)
+        frequencies = TrainedFrequencies(run, origin)
         for finished_count, path in enumerate(paths, 1):
             try:
                 with writer.discard_on_error():
-                    reader = _open_recording(path, origin, report)
+                    reader = FrameReader(path, origin.settings)
+                    if warning := frequencies.restrict_reader(reader):
+                        report.warnings.append(f"{path}: {warning}")
                     writer.write_file(
                         path, reader, _detect_species(path, reader, classifier, origin, min_score)
                     )
@@ -124,26 +128,6 @@ def _list_files(audio_paths: Path | str | Iterable[Path | str]) -> list[Path]:
         else:
             paths.append(path)
     return list(dict.fromkeys(paths))
-
-
-def _open_recording(path: Path, origin: ClipOrigin, report: PredictionReport) -> FrameReader:
-    """The clips get the frequencies that the training recordings had, and no others."""
-    reader = FrameReader(path, origin.settings)
-    rate_hz, full_rate_hz = reader.sample_rate_hz, 2 * origin.settings.max_frequency_hz
-    if origin.sample_rates_hz:
-        lowest_hz, highest_hz = origin.sample_rates_hz
-        if rate_hz < min(lowest_hz, full_rate_hz):
-            raise InputError(
-                f"its sample rate of {rate_hz} Hz lacks frequencies on which the model was "
-                f"trained; it needs {min(lowest_hz, full_rate_hz):g} Hz"
-            )
-        reader.filters[reader.frequencies_hz > highest_hz / 2] = 0
-    elif rate_hz < full_rate_hz:
-        report.warnings.append(
-            f"{path}: its sample rate is {rate_hz} Hz, and the run stores none. If the training "
-            "recordings had a higher one, its detections are wrong; import and train again"
-        )
-    return reader
 
 
 def _detect_species(

@@ -42,6 +42,10 @@ def parse_node_name(label: str, tier: str) -> int | None:
     return int(match[1]) if match else None
 
 
+def is_ignored_column(name: str) -> bool:
+    return normalize_column(name).startswith(_IGNORED_COLUMN_PREFIXES)
+
+
 def find_intended_column(
     name: str, absent_columns: Iterable[str], synonyms: Mapping[str, str]
 ) -> str | None:
@@ -49,9 +53,9 @@ def find_intended_column(
 
     `synonyms` maps a column to a regular expression that is searched in `normalize_column(name)`.
     """
-    key = normalize_column(name)
-    if key.startswith(_IGNORED_COLUMN_PREFIXES):
+    if is_ignored_column(name):
         return None
+    key = normalize_column(name)
     columns = {normalize_column(column): column for column in absent_columns}
     if matches := difflib.get_close_matches(key, columns, 1, cutoff=0.8):
         return columns[matches[0]]

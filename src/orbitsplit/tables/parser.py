@@ -42,6 +42,7 @@ class Table:
     path: Path
     columns: _Columns
     line_numbers: NDArray[np.uint32]
+    header: tuple[str, ...] = ()  # It also names the columns that were not read.
 
     def __getitem__(self, column: str) -> NDArray[Any]:
         return self.columns[column]
@@ -164,6 +165,7 @@ class TableParser:
                 for name in self.types
             },
             np.concatenate([line_numbers for _, line_numbers in blocks]),
+            tuple(self.header),
         )
 
     def _join_column(self, name: str, parts: list[NDArray[Any]]) -> NDArray[Any]:

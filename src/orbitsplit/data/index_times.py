@@ -1,0 +1,71 @@
+"""Finds the segments' times in an index that lacks `start_s` and `end_s`, so that none is ignored."""
+
+import contextlib
+import itertools
+import re
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitsplit.errors import InputError
+from orbitsplit.tables.names import is_ignored_column, normalize_column
+from orbitsplit.tables.parser import Table
+from orbitsplit.tables.reader import read_table
+
+TIME_UNIT = "(time)?(s|secs?|seconds|ms|samples?)?$"
+_SUBJECT = "(t|time|segment|clip|call|event|selection|annotation|label|window|file)?"
+_START = re.compile(f"{_SUBJECT}(start|begin|onset|offset|from){TIME_UNIT}")
+# Alone, one of these is as likely a temperature or a position.
+_LOWER = re.compile(f"({_SUBJECT}([tx]min|mint|mintime)|(t|time)(0|1|min)){TIME_UNIT}")
+_UPPER = re.compile(f"({_SUBJECT}([tx]max|maxt|maxtime)|(t|time)(1|2|max)){TIME_UNIT}")
+
+
+def check_unnamed_times(table: Table) -> None:
+    """Raise `InputError` if other columns of the index `table` hold times within its files.
+
+    They do if their names say so, or if only they tell apart the rows of one file and species.
+    """
+    columns = _read_times(table)
+    names = [name for name in columns if _START.match(normalize_column(name))][:1]
+    labels = list(zip(table["file"].tolist(), table["species"].tolist(), strict=True))
+    for first, second in itertools.permutations(columns, 2):
+        starts, ends = columns[first], columns[second]
+        if names or np.any(starts > ends) or not np.any(starts < ends):
+            continue
+        if (_LOWER.match(normalize_column(first)) and _UPPER.match(normalize_column(second))) or (
+            _divides_rows(labels, starts) and _divides_rows(labels, ends)
+        ):
+            names = [first, second]
+    if names:
+        raise InputError(
+            f"{table.path}: {' and '.join(repr(name[:80]) for name in names)} may give a segment's "
+            'times; did you mean start_s and end_s? To have a column ignored, start its name with "note"'
+        )
+
+
+def _read_times(table: Table) -> dict[str, NDArray[np.float64]]:
+    """Return the unread columns that could hold times. Any other cell of theirs is NaN."""
+    columns = {}
+    for name in table.header:
+        if name not in table and normalize_column(name) and not is_ignored_column(name):
+            with contextlib.suppress(InputError):  # such as a repeated column, or a long text
+                cells = read_table(table.path, {"file": str}, {name: str})[name].tolist()
+                values = np.array(list(map(_parse_time, cells)))
+                if np.any(values >= 0) and not np.any(values < 0):
+                    columns[name] = values
+    return columns
+
+
+def _parse_time(cell: str) -> float:
+    """Return the seconds of `2.5`, `2,5` or `0:02.5`, or else NaN."""
+    try:
+        parts = map(float, reversed(cell.replace(",", ".").split(":", 2)))
+        return float(sum(part * 60**index for index, part in enumerate(parts)))
+    except ValueError:
+        return np.nan
+
+
+def _divides_rows(labels: list[tuple[str, str]], values: NDArray[np.float64]) -> bool:
+    """Return whether two rows with equal `labels` have different `values`."""
+    pairs = set(itertools.compress(zip(labels, values.tolist(), strict=True), ~np.isnan(values)))
+    return len(pairs) > len({label for label, _ in pairs})
