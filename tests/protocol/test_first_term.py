@@ -1,6 +1,5 @@
 """The first aggregator is not a satellite that is about to set."""
 
-import pytest
 from tests.protocol.harness import create_ring_scenario, run_job
 from tests.seeded import contact_plans
 from tests.seeded.promises import select_rows
@@ -8,7 +7,6 @@ from tests.seeded.promises import select_rows
 from orbitsplit.records import events
 
 
-@pytest.mark.xfail(strict=True, reason="a satellite is chosen for its next pass alone")
 def test_satellite_that_sets_at_once_and_rises_again_is_not_the_first_aggregator(tmp_path):
     scenario, path = create_ring_scenario(tmp_path), tmp_path / "plan.csv"
     rows = [row for row in path.read_text().splitlines()[1:] if ",0,120," not in row]

@@ -4,6 +4,7 @@ Nodes never do this themselves, because a retired replica set that did would for
 """
 
 from collections.abc import Callable, Iterable
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -64,7 +65,12 @@ def assign_epoch(world: World, write: Write, now_us: int, satellites: list[int])
         entry.satellite for entry in rank_passes(world, now_us) if entry.satellite in available
     ]
     nearest: list[int] = []
-    for candidate in dict.fromkeys(risen + satellites):
+    # A satellite that sets before it could hand off is the last choice, whatever pass follows.
+    passes = sorted(world.plan.list_region_passes(now_us, now_us + 1), key=attrgetter("end_us"))
+    ends_us = {entry.satellite: entry.end_us for entry in passes}
+    limit_us = now_us + world.timing.handoff_lead_us
+    setting = {satellite for satellite, end_us in ends_us.items() if end_us <= limit_us}
+    for candidate in sorted(dict.fromkeys(risen + satellites), key=setting.__contains__):
         routes = world.router.find_routes(candidate, available - {candidate}, now_us, 0)
         if len(routes) >= len(nearest):
             nearest = [candidate, *sorted(routes, key=lambda node: (routes[node].arrival_us, node))]
