@@ -105,6 +105,18 @@ class BatteriesReported(RelayRow, tag=12):
     levels: list[float]
 
 
+class TrainingComputed(RelayRow, tag=13):
+    """The worker's result, as the relay's driver received it. Only `verify` reads this row.
+
+    `max_duration_us` is the planned timeouts of all steps, plus the time of the sensors' transfers.
+    """
+
+    base_version: int
+    payload_digest: bytes
+    byte_count: int
+    max_duration_us: int
+
+
 class ScheduleAccepted(Row, tag=27):
     """In one frame with the steps of `sensors`. `time_us` is that of the `GradientsScheduled`."""
 

@@ -21,6 +21,7 @@ from orbitsplit.records.events import (
     GradientsSent,
     ReaderAdopted,
     Row,
+    TrainingComputed,
     TrainingStopped,
     Transmission,
 )
@@ -167,6 +168,11 @@ class Run:
     def read_relay_history(self) -> Iterator[Row]:
         """Yield the relays' rows alone, which are a small part of the history."""
         return resolve_schedules(self._read_logs(RELAY_LOG_PATTERN))
+
+    def read_computed_trainings(self) -> Iterator[TrainingComputed]:
+        """Yield the workers' results, relay by relay. Formats 1 to 3 have none."""
+        rows = self._read_logs(RELAY_LOG_PATTERN)
+        return (row for row in rows if isinstance(row, TrainingComputed))
 
     def read_adoptions(self) -> dict[int, ReaderAdopted]:
         """Return the reader's first row of each version, even one whose files are absent."""

@@ -7,15 +7,21 @@ sensors. So a schedule counts for exactly the sensors that accepted it, whicheve
 
 from collections.abc import Iterable, Iterator
 
-from orbitsplit.records.events import GradientsScheduled, GradientsSent, Row, ScheduleAccepted
+from orbitsplit.records.events import (
+    GradientsScheduled,
+    GradientsSent,
+    Row,
+    ScheduleAccepted,
+    TrainingComputed,
+)
 
-_RESOLVED_TYPES = frozenset((GradientsScheduled, GradientsSent, ScheduleAccepted))
+_RESOLVED_TYPES = frozenset((GradientsScheduled, GradientsSent, ScheduleAccepted, TrainingComputed))
 
 
 def resolve_schedules(
     rows: Iterable[Row], inferred_rows: list[GradientsSent] | None = None
 ) -> Iterator[Row]:
-    """Yield `rows` without the schedules' own, and with each `GradientsSent` that a log lacks.
+    """Yield the clients' own `rows`, with each `GradientsSent` that a log lacks.
 
     The relays' logs must precede the sensors' in `rows`. The added rows are also appended to
     `inferred_rows`.

@@ -54,6 +54,8 @@ class SensorLink(NamedTuple):
 
 
 class Cell:
+    transfer_us = 0  # the summed durations of the round's transfers, as in `SensorTransfer`
+
     def __init__(self, world: World, conditions: Conditions, relay: int, boot_us: int) -> None:
         self._world = world
         self._conditions = conditions
@@ -84,7 +86,7 @@ class Cell:
 
     def start_round(self, now_us: int, horizon_us: int, base: AdoptedVersion) -> None:
         world, trainer = self._world.get_phase(base.info.number), self.trainer
-        self._time_us, self._transfers = now_us, {}
+        self._time_us, self._transfers, self.transfer_us = now_us, {}, 0
         silent = {
             sensor for sensor in trainer.silent_sensors if now_us < self._links[sensor].end_us
         }
@@ -170,6 +172,7 @@ class Cell:
             self._transfers[sensor] = changed
             if delay_us := changed.busy_until_us - transfer.busy_until_us:
                 self._delay_arrivals(sensor, transfer.message, delay_us)
+                self.transfer_us += max(delay_us, 0)
                 has_moved = True
         return has_moved
 
@@ -480,6 +483,7 @@ class Cell:
                 busy_until_us += round_up(self._get_reply_us(sensors[0], message), self._slot_us)
             transfer = SensorTransfer(message, kbit_s, start_us, finish_us, busy_until_us)
             self._transfers.update(dict.fromkeys(sensors, transfer))
+            self.transfer_us += busy_until_us - start_us
 
     def _add_event(self, arrival_us: int, message: ToSensor | FromSensor) -> None:
         self._counter += 1

@@ -13,7 +13,7 @@ from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.satellite import Satellite
 from orbitsplit.protocol.stored import parse_blob_keys, read_blob
 from orbitsplit.protocol.training.trainer import TrainingResult
-from orbitsplit.records.events import DiskChanged, DiskListed, SensorsDepleted
+from orbitsplit.records.events import DiskChanged, DiskListed, SensorsDepleted, TrainingComputed
 from orbitsplit.records.layout import HISTORY_DIRECTORY, LINK_DIRECTORY
 from orbitsplit.simulation.cell import Cell
 from orbitsplit.simulation.conditions import Conditions
@@ -209,6 +209,7 @@ class RelayDriver(Driver):
         if self.cell.result_us <= now_us:
             self.context.now_us = now_us
             self.cell.clear_result()
+            self._record_result()
             self.machine.finish_training(self._result)
             if self.cell.trainer.battery_levels:
                 self._report_depleted_sensors()
@@ -227,6 +228,22 @@ class RelayDriver(Driver):
         elif effects.ends_training:
             self.cell.end_round(now_us + self.context.timing.slot_us)
         return effects
+
+    def _record_result(self) -> None:
+        """Log the result before the relay gets it, so that `verify` need not take its word."""
+        if self._result and self._training_base:
+            version = self._training_base.info.number
+            timing = self.context.environment.get_phase(version).timing
+            self.context.append_history(
+                TrainingComputed(
+                    self.context.now_us,
+                    self.cell.relay,
+                    version,
+                    self._result.payload_digest,
+                    len(self._result.update.payload),
+                    timing.max_training_us + self.cell.transfer_us,
+                )
+            )
 
     def _report_depleted_sensors(self) -> None:
         depleted = {item for item, level in self.cell.trainer.battery_levels.items() if not level}
