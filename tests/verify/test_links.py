@@ -38,13 +38,13 @@ def fork_handoff_setting(builder, has_handoff_before, version):
     }
 
 
-def test_f1_judges_a_late_handoff_by_the_setting_of_its_own_round(late):
+def test_f1_judges_a_late_handoff_under_either_setting(late):
     fork_handoff_setting(late, True, 99)
     late.assert_violation("F1", "satellite-0 set at 300 s while it held the round")
     fork_handoff_setting(late, False, 0)
     late.assert_violation("F1", "satellite-0 set at 300 s while it held the round")
     fork_handoff_setting(late, True, 0)
-    assert "round.handoff = false" in late.assert_clean().get_check("F1").detail
+    late.assert_violation("F1", "satellite-0 set at 300 s while it held the round")
 
 
 def test_f1_counts_a_handoff_before_a_fork_as_a_handoff(builder):
@@ -74,11 +74,13 @@ def test_f1_fault_more_than_one_window_before_setting_exempts_nothing(late):
     late.assert_violation("F1", "set at 300 s")
 
 
-def test_f1_aggregator_that_started_too_late(late):
+def test_f1_term_that_starts_just_before_the_setting_needs_a_fault(late):
     late.events[0] = replace(late.events[0], time_us=299 * SECOND_US)
     late.events[1].time_us = 299 * SECOND_US
     late.add_transmission(0, 1, 300, 301, 5000, "handoff")
-    assert "too late" in late.assert_clean().get_check("F1").detail
+    late.assert_violation("F1", "set at 300 s")
+    late.events.append(events.ColdStarted(298 * SECOND_US, "quorum_lost"))
+    assert late.verify_files().get_check("F1").passed
 
 
 def test_f1_aggregator_over_no_region(late):
@@ -88,9 +90,18 @@ def test_f1_aggregator_over_no_region(late):
     late.assert_violation("F1", "over no region, but it had contact with a relay")
 
 
-def test_f1_exemption_within_the_promises_lasts_three_windows(create_builder):
+def test_f1_loss_excuses_half_a_window(create_builder):
     builder = create_builder(round_starts_s=(0, 200, 400, 600, 800))
     builder.add_fault("crash", [4], 290)
+    builder.events[2].time_us = 350 * SECOND_US
+    builder.assert_clean()
+    builder.events[2].time_us += 1
+    builder.assert_violation("F1", "set at 300 s")
+
+
+def test_f1_exemption_within_the_promises_lasts_at_most_three_windows(create_builder):
+    builder = create_builder(round_starts_s=(0, 200, 400, 600, 800))
+    builder.add_fault("link_outage", [4], 290, 700, rate_factor=0.01)
     builder.events[2].time_us = 600 * SECOND_US
     builder.assert_clean()
     builder.events[2].time_us += 1
@@ -106,11 +117,15 @@ def test_f1_fault_of_an_uninvolved_satellite_exempts_nothing(late):
     late.assert_violation("F1", "set at 300 s")
 
 
-def test_f1_message_loss_exempts_half_a_window(late):
+def test_f1_message_loss_excuses_half_a_window_only_after_a_timely_arrival(late):
+    late.events.append(events.HandoffArrived(300 * SECOND_US, 1, 0))
     late.settings = {"links": {"loss_fraction": 0.01}}
     late.events[2].time_us = 350 * SECOND_US
     late.assert_clean()
     late.events[2].time_us += 1
+    late.assert_violation("F1", "set at 300 s")
+    late.events[2].time_us -= 1
+    late.events[-1].time_us += 1
     late.assert_violation("F1", "set at 300 s")
 
 
@@ -179,7 +194,7 @@ def test_f1_clock_stops_only_while_the_successor_is_cut_off(
     builder = create_builder(round_starts_s=(0, 200, 400, 600, 800))
     for relay in (0, 1):
         builder.add_ground_contact(relay, 2, 400, 700)
-    builder.add_fault("crash", [4], 290)
+    builder.add_fault("link_outage", [4], 290, 700, rate_factor=0.01)
     builder.add_fault("partition", [victim], 500, 510)
     builder.events[2].time_us = term_s * SECOND_US
     assert builder.verify_files().get_check("F1").passed == is_kept
@@ -200,7 +215,11 @@ def test_f1_reported_setting_time_after_the_end_of_the_job(builder):
 
 def test_f1_loss_exempts_lateness_but_not_a_missing_transmission(late):
     late.settings = {"links": {"loss_fraction": 0.1}}
-    assert "1 late: the crosslinks lose messages" in late.assert_clean().get_check("F1").detail
+    late.events.append(events.HandoffArrived(272 * SECOND_US, 1, 0))
+    assert (
+        "1 late: the handoff arrived in time, but the crosslinks lose messages"
+        in late.assert_clean().get_check("F1").detail
+    )
     late.transmissions[0] = replace(late.transmissions[0], destination_node=2)
     late.assert_violation("F1", "no handoff transmission had reached it")
 

@@ -3,8 +3,8 @@
 A term that begins by handoff without a handoff transmission is always a violation. So is a handoff
 that is repeated or starts no term, unless a fault hit a satellite involved. A late or
 missing handoff is a violation unless `_find_exemption` names a cause; then it is only counted.
-A cause within the promises exempts a delay of at most 3W, the time that they allow for repair.
 A rotation, which replaces the handoff with `round.handoff = false`, is judged in the same way.
+A term that begins over no region serves no relay, so it sets only at the end of a later pass.
 """
 
 import bisect
@@ -12,21 +12,18 @@ from collections import Counter, defaultdict
 from operator import attrgetter
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbitsplit.records import events
-from orbitsplit.units import SECOND_US, compute_transmission_us, to_microseconds, to_seconds
+from orbitsplit.units import NEVER_US, SECOND_US, to_seconds
 from orbitsplit.verify.exemptions import find_exemptions, list_components
 from orbitsplit.verify.intervals import add_running_time, has_time_in_range, merge_intervals
-from orbitsplit.verify.links import Contacts, count_hops
+from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
 _SUCCESSOR_HORIZON_US = 4 * 3600 * SECOND_US  # A later pass makes no successor yet.
 _PLANNED_CAUSES = ("handoff", "rotation")
-# Admitting the successor takes three round trips, and its takeover up to three more.
-_HANDOFF_TRIP_COUNT = 12
-_RECORD_TRIP_COUNT = 2  # to the successor, and from it to the replicas
-_RECORD_SIZE_IN_VERSIONS = 5  # the version, two moments and an int64 sum
 
 
 def check_handoffs(records: RunRecords, check: Check) -> None:
@@ -43,6 +40,7 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
     margins_us: list[int] = []
     timely_counts: Counter[str] = Counter()  # by mechanism, which a fork can change
     exemption_counts: Counter[str] = Counter()
+    unanchored_count = 0
     for index, term in enumerate(terms):
         next_term = terms[index + 1] if index + 1 < len(terms) else None
         end_us = next_term.time_us if next_term else records.end_us
@@ -53,6 +51,11 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
         gap_us = records.interruptions.find_event_gap_us(term.time_us, end_us)
         certain_until_us = held_until_us if gap_us is None else min(held_until_us, gap_us)
         _check_pass_end(records, check, term, certain_until_us)
+        if term.anchor_region < 0 and not _is_overdue(records, term, held_until_us):
+            term = replace(term, pass_end_us=_find_setting_us(records, term))
+            if end_us <= term.pass_end_us:
+                unanchored_count += 1
+                continue
         if next_term and next_term.cause in _PLANNED_CAUSES and end_us <= term.pass_end_us:
             margins_us.append(term.pass_end_us - end_us)
             timely_counts[next_term.cause] += 1
@@ -75,6 +78,10 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
         note += f" (least margin {min_margin_s:.1f} s)"
     check.notes.append(f"{note}, {takeover_count} takeovers")
     check.notes += [f"{count} late: {exemption}" for exemption, count in exemption_counts.items()]
+    if unanchored_count:
+        check.notes.append(
+            f"{unanchored_count} terms began over no region, and ended before a setting"
+        )
     if failed_count:
         check.notes.append(f"{failed_count} {mechanism}s started no term")
     check.applies = bool(offers or margins_us or exemption_counts)
@@ -116,7 +123,8 @@ def _check_offers(records: RunRecords, check: Check) -> int:
         failed_count += 1
         if not (
             _has_fault_intervened(records, [offer], offer.time_us, end_us)
-            or _has_link_intervened(records, offer.time_us, end_us)
+            or _has_unreliable_crosslinks(records)
+            or _is_disconnected(records, offer.time_us, end_us)
         ):
             check.add_finding(
                 f"without a fault, the handoff of {format_time(offer.time_us)} from "
@@ -218,6 +226,17 @@ def _check_pass_end(
         )
 
 
+def _find_setting_us(records: RunRecords, term: events.TermStarted) -> int:
+    """Return the end of the aggregator's first pass after the start of `term`, or NEVER_US."""
+    if (contacts := records.contacts) is None:
+        return NEVER_US
+    is_uplink = contacts.source >= records.names.satellite_count
+    own = contacts.select_rows(is_uplink & (contacts.destination == term.satellite))
+    passes = merge_intervals(zip(own.start_us.tolist(), own.end_us.tolist(), strict=True))
+    start_us = term.time_us + records.slot_us
+    return next((end_us for _, end_us in passes if end_us > start_us), NEVER_US)
+
+
 def _find_exemption(
     records: RunRecords,
     term: events.TermStarted,
@@ -225,35 +244,55 @@ def _find_exemption(
     held_until_us: int,
 ) -> str | None:
     """Return why the aggregator of `term` held the round after it set, or None without a cause."""
-    contacts = records.contacts
-    if held_until_us <= term.pass_end_us:
+    contacts, set_us = records.contacts, term.pass_end_us
+    if held_until_us <= set_us:
         return "the fleet was stopped for a cold start"
-    if not _has_handoff(records, term.pass_end_us):
-        return "round.handoff = false"
     if contacts is None:
         return "not judged without contacts.csv"
-    if not _has_coming_pass(records, contacts, term.satellite, term.pass_end_us):
+    if not _has_coming_pass(records, contacts, term.satellite, set_us):
         return "no other satellite had a pass to come"
-    if _is_overdue(records, contacts, term, held_until_us):
+    if _is_overdue(records, term, held_until_us):
         return None
-    if term.anchor_region < 0:
-        return "the aggregator's term started over no region"
-    if records.faults.has_crashed(
-        term.satellite, term.time_us + 1, term.pass_end_us
-    ) or _has_fault_intervened(records, offers, term.pass_end_us, term.pass_end_us):
+    has_fault = records.faults.has_crashed(term.satellite, term.time_us + 1, set_us)
+    recovery_start_us = set_us - records.pass_window_us // 2
+    has_fault |= has_time_in_range(records.faults.cold_starts_us, recovery_start_us, set_us)
+    has_fault |= _has_fault_intervened(records, offers, set_us, set_us)
+    if has_fault and held_until_us <= _find_recovery_end_us(
+        records, contacts, set_us, held_until_us
+    ):
         return "a satellite fault intervened"
-    if exemption := _find_geometry_exemption(records, contacts, term):
-        return exemption
-    if _has_link_intervened(records, term.pass_end_us, term.pass_end_us):
-        return "the crosslinks are unreliable"
+    if _is_disconnected(records, set_us, set_us):
+        return "the crosslinks were disconnected"
     links = records.scenario.links
-    has_message_loss = links.loss_fraction or any(
-        item.tier == "crosslink" and item.loss_fraction for item in links.impairments
+    has_message_loss = (
+        _has_unreliable_crosslinks(records)
+        or links.loss_fraction
+        or any(item.tier == "crosslink" and item.loss_fraction for item in links.impairments)
     )
-    # A lost message is sent again after a timeout, so it explains at most a takeover's time.
-    if has_message_loss and held_until_us - term.pass_end_us <= records.pass_window_us // 2:
-        return "the crosslinks lose messages"
+    # F1 is kept once the successor has the state. A lost vote can still delay its first write.
+    has_arrived = any(
+        row.predecessor == term.satellite and term.time_us <= row.time_us <= set_us
+        for row in records.get_rows(events.HandoffArrived)
+    )
+    if has_message_loss and has_arrived and held_until_us - set_us <= records.pass_window_us // 2:
+        return "the handoff arrived in time, but the crosslinks lose messages"
     return None
+
+
+def _find_recovery_end_us(records: RunRecords, contacts: Contacts, set_us: int, end_us: int) -> int:
+    """Return `set_us` plus W/2 for each victim of a fault since W before it, as in P4's cycle.
+
+    That clock stops during an exemption, a partition, and the pause or outage of a satellite.
+    """
+    faults, window_us = records.faults, records.pass_window_us
+    stopped, victim_count = find_exemptions(records, contacts, set_us, end_us).periods, 0
+    for fault in faults.faults:
+        last_us = fault.time_us if fault.kind == "crash" else fault.end_us
+        victims = faults.list_satellite_victims(fault)
+        if victims and fault.time_us <= end_us and set_us - window_us <= last_us:
+            victim_count += len(victims)
+            stopped.append((fault.time_us, last_us))
+    return add_running_time(merge_intervals(stopped), set_us, max(victim_count, 1) * window_us // 2)
 
 
 def _has_coming_pass(
@@ -268,12 +307,10 @@ def _has_coming_pass(
     )
 
 
-def _is_overdue(
-    records: RunRecords, contacts: Contacts, term: events.TermStarted, held_until_us: int
-) -> bool:
+def _is_overdue(records: RunRecords, term: events.TermStarted, held_until_us: int) -> bool:
     """Return whether the round was held for 3W after setting, free of faults beyond the promises."""
-    limit_us = 3 * records.pass_window_us
-    if held_until_us - term.pass_end_us <= limit_us:
+    limit_us, contacts = 3 * records.pass_window_us, records.contacts
+    if contacts is None or held_until_us - term.pass_end_us <= limit_us:
         return False
     exemptions = find_exemptions(records, contacts, term.pass_end_us, held_until_us)
     # The round cannot move while the satellite with the next pass is cut off.
@@ -325,15 +362,21 @@ def _has_fault_intervened(
     return False
 
 
-def _has_link_intervened(records: RunRecords, start_us: int, end_us: int) -> bool:
-    """Return whether crosslinks failed unforeseeably, delayed messages, or were disconnected."""
-    links, contacts = records.scenario.links, records.contacts
-    if (
-        contacts is None
-        or any(first <= end_us and start_us < last for first, last in records.exempt_periods)
-        or links.contact_failure_fraction
+def _has_unreliable_crosslinks(records: RunRecords) -> bool:
+    """Return whether crosslinks can fail unforeseeably or delay messages."""
+    links = records.scenario.links
+    return bool(
+        links.contact_failure_fraction
         or links.contact_early_end_fraction
         or any(item.tier == "crosslink" and item.late_fraction for item in links.impairments)
+    )
+
+
+def _is_disconnected(records: RunRecords, start_us: int, end_us: int) -> bool:
+    """Return whether the real crosslinks separated involved satellites in the closed range."""
+    contacts = records.contacts
+    if contacts is None or any(
+        first <= end_us and start_us < last for first, last in records.exempt_periods
     ):
         return True
     crosslinks = contacts.select_overlapping(start_us, end_us).select_crosslinks(
@@ -349,27 +392,3 @@ def _has_link_intervened(records: RunRecords, start_us: int, end_us: int) -> boo
         if len(sides) > 1 and sum(involved_sides) > 1:
             return True
     return False
-
-
-def _find_geometry_exemption(
-    records: RunRecords, contacts: Contacts, term: events.TermStarted
-) -> str | None:
-    satellite_count = records.names.satellite_count
-    crosslinks = contacts.select_crosslinks(satellite_count).select_overlapping(
-        min(term.time_us, term.pass_end_us), term.pass_end_us
-    )
-    hop_counts = count_hops(
-        crosslinks.list_neighbors(term.pass_end_us, range(satellite_count)), term.satellite
-    )
-    if len(hop_counts) < satellite_count:
-        return "the crosslinks did not connect all satellites"
-    record_us = compute_transmission_us(
-        _RECORD_SIZE_IN_VERSIONS * records.facts.version_byte_count, crosslinks.kbit_s.min()
-    )
-    impairments = records.scenario.links.impairments
-    latency_s = max((item.latency_s for item in impairments if item.tier == "crosslink"), default=0)
-    trip_us = records.slot_us + to_microseconds(latency_s)
-    hop_us = _HANDOFF_TRIP_COUNT * trip_us + _RECORD_TRIP_COUNT * record_us
-    if term.pass_end_us - term.time_us < max(hop_counts.values()) * hop_us:
-        return "the aggregator's term started too late"
-    return None
