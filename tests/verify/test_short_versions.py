@@ -16,13 +16,20 @@ def test_short_version_of_a_short_round_violates_p2(short):
     short.assert_violation("P2", "version 2 holds 2 contributions")
 
 
-@pytest.mark.xfail(strict=True, reason="verify does not know which close a coverage gap needs")
 def test_short_version_long_before_a_brief_coverage_gap_violates_p2(short):
     short.contacts = [row for row in short.contacts if row[2] != 250]
     for relay in (0, 1):
         short.add_ground_contact(relay, 1, 250, 700)
         short.add_ground_contact(relay, 1, 701, 3000)
     short.assert_violation("P2", "version 2 holds 2 contributions")
+
+
+def test_gap_that_no_cycle_can_bridge_may_need_a_short_version(short):
+    short.contacts = [row for row in short.contacts if row[2] != 250]
+    for relay in (0, 1):
+        short.add_ground_contact(relay, 1, 250, 400)
+        short.add_ground_contact(relay, 1, 550, 3000)
+    assert short.verify_files().get_check("P2").passed
 
 
 @pytest.mark.parametrize("settings", [{"buffer_size": 2}, {"handoff": False}])

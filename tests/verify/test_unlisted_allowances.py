@@ -14,6 +14,7 @@ from tests.verify.test_progress import (
 from tests.verify.test_repairs import lose_copy
 
 from orbitsplit.records import events
+from orbitsplit.records.log import encode_frame
 from orbitsplit.units import SECOND_US
 
 
@@ -42,34 +43,65 @@ def select_rows(builder, row_type, base_version):
     ]
 
 
-@expect_failure("round.handoff = false excuses every late rotation")
+def add_computed_rows(builder):
+    """Add the workers' results. The timeouts and transfers of a training explain 40 s."""
+    digests = {
+        (row.relay, row.base_version): row.payload_digest
+        for row in builder.history
+        if isinstance(row, events.ContributionSent)
+    }
+    rows = [
+        events.TrainingComputed(row.time_us, *key, digests[key], 200, 40 * SECOND_US)
+        for row in builder.history
+        if isinstance(row, events.TrainingFinished) and (key := (row.relay, row.base_version))
+    ]
+    (builder.write_files() / "history/relay-0.log").write_bytes(encode_frame(rows))
+
+
 def test_late_rotation_violates_f1(late_handoff):
     late_handoff.settings = {"round": {"handoff": False}}
     late_handoff.events[1].mechanism = late_handoff.events[2].cause = "rotation"
     late_handoff.assert_violation("F1", "set at 300 s")
 
 
-@expect_failure("any links.loss_fraction excuses W/2, whether or not a message was lost")
 def test_late_handoff_on_links_that_hardly_lose_violates_f1(late_handoff):
     late_handoff.settings = {"links": {"loss_fraction": 1e-9}}
     late_handoff.assert_violation("F1", "set at 300 s")
 
 
-@expect_failure("a term over no region may hold the round for 3W, also without a fault")
-def test_round_held_over_no_region_without_a_fault_violates_f1(late_handoff):
+def test_term_over_no_region_sets_at_the_end_of_its_first_pass(late_handoff):
+    """F1 is about the relays that the aggregator serves, so it cannot be late before it has any."""
     late_handoff.events[0] = events.TermStarted(20 * SECOND_US, 2, "start", -1, 20 * SECOND_US)
+    late_handoff.events[1].satellite = 2
+    late_handoff.add_ground_contact(0, 2, 305, 310)
+    late_handoff.assert_clean()
+    late_handoff.add_ground_contact(0, 2, 290, 300)
+    late_handoff.assert_violation("F1", "set at 300 s while it held the round")
+
+
+def test_term_over_no_region_ends_within_three_windows(late_handoff):
+    late_handoff.events[0] = events.TermStarted(9 * SECOND_US, 2, "start", -1, 9 * SECOND_US)
     late_handoff.events[1].satellite = 2
     late_handoff.assert_violation("F1", "while it held the round")
 
 
-@expect_failure("a pause of any length adds W/2 to the cycle, like a loss")
+@expect_failure("a fault of another involved satellite excuses W/2, although F1 names no excuse")
+def test_late_handoff_after_the_crash_of_one_replica_violates_f1(late_handoff):
+    late_handoff.add_fault("crash", [4], 210)
+    late_handoff.assert_violation("F1", "set at 300 s")
+
+
+def test_late_handoff_on_contacts_that_hardly_fail_violates_f1(late_handoff):
+    late_handoff.settings = {"links": {"contact_failure_fraction": 1e-9}}
+    late_handoff.assert_violation("F1", "set at 300 s")
+
+
 def test_brief_pause_adds_no_half_window_to_a_delivery(builder):
     delay_adoptions(builder, 1, 340)
     builder.add_fault("pause", [4], 201, 201.5)
     assert list_violated_rules(builder) == [4]
 
 
-@expect_failure("the search for an eligible interval advances by at least W/256")
 def test_briefly_eligible_interval_is_found(late):
     """Only an interval that starts from 400.12 s to 400.29 s holds both the fetch and the upload."""
     remove_late_contacts(late, [0, 1])
@@ -79,21 +111,21 @@ def test_briefly_eligible_interval_is_found(late):
     assert 2 in list_violated_rules(late)
 
 
-@expect_failure("the cycle takes as long as a relay says that its training did")
 def test_relay_that_idles_after_its_last_step_violates_p4(create_builder):
     late = create_builder(round_starts_s=(0, 200, 400, 1200, 1400), upload_times_s={2: 1199})
     for row in select_rows(late, events.TrainingFinished | events.ContributionSent, 2):
         row.time_us = 1199 * SECOND_US  # Its only step was applied at 425 s.
+    assert list_violated_rules(late) == []  # as before format 4, without the workers' results
+    add_computed_rows(late)
     assert list_violated_rules(late) == [1]
 
 
-@expect_failure("training_duration_s is taken from run.json")
 def test_planned_training_far_above_every_real_one_hides_no_gap(late):
+    late.settings = {"training": {"steps_per_round": 1}}
     late.facts["training_duration_s"] = 300.0  # Each real training took 30 s.
     assert not late.verify_files().get_check("P4").passed
 
 
-@expect_failure("pass_window_s is compared only with 30 or more passes of orbits")
 def test_pass_window_far_above_every_pass_hides_no_gap(late):
     late.facts["pass_window_s"] = 10_000.0
     assert not late.verify_files().get_check("P4").passed
@@ -119,25 +151,26 @@ def test_slightly_slowed_holders_repair_in_time(create_builder):
     builder.assert_violation("P3", "version 1 was on 2 live satellites' disks")
 
 
-@expect_failure("only the relay's own row names the digest of a training's payload")
 def test_older_payload_under_a_new_id_violates_p2(builder):
+    add_computed_rows(builder)
+    builder.assert_clean()
     digest = select_rows(builder, events.ContributionSent, 1)[0].payload_digest
     for row in select_rows(builder, events.ContributionRow, 2):
         if row.relay == 0:
             row.payload_digest = digest
     builder.manifests[3]["contributions"][0]["payload_digest"] = digest.hex()
-    assert not builder.verify_files().get_check("P2").passed
+    builder.assert_violation("P2", "had computed another payload")
 
 
-@expect_failure("with a codec, the relay's own byte_count defines a complete upload")
 def test_upload_that_a_relay_with_a_codec_calls_complete_is_compared(builder):
     builder.settings = {"training": {"update_codec_factory": "codec.py:create"}}
     for row in builder.history:
         if isinstance(row, events.ContributionSent | events.UploadSent):
             row.byte_count = 200
+    add_computed_rows(builder)
     builder.assert_clean()
     for row in select_rows(builder, events.ContributionSent | events.UploadSent, 2):
-        row.byte_count = 1  # The link carried 200 bytes of it.
+        row.byte_count = 1  # The worker computed 200 bytes.
     assert not builder.verify_files().get_check("P4").passed
 
 
@@ -152,7 +185,6 @@ def schedule_round(builder, attachments):
     return logged
 
 
-@expect_failure("a scheduled round's relay copies the sensors' tags, so none is compared")
 def test_scheduled_round_with_an_attachment_that_never_existed_violates_f3(builder):
     logged = schedule_round(builder, [7, 0])
     builder.history.insert(0, replace(logged, attachments=[7, 0]))
@@ -175,7 +207,6 @@ def test_repair_waits_for_holders_whose_links_carry_next_to_nothing(create_build
     assert builder.verify_files().get_check("P3").passed
 
 
-@expect_failure("slowed holders prolong the 3W, even if their links need only seconds for the copy")
 def test_repair_over_slowed_but_ample_crosslinks_is_due_in_three_windows(create_builder):
     builder = create_builder(round_starts_s=(0, 200, 400, 600, 800, 1000))
     lose_copy(builder, 700)

@@ -5,8 +5,8 @@ stops the clocks and closes the ground contacts while it lasts, and has no other
 """
 
 import bisect
-from collections.abc import Sequence
-from functools import cached_property
+from collections.abc import Callable, Sequence
+from functools import cached_property, partial
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -15,10 +15,8 @@ import numpy as np
 from orbitsplit.records.events import (
     DEFECTS,
     ContributionRefused,
-    TrainingFinished,
-    TrainingStarted,
 )
-from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.units import NEVER_US
 from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs, compute_round_trip_us
 from orbitsplit.verify.empty_relays import list_empty_periods, list_silent_periods
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
@@ -35,10 +33,12 @@ from orbitsplit.verify.intervals import (
 )
 from orbitsplit.verify.links import Contacts, count_hops
 from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.trainings import iterate_credited_trainings, list_training_durations_us
 from orbitsplit.verify.transfers import Transfers
 
-# Where a relay's cycle misses 3W by very little, the search advances by at least W / this.
+# Where a relay's cycle misses 3W by very little, the search tries a step of W / this.
 _MAX_STEPS_PER_PASS_WINDOW = 256
+_LINEARITY_TOLERANCE_US = 1000  # for the rounding of transfers' ends, which slow links magnify
 
 
 class Deadline(NamedTuple):
@@ -83,7 +83,7 @@ class Deadlines:
         self._records = records
         self._contacts = contacts
         self._window_us = records.pass_window_us
-        self._min_step_us = max(1, self._window_us // _MAX_STEPS_PER_PASS_WINDOW)
+        self._trial_step_us = max(1, self._window_us // _MAX_STEPS_PER_PASS_WINDOW)
         exemptions = (
             find_exemptions(records, contacts, *exempt_range)
             if exempt_range
@@ -182,9 +182,8 @@ class Deadlines:
         """Return `time_us` if the interval from then is eligible, else the next candidate."""
         window_us = self._window_us
         end_us = self._add_time(time_us, 3 * window_us)
-        excess_us = measure_overlap_us(self._relay_outages, time_us, end_us) - window_us
-        if excess_us > 0:
-            return time_us + max(min(excess_us, window_us), self._min_step_us)
+        if self._measure_outage_excess(time_us)[0] > 0:
+            return self._skip_starts(self._measure_outage_excess, time_us, window_us)
         losses_us = self._list_losses(time_us, end_us)
         continuous_us = find_time_inside(self._continuous_starts, time_us)
         bound_us = losses_us[0] + window_us // 2 if losses_us else NEVER_US
@@ -192,18 +191,51 @@ class Deadlines:
             contact_us = find_time_inside(self._links.list_contact_starts(relay), time_us)
             relay_bound_us = min(contact_us, continuous_us)
             if relay_bound_us == time_us:
-                cycle = (relay, time_us, len(losses_us))
-                cycle_end_us = self._plan_cycle(self._lossless_transfers, *cycle).committed_us
-                if cycle_end_us <= end_us and (
-                    continuous_us == time_us
-                    or self.plan_cycle(relay, time_us).committed_us <= end_us
-                ):
-                    return time_us
-                # Without the allowances, the cycle's end never falls as its start rises.
-                stopped_us = measure_overlap_us(self._stopped, end_us, cycle_end_us)
-                relay_bound_us += max(cycle_end_us - end_us - stopped_us, self._min_step_us)
+                measure = partial(self._measure_cycle_excess, relay, 1)
+                if measure(time_us)[0] > 0:
+                    # Without the allowances, the cycle's end never falls as its start rises.
+                    relay_bound_us = self._skip_starts(measure, time_us, NEVER_US)
+                else:
+                    measure = partial(self._measure_cycle_excess, relay, 2)
+                    if continuous_us == time_us or measure(time_us)[0] <= 0:
+                        return time_us
+                    relay_bound_us = min(self._skip_starts(measure, time_us, 1), continuous_us)
             bound_us = min(bound_us, relay_bound_us)
         return bound_us
+
+    def _measure_outage_excess(self, time_us: int) -> Sequence[int]:
+        end_us = self._add_time(time_us, 3 * self._window_us)
+        return [measure_overlap_us(self._relay_outages, time_us, end_us) - self._window_us]
+
+    def _measure_cycle_excess(self, relay: int, rule: int, time_us: int) -> Sequence[int]:
+        """Return the running time by which the cycle from `time_us` exceeds 3W, then its times."""
+        end_us = self._add_time(time_us, 3 * self._window_us)
+        cycle = self.plan_cycle(relay, time_us, rule)
+        excess_us = cycle.committed_us - end_us
+        if excess_us > 0:
+            stopped_us = measure_overlap_us(self._stopped, end_us, cycle.committed_us)
+            excess_us = max(excess_us - stopped_us, 1)
+        return [excess_us, *cycle]
+
+    def _skip_starts(
+        self, measure: Callable[[int], Sequence[int]], time_us: int, max_safe_step_us: int
+    ) -> int:
+        """Return a later start, before which the excess that `measure` returns first is positive.
+
+        A step of the excess itself is safe, up to `max_safe_step_us`. So is a longer one over
+        which all of the measures are linear, if the excess is positive at both of its ends.
+        """
+        first = measure(time_us)
+        safe_step_us, half_us = min(first[0], max_safe_step_us), self._trial_step_us // 2
+        while 2 * half_us > safe_step_us:
+            middle, last = measure(time_us + half_us), measure(time_us + 2 * half_us)
+            if min(middle[0], last[0]) > 0 and all(
+                abs(left + right - 2 * center) <= _LINEARITY_TOLERANCE_US
+                for left, center, right in zip(first, middle, last, strict=True)
+            ):
+                return time_us + 2 * half_us
+            half_us //= 2
+        return time_us + safe_step_us
 
     def _plan_cycle(
         self, transfers: tuple[Transfers, Transfers], relay: int, time_us: int, loss_count: int
@@ -217,7 +249,7 @@ class Deadlines:
 
     def _plan_steps(self, transfers: Transfers, relay: int, time_us: int, delay_us: int) -> Cycle:
         facts, faults = self._records.facts, self._records.faults
-        training_us = to_microseconds(facts.training_duration_s)
+        training_us = self._trainings_us[relay]
         relay_faults = faults.list_node_faults(facts.satellite_count + relay)
         fetched_us = transfers.find_fetch_end_us(relay, time_us)
         for fault in relay_faults:
@@ -296,7 +328,8 @@ class Deadlines:
 
     @cached_property
     def _loss_times_us(self) -> list[int]:
-        return [loss.time_us for loss in self._records.involved_losses]
+        """A pause or an outage closes its satellite's contacts, but adds no W/2."""
+        return [loss.time_us for loss in self._records.involved_losses if loss.is_crash]
 
     @cached_property
     def _relay_outages(self) -> list[Interval]:
@@ -344,22 +377,18 @@ class Deadlines:
         }
 
     @cached_property
+    def _trainings_us(self) -> list[int]:
+        return list_training_durations_us(self._records)
+
+    @cached_property
     def _training_periods(self) -> list[list[Interval]]:
         """By relay, each completed training that took over the planned time, without a crash."""
         records = self._records
-        training_us = to_microseconds(records.facts.training_duration_s)
-        starts_us: list[list[int]] = [[] for _ in range(records.names.relay_count)]
-        for started in records.get_rows(TrainingStarted):
-            bisect.insort(starts_us[started.relay], started.time_us)
-        periods: list[list[Interval]] = [[] for _ in starts_us]
-        for row in records.get_rows(TrainingFinished):
-            index = bisect.bisect_left(starts_us[row.relay], row.time_us)
-            start_us = starts_us[row.relay][index - 1] if index else row.time_us
-            node = records.names.satellite_count + row.relay
-            if (
-                row.clip_count
-                and row.time_us - start_us > training_us
-                and not records.faults.has_crashed(node, start_us, row.time_us)
+        periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
+        for relay, (start_us, end_us) in iterate_credited_trainings(records):
+            node = records.names.satellite_count + relay
+            if end_us - start_us > self._trainings_us[relay] and not records.faults.has_crashed(
+                node, start_us, end_us
             ):
-                periods[row.relay].append((start_us, row.time_us))
+                periods[relay].append((start_us, end_us))
         return periods

@@ -51,7 +51,9 @@ def list_empty_periods(records: RunRecords) -> list[list[Interval]]:
     attempts = _omit_depleted_invitees(records)
     empty_attempts = {(row.relay, row.time_us) for row in attempts if row.sensor_count == 0}
     if records.facts.sensor_duty_cycles_us:  # An invited sensor can fall asleep before its step.
-        completed = {(relay, period[0]) for relay, period in iterate_completed_trainings(records)}
+        completed = {
+            (relay, period[0]) for relay, period, _ in iterate_completed_trainings(records)
+        }
         empty_attempts |= {(row.relay, row.time_us) for row in attempts} - completed
     relays = {relay for relay, _ in empty_attempts}
     if not relays:
@@ -94,14 +96,14 @@ def list_empty_periods(records: RunRecords) -> list[list[Interval]]:
     return periods
 
 
-def iterate_completed_trainings(records: RunRecords) -> Iterator[tuple[int, Interval]]:
-    """Yield the relay and the period of each training with a result."""
+def iterate_completed_trainings(records: RunRecords) -> Iterator[tuple[int, Interval, int]]:
+    """Yield the relay, the period and the base version of each training with a result."""
     starts_us: defaultdict[int, list[int]] = defaultdict(list)
     for started in records.get_rows(TrainingStarted):
         bisect.insort(starts_us[started.relay], started.time_us)
     for row in records.get_rows(TrainingFinished):
         if row.clip_count and (index := bisect.bisect_left(starts_us[row.relay], row.time_us)):
-            yield row.relay, (starts_us[row.relay][index - 1], row.time_us)
+            yield row.relay, (starts_us[row.relay][index - 1], row.time_us), row.base_version
 
 
 def _iterate_awake_periods(records: RunRecords, stay: _Stay) -> Iterator[Interval]:

@@ -1,14 +1,11 @@
 """What the fired faults did to which node, and when."""
 
-import bisect
 from collections import defaultdict
 from collections.abc import Sequence
-from operator import attrgetter
 from typing import NamedTuple
 
 from orbitsplit.records.events import ColdStarted, FaultFired
 from orbitsplit.records.names import NodeNames
-from orbitsplit.units import NEVER_US
 from orbitsplit.verify.intervals import Interval, has_time_in_range
 
 
@@ -71,19 +68,13 @@ class FaultTimeline:
 
 
 def list_third_losses(losses: list[Loss], repair_us: int) -> list[Interval]:
-    """Return, from each loss that is the third within `repair_us`, the period of its repair.
+    """Return, from each crash that is the third within `repair_us`, the period of its repair.
 
-    A satellite that was only paused or cut off needs no repair, so it counts while it is silent.
+    A paused or cut-off satellite is not lost. If it leaves no quorum, that is a partition.
     """
-    periods = []
-    for time_us in sorted({loss.time_us for loss in losses}):
-        crash_count, silence_ends_us = 0, {}
-        for loss in losses[: bisect.bisect_right(losses, time_us, key=attrgetter("time_us"))]:
-            if loss.is_crash:
-                crash_count += loss.time_us > time_us - repair_us
-            elif loss.end_us > time_us:
-                silence_ends_us[loss.satellite] = loss.end_us
-        ends_us = sorted([*silence_ends_us.values(), *[NEVER_US] * crash_count])
-        if len(ends_us) >= 3:
-            periods.append((time_us, min(ends_us[-3], time_us + repair_us)))
-    return periods
+    times_us = [loss.time_us for loss in losses if loss.is_crash]
+    return [
+        (third_us, third_us + repair_us)
+        for first_us, third_us in zip(times_us, times_us[2:], strict=False)
+        if third_us - first_us < repair_us
+    ]

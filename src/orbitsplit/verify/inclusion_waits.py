@@ -19,7 +19,6 @@ from orbitsplit.units import SECOND_US, to_microseconds, to_seconds
 from orbitsplit.verify.cycle import compute_loss_factor
 from orbitsplit.verify.deadlines import measure_cycle_costs
 from orbitsplit.verify.empty_relays import (
-    iterate_completed_trainings,
     list_empty_periods,
     list_silent_periods,
 )
@@ -34,6 +33,7 @@ from orbitsplit.verify.inclusion_bound import (
 from orbitsplit.verify.intervals import Interval, find_time_inside, merge_intervals
 from orbitsplit.verify.links import Contacts, FloatArray
 from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.trainings import iterate_credited_trainings
 from orbitsplit.verify.verdict import Check
 
 
@@ -184,6 +184,6 @@ class _WaitChecker:
 def _measure_trainings_s(records: RunRecords) -> list[float]:
     """Return by relay the planned training's duration, or that of its longest completed one."""
     durations_s = [records.facts.training_duration_s] * records.names.relay_count
-    for relay, (start_us, end_us) in iterate_completed_trainings(records):
+    for relay, (start_us, end_us) in iterate_credited_trainings(records):
         durations_s[relay] = max(durations_s[relay], to_seconds(end_us - start_us))
     return durations_s

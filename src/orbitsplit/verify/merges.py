@@ -41,6 +41,7 @@ from orbitsplit.verify.run_records import (
     get_payload_key,
 )
 from orbitsplit.verify.short_versions import check_short_versions
+from orbitsplit.verify.trainings import check_computed_payloads
 from orbitsplit.verify.verdict import Check
 
 _UNMERGED_OMISSION = "the weight rule and the versions' bytes, because"
@@ -60,6 +61,7 @@ def check_merges(records: RunRecords, check: Check, is_exact: bool, runs_code: b
     acknowledged_count, open_count = _check_acknowledgements(records, check, versions_by_id)
 
     _check_duplicate_work(records, check)
+    check_computed_payloads(records, check)
     check_short_versions(records, check)
     is_exact |= bool(records.scenario.before_fork)  # An audit strategy replaces only the last.
     is_exact |= bool(records.scenario.training.algorithm_factory)  # It audits no broadcast.

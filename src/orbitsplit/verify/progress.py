@@ -11,24 +11,22 @@ from collections.abc import Callable
 from functools import partial
 from operator import itemgetter
 
-import numpy as np
-
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 from orbitsplit.verify.deadlines import Deadline, Deadlines
 from orbitsplit.verify.intervals import merge_intervals
 from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.measures import list_commit_times
+from orbitsplit.verify.pass_window import check_pass_window
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
 RULES = (1, 2, 3, 4)
-_MIN_PASS_COUNT = 30  # Each is below the median with probability 1/2.
 
 
 def check_progress(records: RunRecords, check: Check) -> None:
     if contacts := records.contacts:
-        _check_pass_window(records, check, contacts)
+        check_pass_window(records, check, contacts)
         rules = _RuleChecker(records, contacts, check)
         rules.check_commit_gaps()
         rules.check_open_rounds()
@@ -202,37 +200,6 @@ def report_missing_contacts(records: RunRecords, check: Check, subject: str) -> 
         check.add_violation(f"contacts.csv is missing, so nothing supports the {subject}")
     else:
         check.omissions.append(f"{subject}, because the job has not written contacts.csv")
-
-
-def _check_pass_window(records: RunRecords, check: Check, contacts: Contacts) -> None:
-    """Require that W, a median over the plan's first hours, is not above every recorded pass.
-
-    A job can end within those hours, so the median itself cannot be recomputed.
-    """
-    scenario, satellite_count = records.scenario, records.names.satellite_count
-    rows = contacts.select_rows(contacts.source >= satellite_count)
-    is_last = np.ones(len(rows.source), bool)  # of a pass, which may have several adjacent rows
-    is_last[:-1] = (np.diff(rows.source) != 0) | (np.diff(rows.destination) != 0)
-    is_last[:-1] |= rows.start_us[1:] != rows.end_us[:-1]
-    uplinks = rows.select_rows(np.roll(is_last, 1))
-    durations_us = (rows.end_us[is_last] - uplinks.start_us)[uplinks.start_us > 0]
-    uplinks = uplinks.select_rows(uplinks.start_us > 0)
-    if len(durations_us) == 0:
-        return
-    check.measures["median_pass_s"] = to_seconds(float(np.median(durations_us)))
-    # The relays of a region see the same pass, so they are not independent samples.
-    regions = np.array(records.facts.relay_regions)[uplinks.source - satellite_count]
-    pass_count = len(np.unique(regions * satellite_count + uplinks.destination))
-    if (
-        pass_count >= _MIN_PASS_COUNT
-        and scenario.constellation.kind != "contact_plan"  # Its W is that of the whole file.
-        and not (scenario.links.always_connected or scenario.links.contact_early_end_fraction)
-        and records.pass_window_us > durations_us.max() + records.slot_us
-    ):
-        check.add_violation(
-            f"run.json has pass_window_s = {records.facts.pass_window_s:g}, but the longest of "
-            f"{len(durations_us):,} passes in contacts.csv is {format_time(durations_us.max())}"
-        )
 
 
 def _check_uploads(records: RunRecords, check: Check) -> None:

@@ -22,12 +22,20 @@ from orbitsplit.units import compute_transmission_us, to_seconds
 from orbitsplit.verify.disk_contents import VersionEntry, create_entries
 from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
 from orbitsplit.verify.faults import is_disconnecting
-from orbitsplit.verify.intervals import Interval, add_running_time, merge_intervals
+from orbitsplit.verify.intervals import (
+    Interval,
+    add_running_time,
+    measure_overlap_us,
+    merge_intervals,
+)
 from orbitsplit.verify.measures import Adoption
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
 REQUIRED_COPY_COUNT = 3
+
+_Rate = tuple[int, int, float]  # start_us, end_us and the fraction of the planned rate
+_Delays = tuple[list[Interval], list[_Rate]]
 
 
 class CopyState(NamedTuple):
@@ -97,7 +105,7 @@ class _CopyHistory:
         for entry in create_entries(records.manifests).values():
             for digest in (entry.digest, entry.manifest_digest):
                 self._entries[digest].append(entry)
-        self._stopped_periods: dict[tuple[int, int, frozenset[int]], list[Interval]] = {}
+        self._delays: dict[tuple[int, int, frozenset[int]], _Delays] = {}
         digests = set(self._entries)
         crashes = [fault for fault in records.faults.faults if fault.kind == "crash"]
         rows: list[FaultFired | DiskChanged | DiskListed] = [*crashes, *records.disk_rows]
@@ -148,13 +156,16 @@ class _CopyHistory:
         transmission_us = compute_transmission_us(
             lost_count * records.facts.version_byte_count, records.crosslink_kbit_s
         )
-        limit_us = max(limit_us, 2 * transmission_us)
-        if loss_us + limit_us >= state.end_us:
-            return loss_us + limit_us
+        due_us = loss_us + max(limit_us, 2 * transmission_us)
+        if due_us >= state.end_us:
+            return due_us
         key = (loss_us, state.end_us, state.holders)
-        if key not in self._stopped_periods:
-            self._stopped_periods[key] = self._list_stopped_periods(*key)
-        return add_running_time(self._stopped_periods[key], loss_us, limit_us)
+        if key not in self._delays:
+            self._delays[key] = self._list_delays(*key)
+        exempt, rates = self._delays[key]
+        carried_us = _find_transfer_end_us(rates, loss_us, transmission_us)
+        needed_us = carried_us - loss_us - measure_overlap_us(exempt, loss_us, carried_us)
+        return add_running_time(exempt, loss_us, max(limit_us, 2 * needed_us))
 
     def _list_unlogged_holders(self, commit_us: int) -> list[int]:
         """Return the satellites that may have died unplanned before they logged a commit's copy.
@@ -169,13 +180,8 @@ class _CopyHistory:
                 satellites += victims
         return satellites
 
-    def _list_stopped_periods(
-        self, start_us: int, end_us: int, holders: frozenset[int]
-    ) -> list[Interval]:
-        """Return the exemptions, and the link time that faults took from all of the `holders`.
-
-        The clock runs at the fraction of its rate that the fastest holder has left.
-        """
+    def _list_delays(self, start_us: int, end_us: int, holders: frozenset[int]) -> _Delays:
+        """Return the exemptions, and the rates that faults have left the fastest of `holders`."""
         records = self._records
         periods = list_repair_periods(records, records.faults.list_losses())
         limits = [
@@ -197,15 +203,14 @@ class _CopyHistory:
         edges_us = {
             min(max(edge_us, start_us), end_us) for limit in limits for edge_us in limit[:2]
         }
+        rates: list[_Rate] = []
         for left_us, right_us in itertools.pairwise(sorted(edges_us)):
             factors = dict.fromkeys(holders, 1.0)
             for first_us, last_us, nodes, factor in limits:
                 for holder in holders.intersection(nodes) if first_us <= left_us < last_us else ():
                     factors[holder] *= factor
-            running_us = int((right_us - left_us) * max(factors.values(), default=1.0))
-            if left_us + running_us < right_us:
-                periods.append((left_us, right_us - running_us))
-        return merge_intervals(periods)
+            rates.append((left_us, right_us, max(factors.values(), default=1.0)))
+        return merge_intervals(periods), rates
 
     def _change_disk(self, time_us: int, satellite: int, content: set[bytes], removal: str) -> None:
         """A copy is a version's weights and its manifest. Equal versions share only the former."""
@@ -218,3 +223,15 @@ class _CopyHistory:
                 self._changes[entry.number].append((time_us, satellite, removal))
                 if removal == "lost":
                     self._loss_times_us.append(time_us)
+
+
+def _find_transfer_end_us(rates: list[_Rate], time_us: int, duration_us: float) -> int:
+    """Return the end of a transfer that takes `duration_us` outside the consecutive `rates`."""
+    for start_us, end_us, factor in rates:
+        if time_us + duration_us <= start_us:
+            break
+        duration_us -= start_us - time_us
+        if duration_us <= (end_us - start_us) * factor:
+            return start_us + int(duration_us / factor)
+        time_us, duration_us = end_us, duration_us - (end_us - start_us) * factor
+    return time_us + int(duration_us)

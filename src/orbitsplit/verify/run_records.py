@@ -207,12 +207,25 @@ class RunRecords:
         rows = self.get_rows(events.ContributionSent)
         return {get_payload_key(row): row for row in reversed(rows)}
 
+    @cached_property
+    def computed_trainings(self) -> dict[tuple[int, int], list[events.TrainingComputed]]:
+        """The workers' results, by relay and base version."""
+        trainings = defaultdict(list)
+        for row in self.run.read_computed_trainings():
+            trainings[row.relay, row.base_version].append(row)
+        return dict(trainings)
+
     def count_payload_bytes(self, key: PayloadKey) -> int:
-        """Return the payload's size. With the user's codec, its relay has recorded that."""
+        """Return the payload's size. With the user's codec, that is the size of a worker's result.
+
+        Without that row, as before format 4, it is the size that the relay has recorded.
+        """
         sent = self.sent_contributions.get(key)
         if sent is None or self.scenario.training.update_codec_factory is None:
             return self.facts.update_byte_count
-        return sent.byte_count
+        rows = self.computed_trainings.get((sent.relay, sent.base_version), ())
+        sizes = (row.byte_count for row in rows if row.payload_digest == sent.payload_digest)
+        return next(sizes, sent.byte_count)
 
     @cached_property
     def max_payload_byte_count(self) -> int:

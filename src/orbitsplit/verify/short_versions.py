@@ -1,17 +1,21 @@
 """P2: under `buffer` and `all`, a version holds too few contributions only if a deadline needs it.
 
 Such a round lasts at least W, unless a gap in coverage, a rotation or the drain closes it earlier.
-Where a gap may follow, the record does not show which close it needs, so the version is only counted.
+A gap needs no early close if enough relays can complete a cycle within W/2 from any time despite it.
+Where a longer gap may follow, the version is only counted.
 """
 
 from orbitsplit.records import events
-from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.units import NEVER_US, compute_transmission_us, to_microseconds
+from orbitsplit.verify.deadlines import measure_cycle_costs
 from orbitsplit.verify.intervals import measure_overlap_us, merge_intervals
+from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
 # A close is planned for two rounds of up to 3W, and a training that slow sensors prolong.
 _PLANNED_WINDOW_COUNT = 9
+_RECEIVER_COUNT = 3  # A close is planned so that this many relays get its version in time.
 
 
 def check_short_versions(records: RunRecords, check: Check) -> None:
@@ -46,13 +50,39 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
             and start_us <= open_us
             and close_us - open_us < window_us
             and phases[scenario.find_phase_index(number - 1)].round.handoff
-            and measure_overlap_us(covered, open_us, open_us + horizon_us) == horizon_us
+            and (
+                measure_overlap_us(covered, open_us, open_us + horizon_us) == horizon_us
+                or _has_only_brief_gaps(records, contacts, open_us, open_us + horizon_us)
+            )
         ):
             check.add_finding(
                 f"version {number} holds {count} contributions, but round.commit_rule = "
                 f'"{scenario.round.commit_rule}" requires {required_count}, and its round closed '
-                f"after only {format_time(close_us - open_us)} of continuous coverage",
+                f"after only {format_time(close_us - open_us)}, although no gap in coverage needed that",
                 records.interruptions.has_gap(open_us, close_us),
             )
     if short_count:
         check.notes.append(f"{short_count} versions hold fewer than {required_count} contributions")
+
+
+def _has_only_brief_gaps(
+    records: RunRecords, contacts: Contacts, start_us: int, end_us: int
+) -> bool:
+    """Return whether enough relays' cycles take at most W/2, with all their gaps in the range."""
+    names, links = records.names, records.scenario.links
+    costs = measure_cycle_costs(records, contacts, records.facts.update_byte_count)
+    contacts = contacts.select_overlapping(start_us, end_us)
+    served_count = 0
+    for node in range(names.satellite_count, names.satellite_count + names.relay_count):
+        cycle_us = to_microseconds(records.facts.training_duration_s) + costs.quorum_write_us
+        for nodes, byte_count, budget_kbit_s in (
+            (contacts.destination, costs.fetch_byte_count, links.satellite_downlink_kbit_s),
+            (contacts.source, costs.upload_byte_count, links.satellite_uplink_kbit_s),
+        ):
+            own = contacts.select_rows((nodes == node) & (contacts.kbit_s > 0))
+            periods = merge_intervals(zip(own.start_us.tolist(), own.end_us.tolist(), strict=True))
+            cycle_us += end_us - start_us - measure_overlap_us(periods, start_us, end_us)
+            kbit_s = own.kbit_s.min(initial=budget_kbit_s)
+            cycle_us += costs.round_trip_us + compute_transmission_us(byte_count, kbit_s)
+        served_count += cycle_us <= records.pass_window_us // 2
+    return served_count >= max(names.relay_count / 2, min(names.relay_count, _RECEIVER_COUNT))

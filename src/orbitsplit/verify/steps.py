@@ -73,6 +73,7 @@ class StepChecker:
         records, tables, applied = self._records, self.tables, self.tables.applied
         self._check_used_activations(check)
         self._check_inferred_gradients(check)
+        self._check_attachments(check)
         sent_us = self._sent_times_us[applied.key]
         gradient_us = self._gradient_times_us[applied.key]
         is_unreported = np.ones(len(applied.key), np.bool_)
@@ -156,6 +157,42 @@ class StepChecker:
                     int(used.sensor[index]), int(used.time_us[index])
                 ),
             )
+
+    def _check_attachments(self, check: Check) -> None:
+        """Require a move, a restart or a repeated round wherever a sensor's attachment changes.
+
+        A scheduled round's relay copies its sensors' tags, so their match alone shows nothing.
+        """
+        records, sent = self._records, self.tables.sent
+        order = np.argsort(sent.sensor, kind="stable")
+        rows, previous = order, np.roll(order, 1)
+        is_first = sent.sensor[rows] != sent.sensor[previous]
+        is_first[:1] = True
+        has_new_relay = ~is_first & (sent.relay[rows] != sent.relay[previous])
+        previous_attachment = np.where(is_first, 0, sent.attachment[previous])
+        is_repeat = ~is_first & (sent.step[rows] == 0) & ~has_new_relay
+        is_repeat &= sent.base_version[rows] == sent.base_version[previous]
+        is_repeat &= sent.attachment[rows] > previous_attachment
+        is_changed = (has_new_relay | (sent.attachment[rows] != previous_attachment)) & ~is_repeat
+        rows, previous, is_first = rows[is_changed], previous[is_changed], is_first[is_changed]
+        move_us, relay, attachment = self._find_last_moves(sent.sensor[rows], sent.time_us[rows])
+        has_moved = (sent.relay[rows] == relay) & (sent.attachment[rows] == attachment)
+        has_moved &= is_first | (move_us >= sent.time_us[previous])
+        first_sensor = records.names.satellite_count + records.names.relay_count
+        for index in _list_indices(~has_moved):
+            row, last = int(rows[index]), int(previous[index])
+            work = int(sent.relay[last]), int(sent.base_version[last])
+            # A cell runs ahead, so an unplanned crash can be dated before the previous step.
+            last_us, time_us = int(sent.time_us[last]), int(sent.time_us[row])
+            start_us = min(records.training_starts_us.get(work, last_us), last_us)
+            start_us = 0 if is_first[index] else start_us - records.slot_us
+            if not records.faults.has_crashed(
+                first_sensor + int(sent.sensor[row]), start_us, time_us
+            ):
+                check.add_violation(
+                    f"{sent.describe_row(row)} was sent at {format_time(time_us)}, but no move, "
+                    "restart or repeated round had given the sensor that attachment"
+                )
 
     def _check_inferred_gradients(self, check: Check) -> None:
         """A schedule replaces a relay's own rows only after a fault of the relay or the sensor."""

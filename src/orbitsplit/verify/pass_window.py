@@ -1,0 +1,82 @@
+"""W is not longer than the contact plan makes it, because every deadline grows with it.
+
+A job can end within the plan's first hours, whose median pass W is. So unless the passes in
+`contacts.csv` confirm W, the plan is built again from the job's scenario and files.
+"""
+
+import logging
+
+import numpy as np
+
+from orbitsplit.contacts.plan import build_contact_plan
+from orbitsplit.errors import InputError
+from orbitsplit.fleet.relays import build_relays
+from orbitsplit.scenario.opened_files import read_input_digests
+from orbitsplit.scenario.run_inputs import RunGuard
+from orbitsplit.units import to_seconds
+from orbitsplit.verify.links import Contacts, IntArray
+from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.verdict import Check
+
+_MIN_PASS_COUNT = 30  # Each is below the median with probability 1/2.
+
+
+def check_pass_window(records: RunRecords, check: Check, contacts: Contacts) -> None:
+    durations_us, pass_count = _list_pass_durations(records, contacts)
+    window_us, scenario = records.pass_window_us - records.slot_us, records.scenario
+    if len(durations_us):
+        check.measures["median_pass_s"] = to_seconds(float(np.median(durations_us)))
+        if window_us <= np.median(durations_us):
+            return
+    subject = f"run.json has pass_window_s = {records.facts.pass_window_s:g}"
+    try:
+        planned_us = _compute_planned_window_us(records)
+    except InputError as error:
+        if window_us <= durations_us.max(initial=0):
+            return
+        if (
+            pass_count >= _MIN_PASS_COUNT
+            and scenario.constellation.kind != "contact_plan"  # Its W is that of the whole file.
+            and not (scenario.links.always_connected or scenario.links.contact_early_end_fraction)
+        ):
+            check.add_violation(
+                f"{subject}, but the longest of {len(durations_us):,} passes in contacts.csv is "
+                f"{format_time(durations_us.max())}"
+            )
+        else:
+            check.omissions.append(f"W, which is above every pass in contacts.csv ({error})")
+        return
+    if window_us > planned_us:
+        check.add_violation(f"{subject}, but the plan's median pass is {format_time(planned_us)}")
+
+
+def _compute_planned_window_us(records: RunRecords) -> int:
+    """Raise InputError if a file of the plan has changed or is missing."""
+    path = records.run.path
+    scenario = RunGuard(
+        records.scenario,
+        path,
+        read_input_digests(path),
+        lambda key: key.startswith(("fleet.", "constellation.")) and key.endswith("path"),
+    ).scenario
+    previous_level = logging.root.manager.disable
+    logging.disable(logging.WARNING)  # The job has already warned about these files.
+    try:
+        return build_contact_plan(scenario, build_relays(scenario)).pass_window_us
+    finally:
+        logging.disable(previous_level)
+
+
+def _list_pass_durations(records: RunRecords, contacts: Contacts) -> tuple[IntArray, int]:
+    """Return the durations of the relays' whole passes, and the number of the regions' passes."""
+    satellite_count = records.names.satellite_count
+    rows = contacts.select_rows(contacts.source >= satellite_count)
+    is_last = np.ones(len(rows.source), bool)  # of a pass, which may have several adjacent rows
+    is_last[:-1] = (np.diff(rows.source) != 0) | (np.diff(rows.destination) != 0)
+    is_last[:-1] |= rows.start_us[1:] != rows.end_us[:-1]
+    uplinks = rows.select_rows(np.roll(is_last, 1))
+    durations_us = (rows.end_us[is_last] - uplinks.start_us)[uplinks.start_us > 0]
+    uplinks = uplinks.select_rows(uplinks.start_us > 0)
+    # The relays of a region see the same pass, so they are not independent samples.
+    regions = np.array(records.facts.relay_regions)[uplinks.source - satellite_count]
+    return durations_us, len(np.unique(regions * satellite_count + uplinks.destination))

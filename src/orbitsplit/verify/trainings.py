@@ -1,0 +1,78 @@
+"""The relays' trainings, compared with the workers' results and the time that their links took."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from orbitsplit.records.events import GradientsSent
+from orbitsplit.units import to_microseconds
+from orbitsplit.verify.empty_relays import iterate_completed_trainings
+from orbitsplit.verify.intervals import (
+    Interval,
+    has_time_in_range,
+    measure_overlap_us,
+    merge_intervals,
+)
+from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.verdict import Check
+
+
+def check_computed_payloads(records: RunRecords, check: Check) -> None:
+    """Require that a relay sends the result of its training from that base version, and no other.
+
+    A crash can remove the row of a result that is already on the relay's disk.
+    """
+    for (contribution_id, digest), sent in records.sent_contributions.items():
+        rows = records.computed_trainings.get((sent.relay, sent.base_version), ())
+        times_us = [row.time_us for row in rows if row.time_us <= sent.time_us]
+        node = records.names.satellite_count + sent.relay
+        if (
+            times_us
+            and all(row.payload_digest != sent.payload_digest for row in rows)
+            and not records.faults.has_crashed(node, max(times_us), sent.time_us)
+        ):
+            check.add_violation(
+                f"{contribution_id} was sent with digest {digest}, but the training that ended at "
+                f"{format_time(max(times_us))} had computed another payload"
+            )
+
+
+def iterate_credited_trainings(records: RunRecords) -> Iterator[tuple[int, Interval]]:
+    """Yield each completed training, up to the time that its timeouts, links and pauses explain."""
+    for relay, (start_us, end_us), base_version in iterate_completed_trainings(records):
+        rows = records.computed_trainings.get((relay, base_version), ())
+        if row := next((row for row in rows if row.time_us >= end_us), None):
+            faults = records.faults.list_node_faults(records.names.satellite_count + relay)
+            pauses = merge_intervals(
+                (fault.time_us, fault.end_us) for fault in faults if fault.kind == "pause"
+            )
+            paused_us = measure_overlap_us(pauses, start_us, end_us)
+            end_us = min(end_us, start_us + row.max_duration_us + paused_us)
+        yield relay, (start_us, end_us)
+
+
+def list_training_durations_us(records: RunRecords) -> list[int]:
+    """Return by relay the planned duration, or less if each of its whole trainings took less."""
+    scenario, table = records.scenario, records.get_table(GradientsSent)
+    step_counts = [phase.training.steps_per_round for phase in scenario.list_phases()]
+    last_steps_us: defaultdict[int, list[int]] = defaultdict(list)  # by relay
+    is_last = np.isin(table.get_column("step") + np.int64(1), step_counts)
+    for row in table.select_rows(np.flatnonzero(is_last)):
+        if row.step + 1 == step_counts[scenario.find_phase_index(row.base_version)]:
+            last_steps_us[row.relay].append(row.time_us)
+    for times_us in last_steps_us.values():
+        times_us.sort()
+    longest_us: dict[tuple[int, int], int] = {}  # by relay and phase
+    for relay, (start_us, end_us), base_version in iterate_completed_trainings(records):
+        if has_time_in_range(last_steps_us[relay], start_us + 1, end_us):
+            key = relay, scenario.find_phase_index(base_version)
+            longest_us[key] = max(longest_us.get(key, 0), end_us - start_us)
+    planned_us = to_microseconds(records.facts.training_duration_s)
+    return [
+        min(
+            planned_us,
+            max(longest_us.get((relay, phase), planned_us) for phase in range(len(step_counts))),
+        )
+        for relay in range(records.names.relay_count)
+    ]
