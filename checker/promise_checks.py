@@ -6,6 +6,7 @@ from itertools import islice, pairwise
 
 import numpy as np
 from durability import check_copies_through_time
+from inclusion import check_inclusion_waits
 from merge_formulas import FLAG_PREFIX, PayloadFormat, compute_buffer
 from safetensors.numpy import load_file
 from server_steps import ServerOptimizer
@@ -389,6 +390,7 @@ CHECKS = [
     check_gradient_origins,
     check_open_links,
     check_rates,
+    check_inclusion_waits,
     check_exclusive_species,
     check_summary,
 ]

@@ -14,6 +14,7 @@ import numpy as np
 WINDOW_TOLERANCE = 0.15
 QUORUM_SIZE = 3
 SAMPLES_PER_WINDOW = 40
+RESOLUTION_S = 0.001
 MAX_LOSS_IN_WINDOWS = 1 / 64
 RECORD_SIZE_IN_VERSIONS = 4  # the version, the strategy's state and a 64-bit sum
 
@@ -359,6 +360,10 @@ class Coverage:
         )
 
     def is_eligible(self, start_s):
+        return self.measure_excess_s(start_s) <= 0
+
+    def measure_excess_s(self, start_s):
+        """Return by how long the interval from `start_s` is ineligible: infinite without coverage."""
         run, window_s = self.run, self.run.window_s
         end_s = advance_clock(self.exemptions, start_s, 3 * window_s)
         relays = [
@@ -366,26 +371,47 @@ class Coverage:
             for relay in run.relays
             if is_in_contact(self.planned[relay], start_s, start_s + window_s)
         ]
-        if (
-            2 * len(relays) < len(run.relays)
-            or self.measure_relay_outage_s(start_s, end_s) > window_s
-        ):
-            return False
+        if 2 * len(relays) < len(run.relays):
+            return math.inf
+        if (outage_s := self.measure_relay_outage_s(start_s, end_s)) > window_s:
+            return outage_s - window_s
         write_s = self.compute_quorum_write_s(start_s)
         allowance_s = self.compute_loss_allowance_s(start_s, end_s)
         has_allowances = not self.is_continuous(start_s, end_s)
-        return any(
-            all(
+        commit_s = min(
+            max(
                 advance_clock(
                     self.exemptions,
                     self.finish_cycle(relay, start_s, closures, has_allowances),
                     write_s + delay_s,
                 )
-                <= end_s
                 for closures, delay_s in (((), allowance_s), (self.recoveries, 0))
             )
             for relay in relays
         )
+        stopped_s = sum(max(min(b, commit_s) - max(a, end_s), 0) for a, b, _ in self.exemptions)
+        return max(commit_s - end_s - stopped_s, RESOLUTION_S) if commit_s > end_s else 0
+
+    def find_eligible_start_s(self, first_s, last_s):
+        """Return the first start of an eligible interval in the half-open range, or None.
+
+        Between the times at which a relay's contact comes within W or an allowance ends, a later
+        start never ends a cycle earlier. So the search can advance by the excess.
+        """
+        window_s = self.run.window_s
+        spans = [span for spans in self.planned.values() for span in spans]
+        edges_s = {edge_s for span in spans for edge_s in (span[0] - window_s, span[0])}
+        edges_s |= {time_s + window_s / 2 for time_s, _ in self.losses}
+        edges_s |= {row["end_s"] for rows in self.lost_rows.values() for row in rows}
+        edges_s |= {item[1] for items in self.faults.values() for item in items}
+        edges_s = {edge_s + RESOLUTION_S for edge_s in edges_s}
+        edges_s |= {*np.arange(first_s, last_s, window_s / SAMPLES_PER_WINDOW), last_s}
+        for start_s, next_s in pairwise(sorted(s for s in edges_s if first_s <= s <= last_s)):
+            while start_s < next_s:
+                if (excess_s := self.measure_excess_s(start_s)) <= 0:
+                    return start_s
+                start_s += excess_s
+        return None
 
     def measure_relay_outage_s(self, start_s, end_s):
         """Return for how long faults leave fewer than half of the relays able to use a contact."""
@@ -424,15 +450,20 @@ def separates_quorum(run, isolated, time_s):
 
 
 def count_losses(run, losses, time_s):
-    """Count, of `losses`, the crashes within 3W and the satellites that are silent at `time_s`."""
-    crash_count, silent_satellites = 0, set()
+    """Count, of `losses`, the crashes within 3W, or the replicas that are lost or silent at `time_s`.
+
+    Three such replicas leave no quorum, as in a partition.
+    """
+    crash_count, absent_satellites = 0, set()
     for row in run.fleet_events["fault_fired"]:
         victims = {node for node in row["nodes"] if (row["time_s"], node) in losses}
-        if row["kind"] == "crash":
-            crash_count += len(victims) * (0 <= time_s - row["time_s"] < 3 * run.window_s)
+        if row["kind"] == "crash" and 0 <= time_s - row["time_s"] < 3 * run.window_s:
+            crash_count += len(victims)
+            absent_satellites |= victims
         elif row["time_s"] <= time_s < (row["end_s"] or math.inf):
-            silent_satellites |= victims
-    return crash_count + len(silent_satellites)
+            absent_satellites |= victims
+    replicas = get_replicas(run, time_s) | get_replicas(run, time_s + run.window_s / 2)
+    return max(crash_count, len(absent_satellites & replicas))
 
 
 def list_exemptions(run):
@@ -485,6 +516,11 @@ def list_passes_s(contacts):
     ]
 
 
+def get_stop_s(run):
+    stops = run.fleet_events["training_stopped"]  # A job that failed may have none.
+    return stops[0]["time_s"] if stops else run.summary["simulated_time_s"]
+
+
 def check_commit_gaps(run):
     """P4, rules 1 and 2: until training stops, every eligible interval of 3W holds a commit."""
     window_s, coverage = run.window_s, Coverage(run)
@@ -498,8 +534,7 @@ def check_commit_gaps(run):
                 f"pass_window_s is {window_s}, but the median opened pass lasts {median_s} s, "
                 f"and the median planned pass {planned_s} s"
             )
-    stops = run.fleet_events["training_stopped"]  # A job that failed may have none.
-    stop_s = stops[0]["time_s"] if stops else run.summary["simulated_time_s"]
+    stop_s = get_stop_s(run)
     times_s = [
         0,
         *sorted(time_s for time_s in run.get_commit_times().values() if time_s < stop_s),
@@ -507,11 +542,12 @@ def check_commit_gaps(run):
     ]
     run.counts.update({"3W (s)": 3 * window_s, "longest gap (s)": max(np.diff(times_s))})
     for previous_s, next_s in pairwise(times_s):
-        for start_s in np.arange(previous_s, next_s - 3 * window_s, window_s / SAMPLES_PER_WINDOW):
-            deadline_s = advance_clock(coverage.exemptions, start_s, 3 * window_s)
-            if deadline_s < next_s and coverage.is_eligible(start_s):
-                yield f"no commit from {previous_s} s to {next_s} s; eligible from {start_s:.1f} s"
-                break
+        start_s = coverage.find_eligible_start_s(previous_s, next_s - 3 * window_s)
+        if (
+            start_s is not None
+            and advance_clock(coverage.exemptions, start_s, 3 * window_s) < next_s
+        ):
+            yield f"no commit from {previous_s} s to {next_s} s; eligible from {start_s:.1f} s"
 
 
 def check_open_rounds(run):

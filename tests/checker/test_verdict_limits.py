@@ -50,7 +50,6 @@ def test_relay_with_a_depleted_and_a_crashed_sensor_has_no_cycle(import_module):
     assert coverage.is_eligible(4000)
 
 
-@pytest.mark.xfail(strict=True, reason="interval starts are sampled every W / 40")
 def test_briefly_eligible_interval_is_found(import_module):
     """A cycle fits only from 1,000 s, in contacts that end at 1,012 s and begin at 2,908 s."""
     run = create_run([(1000, 1012), (2908, 2920)])
@@ -61,13 +60,28 @@ def test_briefly_eligible_interval_is_found(import_module):
     assert list(timeliness.check_commit_gaps(run))
 
 
-@pytest.mark.xfail(strict=True, reason="no check compares a relay's wait with a bound")
-def test_relay_in_contact_that_is_in_only_the_first_of_100_versions_fails(import_module):
-    run = create_run([(0, END_S)])
+@pytest.mark.parametrize(
+    ("versions", "passes_s", "is_kept"),
+    [
+        ([1], [(0, END_S)], False),
+        (range(1, 101, 4), [(0, END_S)], True),
+        (range(1, 101, 5), [(0, END_S)], False),
+        ([1], [(0, 640)], True),
+    ],
+)
+def test_relay_in_contact_is_included_within_two_turns_and_four_attempts(
+    import_module, versions, passes_s, is_kept
+):
+    """A version commits every 200 s. The turns take 21 s, and an attempt 172 s and a commit."""
+    run = create_run(passes_s)
+    run.scenario["round"] = {"commit_rule": "timer", "max_staleness_versions": 4}
+    run.scenario["admission"] = {"policy": "longest_unserved"}
     run.manifests = [{"version": number, "time_s": 200 * number} for number in range(101)]
-    run.entries = [(1, {"relay": "relay-0"})]
+    run.entries = [(version, {"relay": "relay-0", "payload_digest": ""}) for version in versions]
     run.get_commit_times = lambda: {item["version"]: item["time_s"] for item in run.manifests}
-    assert list(import_module("promise_checks").check_rates(run))
+    check = import_module("inclusion").check_inclusion_waits
+    assert check in import_module("promise_checks").CHECKS
+    assert (not list(check(run))) == is_kept
 
 
 def test_lost_control_message_is_charged_to_one_transfer(import_module):
