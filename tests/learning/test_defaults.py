@@ -121,16 +121,17 @@ def test_small_learning_rate_survives_the_fixed_point_scale(create_learner, trai
     ("overrides", "sensor_step_s", "relay_step_s"),
     [
         ({}, 4, 1),
-        ({"model.cut": 2}, 52, 2420736 / 4780032),
-        ({"model.cut": 3}, 100, 61440 / 4780032),
+        # The children with parameters have 688,128, 7,127,040, 7,102,464 and 184,380 FLOPs.
+        ({"model.cut": 2}, 4 * 7815168 / 688128, 7286844 / 14413884),
+        ({"model.cut": 3}, 4 * 14917632 / 688128, 184380 / 14413884),
         ({"training.batch_size": 256}, 128, 32),
-        ({"training.sensor_mflop_s": 4.718592, "training.sensors_per_round": 5}, 1, 0.5),
+        ({"training.sensor_mflop_s": 5.505024, "training.sensors_per_round": 5}, 1, 0.5),
         ({"model.cut": 3, "training.sensor_step_s": 7, "training.relay_step_s": 0}, 7, 0),
     ],
 )
 def test_step_times_follow_the_arithmetic(overrides, sensor_step_s, relay_step_s):
     world = build_world(load_scenario(None, ONE_RELAY | overrides))
-    assert world.sensors.step_us.tolist() == [sensor_step_s * 10**6] * 10
+    assert world.sensors.step_us.tolist() == [round(sensor_step_s * 10**6)] * 10
     assert world.learner.relay_step_s == pytest.approx(relay_step_s, abs=1e-6)
 
 

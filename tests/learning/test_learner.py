@@ -149,8 +149,8 @@ def test_flop_counts_agree_between_backends(create_learner, monkeypatch):
     descriptions.append(create_learner().describe_model())
     for description in descriptions:
         assert [description[key] for key in keys] == [
-            2 * 2 * 120 * 72,
-            3 * 2 * (30 * 216 + 36 * 7 + 7 * 5),
+            2 * 2 * 120 * 72 + 5 * 480 + 4 * 120,
+            3 * 2 * (30 * 216 + 36 * 7 + 7 * 5) + 5 * 180 + 4 * 36 + 4 * 7 + 2 * 5,
             76 + 222 + 259 + 40,
             [4, 6, 5],
         ]

@@ -457,15 +457,15 @@ def test_late_cache_is_accepted(create_layer_learner, train_version, layer, cut)
             "Flatten(1, 2), TransformerEncoderLayer(10, 2, 8, 0.0, batch_first=True)",
             3 * 2 * (24 * (4 * 10 * 10 + 2 * 10 * 8) + 2 * 24 * 24 * 10),
         ),
-        (  # The first step's hidden state does not depend on the clips.
+        (  # The first step's hidden state needs no gradient.
             "Custom(lambda self, x: self.body(x.flatten(1, 2))[0], body=LSTM(10, 10, batch_first=True))",
-            2 * 400 * 3 * (2 * 24 - 1),
+            2 * 400 * (3 * 2 * 24 - 1),
         ),
     ],
 )
 def test_every_matrix_product_has_flops(create_layer_learner, layer, expected):
     first_layer_flops = 2 * 2 * 240 * 18
-    actual = create_layer_learner(layer).describe_model()["front_flops_per_clip"]
+    actual = create_layer_learner(layer).setup.model.flop_counts[0].product_count
     assert actual == first_layer_flops + expected
 
 

@@ -18,8 +18,8 @@ from orbitsplit.verify.progress import check_progress
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
-# Only arithmetic costs energy: a step is 4 clips x 20,736 FLOPs x 1 uJ, and a battery holds five.
-STEP_J = 4 * 20_736e-6
+# Only arithmetic costs energy: a step is 4 clips x 24,192 FLOPs x 1 uJ, and a battery holds five.
+STEP_J = 4 * 24_192e-6
 ENERGY = {
     "energy.deplete_batteries": True,
     "energy.transmit_nj_per_bit": 0,
@@ -179,5 +179,5 @@ def test_resume_is_exact_and_keeps_the_energy_model(tmp_path):
 
 
 def test_battery_below_one_round_is_refused(run_tiny):
-    with pytest.raises(InputError, match=r"battery_wh = 1e-05 is below the 4.61e-05 Wh"):
+    with pytest.raises(InputError, match=r"battery_wh = 1e-05 is below the 5.38e-05 Wh"):
         run_tiny("run", ENERGY | {"energy.battery_wh": 1e-5})

@@ -119,13 +119,10 @@ class Learner:
         self.back_plan = plan_back(
             model, training, self.setup.fused_loss, self.merger, self.initial_version
         )
-        # The first layer needs no gradient for its input.
-        self._front_flops = (
-            3 * sum(model.front_forward_flops)
-            - sum(model.front_forward_flops[:1])
-            - model.skipped_flops[0]
+        self._front_flops, self._back_flops = (
+            count.get_total(scenario.former_format_version is not None)
+            for count in model.flop_counts
         )
-        self._back_flops = 3 * sum(model.back_forward_flops) - model.skipped_flops[1]
         self.sensor_step_s, self.relay_step_s = compute_step_times(
             training, self._front_flops, self._back_flops
         )
@@ -238,7 +235,7 @@ class Learner:
     def describe_model(self) -> dict[str, Any]:
         """Return the model's shapes, sizes, costs and implementation, as JSON values.
 
-        FLOPs are those of convolutions and matrix products, forward and backward.
+        FLOPs are those of the forward and the backward pass.
         """
         model = self._model
         stage_names = _name_stages(model)

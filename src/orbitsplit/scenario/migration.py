@@ -10,7 +10,7 @@ from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.exclusions import reset_ignored_keys
 from orbitsplit.scenario.keys import SettingError
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
-from orbitsplit.scenario.sections.learning import BASE_FIXED_POINT_BITS
+from orbitsplit.scenario.sections.learning import BASE_FIXED_POINT_BITS, FORMER_STEP_RATES
 from orbitsplit.scenario.sections.sensors import UNLIMITED_DISTANCE_KM, Mobility
 
 FORMAT_1_TABLES = ("model", "training", "strategy")  # in which format 1 has other defaults
@@ -22,7 +22,6 @@ _RESOLVED_KEYS = {
 }
 # One of format 1 also has these keys of `[strategy]`, and no `logit_smoothing`.
 _FORMAT_1_KEYS = {"decay_versions", "logit_adjustment"}
-_STEP_RATE_KEYS = ("sensor_mflop_s", "relay_mflop_s")  # The step times of format 1 exclude them.
 
 
 def remove_default_move_limit(scenario: Scenario) -> Scenario:
@@ -45,6 +44,7 @@ def _replace_defaults(scenario: Scenario) -> Scenario:
         fixed_point_bits=BASE_FIXED_POINT_BITS,
         sensor_step_s=4.0 if training.sensor_step_s is None else training.sensor_step_s,
         relay_step_s=1.0 if training.relay_step_s is None else training.relay_step_s,
+        **FORMER_STEP_RATES,  # The step times exclude them.
     )
     strategy = replace(
         strategy,
@@ -98,5 +98,5 @@ def _list_edits(table: dict[str, Any], scenario: Scenario) -> dict[tuple[str, st
         (name, key): value
         for name in FORMAT_1_TABLES
         for key, value in table.get(name, {}).items()
-        if original[name].get(key) != replaced[name].get(key) or key in _STEP_RATE_KEYS
+        if original[name].get(key) != replaced[name].get(key) or key in FORMER_STEP_RATES
     }

@@ -26,6 +26,7 @@ FormerDefault = Literal[
     "revision_1",  # of `strategy.revision`
     "unlimited_moves",  # of `mobility.max_distance_km`
     "zero_node_longitude",  # of `constellation.first_node_longitude_deg`
+    "step_rates",  # of `training.sensor_mflop_s` and `training.relay_mflop_s`
     "test_split",  # `[stop]` is judged on it, even if the data set has a validation split
 ]
 

@@ -26,12 +26,14 @@ from orbitsplit.scenario.migration import (
 )
 from orbitsplit.scenario.opened_files import is_opened_key, read_opened_log
 from orbitsplit.scenario.schema import FormerDefault, convert_to_toml
+from orbitsplit.scenario.sections.learning import FORMER_STEP_RATES, Training
 from orbitsplit.scenario.sections.sensors import UNLIMITED_DISTANCE_KM
 
 FormerDefaults = frozenset[FormerDefault]  # If it is empty, the defaults are this release's.
 
+_FORMAT_3_DEFAULTS: FormerDefaults = frozenset(("step_rates",))
 _FORMAT_2_DEFAULTS: FormerDefaults = frozenset(
-    ("revision_1", "unlimited_moves", "zero_node_longitude", "test_split")
+    ("revision_1", "unlimited_moves", "zero_node_longitude", "test_split", *_FORMAT_3_DEFAULTS)
 )
 
 
@@ -39,7 +41,7 @@ def get_format_defaults(format_version: int) -> FormerDefaults:
     """Return the defaults of the release that wrote `format_version`."""
     if format_version == 1:
         return _FORMAT_2_DEFAULTS | {"format_1"}
-    return _FORMAT_2_DEFAULTS if format_version == 2 else frozenset()
+    return {2: _FORMAT_2_DEFAULTS, 3: _FORMAT_3_DEFAULTS}.get(format_version, frozenset())
 
 
 def read_former_defaults(directory: Path) -> FormerDefaults:
@@ -50,6 +52,11 @@ def read_former_defaults(directory: Path) -> FormerDefaults:
     except InputError:
         return frozenset()
     defaults = defaults or get_format_defaults(_infer_defaults_version(run))
+    rates = {name: run.settings.get("training", {}).get(name) for name in FORMER_STEP_RATES}
+    if rates == FORMER_STEP_RATES:
+        defaults |= {"step_rates"}
+    elif any(rate == getattr(Training(), name) for name, rate in rates.items()):
+        defaults -= {"step_rates"}  # Without run.json, format 4 is inferred as 3.
     distance_km = run.settings.get("mobility", {}).get("max_distance_km", UNLIMITED_DISTANCE_KM)
     if distance_km != UNLIMITED_DISTANCE_KM:
         defaults -= {"unlimited_moves"}
@@ -74,6 +81,8 @@ def apply_former_defaults(
         )
         strategy = replace(scenario.strategy, revision=1)
         scenario = replace(scenario, strategy=strategy, before_fork=forks)
+    if "step_rates" in defaults:
+        scenario = replace(scenario, training=_keep_step_rates(scenario.training, assigned_keys))
     if "format_1" in defaults:
         scenario = _build_format_1_scenario(scenario, assigned_keys, directory)
     if "unlimited_moves" in defaults and ("mobility", "max_distance_km") not in assigned_keys:
@@ -85,6 +94,17 @@ def apply_former_defaults(
         constellation = replace(scenario.constellation, first_node_longitude_deg=0.0)
         scenario = replace(scenario, constellation=constellation)
     return replace(scenario, former_defaults=tuple(sorted(defaults)) or None)
+
+
+def _keep_step_rates(training: Training, assigned_keys: Collection[Key]) -> Training:
+    """A rate that a later layer has left without effect is reset, so it counts as not assigned."""
+    for name, rate in FORMER_STEP_RATES.items():
+        step_s = getattr(training, name.replace("mflop", "step"))
+        has_effect = step_s is None and training.scheme != "central"
+        is_assigned = has_effect and ("training", name) in assigned_keys
+        if not is_assigned and getattr(training, name) == getattr(Training(), name):
+            training = replace(training, **{name: rate})
+    return training
 
 
 def inherit_format_version(scenario: Scenario, directory: Path) -> Scenario:

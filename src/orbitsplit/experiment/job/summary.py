@@ -60,6 +60,7 @@ def describe_provenance(world: World) -> dict[str, Any]:
 
 def describe_run(world: World) -> dict[str, Any]:
     relays, learner = world.relays, world.learner
+    versions = (0, *(fork.version for fork in world.scenario.before_fork))  # one of each phase
     return {
         "format_version": FORMAT_VERSION,
         "satellite_count": world.names.satellite_count,
@@ -89,7 +90,10 @@ def describe_run(world: World) -> dict[str, Any]:
         ),
         "step_message_byte_counts": [
             measure_round_messages(StepTag(0, version, 0, 0), world)._asdict()
-            for version in (0, *(fork.version for fork in world.scenario.before_fork))
+            for version in versions
+        ],
+        "sensor_step_flop_counts": [
+            world.get_phase(version).learner.count_sensor_step_flops() for version in versions
         ],
         "update_byte_count": learner.update_byte_count,
         "version_byte_count": learner.version_byte_count,

@@ -13,6 +13,7 @@ import numpy as np
 from orbitsplit.errors import InputError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import Tensors
+from orbitsplit.learning.models.flops import FlopCount
 from orbitsplit.learning.models.stages import (
     Chain,
     ConvStage,
@@ -118,8 +119,6 @@ def split_builtin_model(children: list[Child], tensors: Tensors, cut: int) -> Sp
         initial_tensors=tensors,
         buffer_names=[],
         activation_shape=children[cut].input_shape,
-        front_forward_flops=_list_forward_flops(children[:cut]),
-        back_forward_flops=_list_forward_flops(children[cut:]),
         child_count=len(children),
         has_channels_last_input=children[0].kind == "block",
         batch_norm_momenta={},
@@ -152,8 +151,21 @@ def _build_chain(children: list[Child], indices: range, tensors: Tensors) -> Cha
     return Chain(stages, own_tensors, ())
 
 
-def _list_forward_flops(children: list[Child]) -> list[int]:
-    return [
-        2 * math.prod(child.get_weight_shape()) * math.prod(child.input_shape[1:])
-        for child in filter(Child.has_parameters, children)
-    ]
+def count_builtin_flops(children: list[Child], cut: int) -> tuple[FlopCount, FlopCount]:
+    """Return what `torch_flops.FlopCounter` counts for each half of the same layers in PyTorch."""
+    product_counts, other_counts, needs_input_gradient = [0, 0], [0, 0], False
+    for child in children:
+        half, output_count = int(child.index >= cut), math.prod(child.output_shape)
+        if child.kind == "relu":
+            other_counts[half] += 2 * output_count
+        elif child.has_parameters():
+            position_count = math.prod(child.input_shape[1:])
+            forward_count = 2 * math.prod(child.get_weight_shape()) * position_count
+            product_counts[half] += forward_count * (2 + needs_input_gradient)
+            value_count = child.output_shape[0] * position_count
+            other_counts[half] += 2 * value_count  # the bias and its gradient
+            if child.kind == "block":  # ReLU and its gradient, the pooling's gradient, and pooling
+                other_counts[half] += 3 * value_count + 4 * output_count
+            needs_input_gradient = True
+    front, back = map(FlopCount, product_counts, other_counts)
+    return front, back

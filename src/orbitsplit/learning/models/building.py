@@ -11,6 +11,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import STORED_TYPES, FloatArray, Tensors
 from orbitsplit.learning.models.architecture import (
+    count_builtin_flops,
     draw_initial_tensors,
     list_children,
     split_builtin_model,
@@ -63,11 +64,14 @@ def _build_builtin_model(
     children = list_children(settings, input_shape, class_count)
     tensors = draw_initial_tensors(children, settings, seed)
     if kernels.is_available():
-        return split_builtin_model(children, tensors, settings.cut)
-    from orbitsplit.learning.models.torch_model import TracedModel, create_builtin_module
+        model = split_builtin_model(children, tensors, settings.cut)
+    else:
+        from orbitsplit.learning.models.torch_model import TracedModel, create_builtin_module
 
-    module = create_builtin_module(children, tensors)
-    return TracedModel(module, settings.cut, input_shape, class_count).split(Division(False, True))
+        module = create_builtin_module(children, tensors)
+        traced = TracedModel(module, settings.cut, input_shape, class_count)
+        model = traced.split(Division(False, True))
+    return dataclasses.replace(model, flop_counts=count_builtin_flops(children, settings.cut))
 
 
 def _load_initial_tensors(path: Path, model: SplitModel) -> Tensors:

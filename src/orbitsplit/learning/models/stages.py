@@ -15,6 +15,7 @@ import numpy as np
 from orbitsplit.errors import JobError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import Array, FloatArray, Layout, Tensors
+from orbitsplit.learning.models.flops import FlopCount
 
 EVALUATION_BATCH_SIZE = 64
 # The samples of one array, or of several in order. Shapes are ignored: stages know their own.
@@ -289,15 +290,13 @@ class Division(NamedTuple):
 
 @dataclasses.dataclass(frozen=True)
 class SplitModel:
-    """Both halves of a model. FLOP counts are per clip, of each convolution or matrix product."""
+    """Both halves of a model."""
 
     front: Chain
     back: Chain
     initial_tensors: Tensors
     buffer_names: list[str]
     activation_shape: tuple[int, ...]
-    front_forward_flops: list[int]
-    back_forward_flops: list[int]
     child_count: int
     has_channels_last_input: bool
     batch_norm_momenta: dict[str, float | None]  # by the prefix of the layer's tensors
@@ -306,8 +305,7 @@ class SplitModel:
     division: Division | None = None
     tied_names: Sequence[Sequence[str]] = ()  # the names of each tensor that has several
     untrained_parameter_names: Sequence[str] = ()
-    # What each half's backward pass saves, against two gradients a product and one for the first
-    skipped_flops: tuple[int, int] = (0, 0)
+    flop_counts: tuple[FlopCount, FlopCount] = (FlopCount(), FlopCount())  # of front and back
 
     def __post_init__(self) -> None:
         for previous, stage in itertools.pairwise(self.front.stages + self.back.stages):

@@ -1,72 +1,50 @@
-"""Counts the floating-point operations of a model's matrix products and convolutions."""
+"""Counts the floating-point operations of the operators that PyTorch executes.
+
+docs/learning.md lists the formulas. `architecture.count_builtin_flops` applies the same ones.
+"""
 
 import contextlib
-from collections.abc import Callable, Iterable, Iterator
-from typing import Any, NamedTuple
+import math
+import re
+from collections.abc import Iterator, Sequence
+from typing import Any
 
 import torch
 from torch import Tensor
 from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.utils._pytree import tree_leaves
-from torch.utils.flop_counter import flop_registry
+from torch.utils.flop_counter import conv_flop_count
 
+from orbitsplit.learning.models.flops import FlopCount
 from orbitsplit.learning.models.torch_dispatch import EagerDispatchMode
 
-_aten = torch.ops.aten
-# The index of the first of each operator's two factors
-_FACTOR_INDICES = {
-    **dict.fromkeys((_aten.convolution, _aten._convolution, _aten.mm, _aten.bmm), 0),
-    **dict.fromkeys((_aten.mv, _aten.dot, _aten._trilinear), 0),
-    **dict.fromkeys((_aten.addmm, _aten.baddbmm, _aten.addbmm, _aten.addmv), 1),
-}
-# For the operators that PyTorch's counter lacks, from the first factor and the other arguments
-_FORMULAS: dict[Any, Callable[..., int]] = {
-    **dict.fromkeys((_aten.mv, _aten.dot, _aten.addmv), lambda left, *_: 2 * left.numel()),
-    _aten.addbmm: lambda left, right: 2 * left.numel() * right.shape[-1],
-    _aten._trilinear: lambda left, weight, *_: 2 * len(left) * weight.numel(),  # of `nn.Bilinear`
-}
+NORMALIZATION_FLOPS_PER_VALUE = 5
+# The operators that only create, convert, copy or select values. Views are known by their schema.
+_COPYING_NAMES = re.compile(
+    r"(new_)?(empty|zeros|ones|full)(_like|_strided)?|arange|eye|scalar_tensor|lift_fresh(_copy)?"
+    r"|fill|zero|clone|copy|_to_copy|_local_scalar_dense|_unsafe_view|unsafe_split(_with_sizes)?"
+    r"|cat|stack|repeat|flip|roll|tri[lu]|im2col|(pixel_(un)?|channel_)shuffle|resize|set"
+    r"|constant_pad_nd|(reflection|replication)_pad\dd|_?upsample_nearest(_exact)?\dd"
+    r"|(_unsafe_)?index|index_select|gather|embedding|(select|slice|diagonal)_backward"
+    r"|_record_function.*|_assert.*|is_same_size"
+)
+_NORMALIZATION_NAMES = re.compile(r".*((batch|layer|group|rms)_norm|softmax).*")
+_POOLING_NAMES = re.compile(r"(?:max|avg)_pool(\d)d(?:_with_indices)?")
+_BIASED_PRODUCT_NAMES = ("addmm", "baddbmm", "addbmm", "addmv")  # The bias is the first argument.
 
 
-class Product(NamedTuple):
-    """The forward FLOPs of one product. The gradient of each factor costs as many."""
-
-    flop_count: int
-    gradient_count: int
-
-
-class _Dependents:
-    """The memory whose values depend on some tensors."""
-
-    def __init__(self, tensors: Iterable[Tensor]) -> None:
-        self._storages: set[torch.UntypedStorage] = set()
-        self.add_tensors(tensors)
-
-    def add_tensors(self, values: Iterable[object]) -> None:
-        self._storages.update(_list_storages(values))
-
-    def includes_any(self, values: Iterable[object]) -> bool:
-        return not self._storages.isdisjoint(_list_storages(values))
-
-
-def _list_storages(values: Iterable[object]) -> list[torch.UntypedStorage]:
-    return [
-        value.untyped_storage()
-        for value in values
-        if isinstance(value, Tensor) and value.layout == torch.strided
-    ]
-
-
-class ProductCounter(EagerDispatchMode):  # type: ignore[no-untyped-call]
-    """Lists the products that depend on `inputs`. It needs no autograd."""
-
-    def __init__(self, inputs: Tensor, needs_input_gradient: bool) -> None:
+class FlopCounter(EagerDispatchMode):  # type: ignore[no-untyped-call]
+    def __init__(self) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.products: list[Product] = []
-        self._of_inputs = _Dependents([inputs])
-        self._of_trained = _Dependents([inputs] if needs_input_gradient else [])
+        self._product_count = self._other_count = 0
+
+    def get_mean(self, clip_count: int) -> FlopCount:
+        """Return the FLOPs so far for each of `clip_count` clips, rounded up."""
+        counts = self._product_count, self._other_count
+        return FlopCount(*(-(-count // clip_count) for count in counts))
 
     @contextlib.contextmanager
-    def count_products(self) -> Iterator[None]:
+    def count_flops(self) -> Iterator[None]:
         """Attention and recurrent layers run unfused meanwhile, so that their products show."""
         has_fast_path = torch.backends.mha.get_fastpath_enabled()
         has_mkldnn = torch._C._get_mkldnn_enabled()
@@ -83,24 +61,65 @@ class ProductCounter(EagerDispatchMode):  # type: ignore[no-untyped-call]
         self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
     ) -> Any:
         output = function(*arguments, **(keywords or {}))
-        operands, outputs = tree_leaves((arguments, keywords)), tree_leaves(output)
-        self._of_trained.add_tensors(
-            value
-            for value in operands
-            if isinstance(value, torch.nn.Parameter) and value.requires_grad
-        )
-        if function.overloadpacket in _FACTOR_INDICES and self._of_inputs.includes_any(operands):
-            self._record_product(function.overloadpacket, arguments, output)
-        for dependents in (self._of_inputs, self._of_trained):
-            if dependents.includes_any(operands):
-                dependents.add_tensors(outputs)
+        name = function.overloadpacket.__name__.removesuffix("_")
+        if function.is_view or torch.Tag.inplace_view in function.tags:
+            return output
+        if (product := _count_product(name, arguments, output)) is not None:
+            self._product_count += product.product_count
+            self._other_count += product.other_count
+        elif not _COPYING_NAMES.fullmatch(name):
+            self._other_count += _count_other_flops(name, arguments, keywords, output)
         return output
 
-    def _record_product(self, operator: Any, arguments: Any, output: Tensor) -> None:
-        factors = arguments[_FACTOR_INDICES[operator] :]
-        if formula := _FORMULAS.get(operator):
-            flop_count = formula(*factors)
-        else:
-            flop_count = flop_registry[operator](*arguments, out_val=output)
-        gradient_count = sum(self._of_trained.includes_any([factor]) for factor in factors[:2])
-        self.products.append(Product(flop_count, gradient_count))
+
+def _count_product(name: str, arguments: Sequence[Any], output: Any) -> FlopCount | None:
+    """Return None unless `name` is a convolution or a matrix product. Its bias is no product."""
+    if name in ("convolution", "_convolution"):
+        inputs, weight, bias, *_, is_transposed = arguments[:7]
+        count = conv_flop_count(inputs.shape, weight.shape, output.shape, is_transposed)
+        return FlopCount(count, 0 if bias is None else output.numel())
+    if name == "convolution_backward":  # PyTorch's formula ignores the groups of the weight.
+        gradient, inputs, weight, *_, is_transposed = arguments[:8]
+        count = conv_flop_count(inputs.shape, weight.shape, gradient.shape, is_transposed)
+        needs_input, needs_weight, needs_bias = arguments[10]
+        return FlopCount(count * (needs_input + needs_weight), gradient.numel() * needs_bias)
+    if name in _BIASED_PRODUCT_NAMES:
+        return FlopCount(_count_matrix_flops(*arguments[1:3]), output.numel())
+    if name in ("mm", "bmm", "mv", "dot", "vdot"):
+        return FlopCount(_count_matrix_flops(*arguments[:2]))
+    if name == "_trilinear":  # of `nn.Bilinear`
+        shapes = [list(factor.shape) for factor in arguments[:3]]
+        for shape, axes in zip(shapes, arguments[3:6], strict=True):
+            for axis in sorted(axes):
+                shape.insert(axis, 1)
+        return FlopCount(2 * math.prod(map(max, *shapes)))
+    return None
+
+
+def _count_matrix_flops(left: Tensor, right: Tensor) -> int:
+    column_count = right.shape[-1] if right.ndim > 1 else 1
+    return (8 if left.is_complex() else 2) * left.numel() * column_count
+
+
+def _count_other_flops(name: str, arguments: Sequence[Any], keywords: Any, output: Any) -> int:
+    values = tree_leaves((arguments, keywords, output))
+    largest_count = max(
+        (_count_values(item) for item in values if isinstance(item, Tensor)), default=0
+    )
+    if name in ("_fft_r2c", "_fft_c2r", "_fft_c2c"):
+        signal = output if name == "_fft_c2r" else arguments[0]
+        length = math.prod(signal.shape[axis] for axis in arguments[1])
+        return math.ceil(2.5 * _count_values(signal) * math.log2(max(length, 1)))
+    if match := _POOLING_NAMES.fullmatch(name):
+        window = arguments[1] * (int(match[1]) if len(arguments[1]) == 1 else 1)
+        return int(math.prod(window) * tree_leaves(output)[0].numel())
+    if name in ("_cdist_forward", "_euclidean_dist"):
+        return int(3 * output.numel() * arguments[0].shape[-1])
+    if _NORMALIZATION_NAMES.fullmatch(name):
+        return NORMALIZATION_FLOPS_PER_VALUE * largest_count
+    return largest_count
+
+
+def _count_values(tensor: Tensor) -> int:
+    """Return the number of real values."""
+    return tensor.numel() * (2 if tensor.is_complex() else 1)

@@ -1,5 +1,6 @@
 """Builds an `nn.Sequential`, checks it, and divides its halves into stages."""
 
+import dataclasses
 import functools
 import itertools
 import operator
@@ -16,7 +17,6 @@ from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.architecture import Child, check_cut
 from orbitsplit.learning.models.forward_interpreter import derive_graph
 from orbitsplit.learning.models.stages import Chain, Division, SplitModel
-from orbitsplit.learning.models.torch_flops import Product, ProductCounter
 from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_layers import Layer
 from orbitsplit.learning.models.torch_matching import (
@@ -42,6 +42,7 @@ from orbitsplit.scenario.sections.learning import Model, Training
 torch.set_num_threads(1)
 
 _PROBE_CLIP_COUNT = 2
+_COUNTED_STEP_COUNT = 8  # of a model with the user's own layers, which may branch at random
 _CALL_METHODS = ("forward", "__call__", "__iter__")
 _BATCH_NORM_MODULES = (nn.BatchNorm1d, nn.BatchNorm2d, nn.BatchNorm3d, nn.SyncBatchNorm)
 
@@ -101,6 +102,14 @@ def split_user_model(
         )
     candidates = traced.untrained_parameter_names if settings.omit_frozen_parameters else []
     frozen_names = tuple(filter(reference.is_constant, candidates))
+    model = traced.split(_select_division(traced, reference, frozen_names), is_guarded=True)
+    step_count = _COUNTED_STEP_COUNT if traced.list_custom_layers() else 1
+    return dataclasses.replace(model, flop_counts=reference.count_flops(step_count))
+
+
+def _select_division(
+    traced: "TracedModel", reference: Reference, frozen_names: tuple[str, ...]
+) -> Division:
     for uses_kernels, uses_kernel_mode in ((True, True), (True, False), (False, True)):
         if uses_kernels <= traced.allows_kernels:
             division = Division(uses_kernels, uses_kernel_mode, frozen_names)
@@ -115,8 +124,8 @@ def split_user_model(
                 for stage in model.front.stages + model.back.stages
                 if isinstance(stage, TorchStage) and stage.abandoned_pass_count
             )
-            return traced.split(division._replace(plain_prefixes=plain_prefixes), is_guarded=True)
-    return traced.split(Division(False, False, frozen_names), is_guarded=True)
+            return division._replace(plain_prefixes=plain_prefixes)
+    return Division(False, False, frozen_names)
 
 
 def _load_state(module: nn.Sequential, tensors: Tensors) -> None:
@@ -208,14 +217,9 @@ class TracedModel:
             if not nn.parameter.is_lazy(value)
         }
         irregular_modules = _enter_evaluation_mode(model)
-        self._front_layers, self._front_flops = _trace_layers(children[:cut], input_shape, False)
+        self._front_layers = _trace_layers(children[:cut], input_shape)
         self._activation_shape = self._front_layers[-1].output_shape
-        has_frozen_layer = not all(value.requires_grad for value in model.parameters())
-        self._back_layers, self._back_flops = _trace_layers(
-            children[cut:],
-            self._activation_shape,
-            has_trained_layer(self._front_layers) or not has_frozen_layer,
-        )
+        self._back_layers = _trace_layers(children[cut:], self._activation_shape)
         if (output_shape := self._back_layers[-1].output_shape) != (class_count,):
             raise InputError(
                 f"model.factory: the output for one clip has shape {output_shape}, "
@@ -306,9 +310,6 @@ class TracedModel:
             initial_tensors=self._tensors,
             buffer_names=buffer_names,
             activation_shape=self._activation_shape,
-            front_forward_flops=[count for count, _ in self._front_flops],
-            back_forward_flops=[count for count, _ in self._back_flops],
-            skipped_flops=self._count_skipped_flops(),
             division=division,
             tied_names=self._tied_names,
             untrained_parameter_names=self.untrained_parameter_names,
@@ -323,14 +324,6 @@ class TracedModel:
                 if isinstance(module, _BATCH_NORM_MODULES)
             },
         )
-
-    def _count_skipped_flops(self) -> tuple[int, int]:
-        """Return those of the gradients that no factor needs, less the first input's."""
-        front, back = (
-            sum(count * (2 - gradient_count) for count, gradient_count in products)
-            for products in (self._front_flops, self._back_flops)
-        )
-        return front - sum(count for count, _ in self._front_flops[:1]), back
 
     def list_custom_layers(self) -> list[str]:
         """Return the layers that run code from outside `torch.nn`."""
@@ -424,18 +417,14 @@ def _iterate_modules(prefix: str, module: nn.Module) -> Iterator[tuple[str, nn.M
 
 
 def _trace_layers(
-    children: Sequence[tuple[str, nn.Module]],
-    input_shape: tuple[int, ...],
-    needs_input_gradient: bool,
-) -> tuple[list[Layer], list[Product]]:
-    """Return the layers, and their products for one clip."""
+    children: Sequence[tuple[str, nn.Module]], input_shape: tuple[int, ...]
+) -> list[Layer]:
     layers: list[Layer] = []
     values = torch.zeros(_PROBE_CLIP_COUNT, *input_shape)
-    counter = ProductCounter(values, needs_input_gradient)
     for prefix, module in itertools.chain(*(_iterate_modules(*child) for child in children)):
         description = f"model.factory: layer {prefix} ({type(module).__name__})"
         try:
-            with torch.no_grad(), counter.count_products():
+            with torch.no_grad():
                 values = module(values)
         except Exception as error:
             raise InputError(
@@ -450,10 +439,7 @@ def _trace_layers(
             f"{description} ends a half of the model, so it must return one float32 tensor "
             "with the clips along the first of at least two axes"
         )
-    return layers, [
-        Product(count // _PROBE_CLIP_COUNT, gradient_count)
-        for count, gradient_count in counter.products
-    ]
+    return layers
 
 
 def _is_batch(values: object) -> bool:

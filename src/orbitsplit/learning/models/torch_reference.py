@@ -14,7 +14,9 @@ from torch import nn
 
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors, restore_precision
+from orbitsplit.learning.models.flops import FlopCount
 from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel, concatenate_batch
+from orbitsplit.learning.models.torch_flops import FlopCounter
 from orbitsplit.learning.models.torch_operators import copy_to_default_layout
 from orbitsplit.learning.models.torch_stage import get_gradient
 from orbitsplit.learning.models.torch_state import State, describe_state
@@ -200,6 +202,29 @@ class Reference:
             "model.factory: the model cannot be trained in PyTorch with training.batch_size = "
             f"{self._batch_size}: {format_user_error(error)}"
         )
+
+    def count_flops(self, step_count: int) -> tuple[FlopCount, FlopCount]:
+        """Return each half's mean over `step_count` training steps with different seeds."""
+        step, front, back = self._steps[-1], FlopCounter(), FlopCounter()
+        try:
+            for seed in range(step_count):
+                self._load_tensors(self._module, step, is_training=True)
+                images = torch.tensor(step.images)
+                with front.count_flops():
+                    activations = _run_half(self._module, slice(self._cut), images, 2 * seed)
+                received = activations.detach().requires_grad_(activations.requires_grad)
+                inputs = received.clone()  # The back's first layer may work in place.
+                with back.count_flops():
+                    logits = _run_half(self._module, slice(self._cut, None), inputs, 2 * seed + 1)
+                    if logits.requires_grad:
+                        torch.autograd.backward(logits, torch.tensor(step.logit_gradient))
+                if received.grad is not None:
+                    with front.count_flops():
+                        torch.autograd.backward(activations, received.grad)
+        except Exception as error:
+            raise self._describe_failure(error) from error
+        clip_count = step_count * len(step.images)
+        return front.get_mean(clip_count), back.get_mean(clip_count)
 
     def is_constant(self, name: str) -> bool:
         """Return whether no step changed the tensor `name`."""

@@ -11,6 +11,8 @@ LayerWidth = Annotated[int, Meta(ge=1, le=65536)]
 DecayRate = Annotated[float, Meta(ge=0, lt=1)]
 
 MAX_STEP_S = 1e6
+# The defaults before format 4, at which the default model's products alone took 4 s and 1 s.
+FORMER_STEP_RATES = {"sensor_mflop_s": 1.179648, "relay_mflop_s": 1147.20768}
 BASE_FIXED_POINT_BITS = 20
 MAX_FIXED_POINT_BITS = 100
 NORMALIZING_OPTIMIZERS = ("adaptive", "fedmuon")
@@ -123,11 +125,11 @@ class Training(Section):
     sensor_mflop_s: Annotated[
         float,
         Meta(ge=1e-6, description="A sensor's speed. The default model and cut take 4 s a step."),
-    ] = 1.179648
+    ] = 1.376256
     relay_mflop_s: Annotated[
         float,
         Meta(ge=1e-6, description="A relay's speed. The default model and cut take 1 s a step."),
-    ] = 1147.20768
+    ] = 1153.11072
     selector_factory: Annotated[
         str | None,
         Meta(

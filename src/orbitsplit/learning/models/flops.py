@@ -1,0 +1,14 @@
+"""The arithmetic of a model's half, as docs/learning.md defines it. It does not import PyTorch."""
+
+from typing import NamedTuple
+
+
+class FlopCount(NamedTuple):
+    """Floating-point operations for one clip, forward and backward."""
+
+    product_count: int = 0  # of convolutions and matrix products, without their biases
+    other_count: int = 0
+
+    def get_total(self, has_former_format: bool) -> int:
+        """A job that began before format 4 keeps its step times, which count only products."""
+        return self.product_count + (0 if has_former_format else self.other_count)
