@@ -99,9 +99,13 @@ def estimate_energy(
         np.sum([sum_by_sensor(part) for part in traffic[tier]], axis=0)
         for tier in ("sensor_uplink", "sensor_downlink")
     )
-    batch_sizes = _select_by_phase(run, steps, _list_settings(run, "batch_size"))
-    clip_counts = np.bincount(sensors, batch_sizes[is_counted], sensor_count)
-    flop_counts = clip_counts * run.info["model"]["front_flops_per_clip"]
+    step_flop_counts = run.info.get("sensor_step_flop_counts") or [
+        batch_size * run.info["model"]["front_flops_per_clip"]
+        for batch_size in _list_settings(run, "batch_size")
+    ]
+    flop_counts = np.bincount(
+        sensors, _select_by_phase(run, steps, step_flop_counts)[is_counted], sensor_count
+    )
     parts_j = {
         "transmit_j": sent * 8e-9 * model["transmit_nj_per_bit"],
         "receive_j": received * 8e-9 * model["receive_nj_per_bit"],
