@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.records import events
-from orbitsplit.units import to_seconds
+from orbitsplit.units import to_microseconds, to_seconds
 from orbitsplit.verify.energy import Traffic, estimate_energy, list_sensor_traffic
 from orbitsplit.verify.measures import compute_inclusion_waits
 from orbitsplit.verify.run_records import RunRecords
@@ -13,26 +13,36 @@ from orbitsplit.verify.run_records import RunRecords
 
 def compute_quantities(records: RunRecords) -> dict[str, Any]:
     """Return a job's columns of results.csv. docs/reports.md defines them."""
+    stop_us = _find_stop_us(records)
     traffic = list_sensor_traffic(records.run, records.get_table)
-    byte_counts = _count_bytes(records, traffic)
+    byte_counts = _count_bytes(records, traffic, stop_us)
     quantities: dict[str, Any] = {
         f"{tier}_byte_count": count for tier, count in byte_counts.items()
     }
     if "model" in records.run.info:
         steps = records.get_table(events.StepSent)
-        energy = estimate_energy(records.run, steps, traffic, records.stop_us)
+        energy = estimate_energy(records.run, steps, traffic, stop_us)
         quantities["sensor_energy_j"] = energy["total_j"]
         quantities["max_sensor_energy_j"] = energy["max_sensor_j"]
-    return quantities | _measure_inclusions(records)
+    return quantities | _measure_inclusions(records, stop_us)
 
 
-def _count_bytes(records: RunRecords, traffic: dict[str, list[Traffic]]) -> dict[str, int]:
+def _find_stop_us(records: RunRecords) -> int:
+    """A job that failed before it stopped training can have run on after its last row."""
+    if records.get_rows(events.TrainingStopped):
+        return records.stop_us
+    end_s = (records.run.summary or {}).get("simulated_time_s") or 0
+    return max(records.stop_us, to_microseconds(end_s))
+
+
+def _count_bytes(
+    records: RunRecords, traffic: dict[str, list[Traffic]], stop_us: int
+) -> dict[str, int]:
     links, first_relay = records.transmissions, records.names.satellite_count
-    byte_counts = np.where(links.end_us <= records.stop_us, links.byte_count, 0)
+    byte_counts = np.where(links.end_us <= stop_us, links.byte_count, 0)
     is_uplink, is_downlink = links.source >= first_relay, links.destination >= first_relay
     return {
-        tier: sum(part.count_bytes(records.stop_us) for part in parts)
-        for tier, parts in traffic.items()
+        tier: sum(part.count_bytes(stop_us) for part in parts) for tier, parts in traffic.items()
     } | {
         "relay_uplink": round(byte_counts[is_uplink].sum()),
         "relay_downlink": round(byte_counts[is_downlink].sum()),
@@ -40,9 +50,8 @@ def _count_bytes(records: RunRecords, traffic: dict[str, list[Traffic]]) -> dict
     }
 
 
-def _measure_inclusions(records: RunRecords) -> dict[str, Any]:
-    relay_count, stop_us = records.names.relay_count, records.stop_us
-    final_version = records.final_version
+def _measure_inclusions(records: RunRecords, stop_us: int) -> dict[str, Any]:
+    relay_count, final_version = records.names.relay_count, records.final_version
     entries = [
         (relay, version, version - 1 - entry.base_version)
         for version, manifest in records.manifests.items()
