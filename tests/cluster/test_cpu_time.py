@@ -16,7 +16,6 @@ halves.JoinedHalves._read_cpu_time = halves.SplitHalves._read_cpu_time = lambda 
 """
 
 
-@pytest.mark.xfail(strict=True, reason="a reported number is wrong")
 def test_rounds_of_a_spread_job_count(start_cluster, scenario_path, tmp_path):
     cluster = start_cluster(environment=patch_environment(tmp_path / "patch", SLOW_CLOCK))
     launcher = start_job(cluster, scenario_path, tmp_path / "run", [], placement="spread")
@@ -25,7 +24,6 @@ def test_rounds_of_a_spread_job_count(start_cluster, scenario_path, tmp_path):
     assert summary["cpu_time_s"] >= summary["version_count"] * ROUND_CPU_TIME_S > 0
 
 
-@pytest.mark.xfail(strict=True, reason="a reported number is wrong")
 def test_rounds_of_other_pools_count(start_cluster, scenario_path, tmp_path):
     cluster = start_cluster(environment=patch_environment(tmp_path / "patch", SLOW_CLOCK))
     assert start_job(cluster, scenario_path, tmp_path / "run", LONG_JOB).wait(WAIT_TIMEOUT_S) == 0

@@ -1,6 +1,5 @@
 """An admission policy sees an upload's real size, not the bound that a codec declares."""
 
-import pytest
 from tests.protocol.harness import create_ring_scenario
 from tests.protocol.test_gateway import GatewayFixture
 
@@ -8,7 +7,6 @@ from orbitsplit.protocol.access import gateway
 from orbitsplit.simulation.world import build_world
 
 
-@pytest.mark.xfail(strict=True, reason="a reported number is wrong")
 def test_policy_gets_the_size_of_the_payload(tmp_path, monkeypatch):
     byte_counts = []
 

@@ -4,7 +4,7 @@ import bisect
 import itertools
 from array import array
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from operator import attrgetter
 from typing import Any
 
@@ -204,15 +204,7 @@ def _measure_relays(
     version_waits = compute_inclusion_waits(versions, relay_count, latest_version)
     waits_us = compute_inclusion_waits(times_us, relay_count, end_us - 1)
 
-    # A round that a crash interrupted has no TrainingFinished row, and counts as idle.
-    starts_us: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
-    for start in rows.get_rows(events.TrainingStarted):
-        starts_us[start.relay, start.base_version].append(start.time_us)
-    idle_us = [end_us] * relay_count
-    for row in rows.get_rows(events.TrainingFinished):
-        earlier_us = [time for time in starts_us[row.relay, row.base_version] if time < row.time_us]
-        start_us = max(earlier_us, default=row.time_us)
-        idle_us[row.relay] -= min(row.time_us, end_us) - min(start_us, end_us)
+    idle_us = [end_us - time_us for time_us in _sum_training_times_us(run, rows, end_us)]
     total_weight = sum(weights)
     return [
         {
@@ -228,6 +220,30 @@ def _measure_relays(
         }
         for relay in range(relay_count)
     ]
+
+
+def _sum_training_times_us(run: Run, rows: RowStore, end_us: int) -> list[int]:
+    """Return each relay's. A round without a `TrainingFinished` row lasted until a crash or `end_us`."""
+    first_relay, relay_count = run.names.satellite_count, run.names.relay_count
+    ends_us = [[end_us] for _ in range(relay_count)]
+    for row in rows.get_rows(events.TrainingFinished):
+        ends_us[row.relay].append(row.time_us)
+    for event in run.read_events():
+        nodes: Iterable[int] = ()
+        if isinstance(event, events.ColdStarted):
+            nodes = range(first_relay, first_relay + relay_count)
+        elif isinstance(event, events.FaultFired) and event.kind == "crash":
+            nodes = event.nodes
+        for node in nodes:
+            if 0 <= node - first_relay < relay_count:
+                ends_us[node - first_relay].append(event.time_us)
+    ends_us, totals_us = list(map(sorted, ends_us)), [0] * relay_count
+    for start in rows.get_rows(events.TrainingStarted):
+        if start.sensor_count and start.time_us < end_us:
+            times_us = ends_us[start.relay]
+            finish_us = times_us[bisect.bisect_right(times_us, start.time_us)]
+            totals_us[start.relay] += finish_us - start.time_us
+    return totals_us
 
 
 def _summarize_regions(relays: list[dict[str, Any]], names: list[str]) -> list[dict[str, Any]]:

@@ -78,7 +78,10 @@ def measures(tmp_path_factory):
         events.Transmission(0, 250 * SECOND_US, 4, FIRST_RELAY, 200.0, "version"),
         events.Transmission(0, 350 * SECOND_US, 4, 0, 7000.0, "handoff"),
     ]
-    write_log(directory / "events.log", [events.TrainingStopped(400 * SECOND_US, "target")])
+    crash = events.FaultFired(
+        30 * SECOND_US, 0, "crash", [FIRST_RELAY], "intact", 40 * SECOND_US, 0
+    )
+    write_log(directory / "events.log", [crash, events.TrainingStopped(400 * SECOND_US, "target")])
     write_log(directory / "links/satellites.log", transmissions)
     verdict = {"checks": [{"promise": "P5", "measures": OUTCOME_MEASURES}]}
     return compute_measures(Run(directory), verdict)
@@ -118,7 +121,7 @@ def test_relay_shares_waits_and_idle_time(measures):
     assert list_column("weight_share") == [0.25, 0.75, 0]
     assert list_column("longest_wait_versions") == [2, 3, 4]
     assert list_column("longest_wait_s") == [200, 300, 400]
-    assert list_column("idle_time_s") == [360, 380, 400]
+    assert list_column("idle_time_s") == [340, 380, 400]
     assert [region["weight_share"] for region in measures["regions"]] == [1, 0]
 
 

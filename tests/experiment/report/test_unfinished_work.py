@@ -17,7 +17,6 @@ def run_tiny(repository_directory, tmp_path):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a reported number is wrong")
 def test_failed_job_has_one_period_in_every_output(run_tiny):
     run = run_tiny({"stop.max_commit_gap_s": 300})
     quantities, measures = run.verdict.quantities, compute_measures(run)
@@ -27,7 +26,6 @@ def test_failed_job_has_one_period_in_every_output(run_tiny):
         assert quantities[f"{tier}_byte_count"] == pytest.approx(byte_count, abs=4)
 
 
-@pytest.mark.xfail(strict=True, reason="a reported number is wrong")
 def test_relay_is_not_idle_in_a_round_that_never_finishes(run_tiny):
     crash = {"at_s": 40, "duration_s": 1000, "targets": ["relay-0"]}
     run = run_tiny({"training.sensor_step_s": 100, "stop.max_time_s": 60, "faults": [crash]})
@@ -40,7 +38,6 @@ def test_relay_is_not_idle_in_a_round_that_never_finishes(run_tiny):
     assert idle_times_s[:2] == [starts_s[0] + 20, starts_s[1]]
 
 
-@pytest.mark.xfail(strict=True, reason="a reported number is wrong")
 def test_small_costs_are_not_shown_as_zero():
     cells = format_quantities(
         {"relay_uplink_byte_count": 31_400, "crosslink_byte_count": 2.5e9, "sensor_energy_j": 0.4}

@@ -102,6 +102,7 @@ class _PoolNetwork:
         self._pool_list = PoolList()
         self._threads = ThreadPoolExecutor(MAX_THREAD_COUNT)
         self._polled_s = 0.0
+        self._cpu_time_s = 0.0  # of the rounds that other machines have returned
         self._packed_results: list[tuple[Machine, RoundResult, memoryview]] = []
 
     def send_frame(self, header: Any, buffers: Sequence[Buffer] = ()) -> None:
@@ -135,6 +136,7 @@ class _PoolNetwork:
             "lost_machine_count": lost_count,
             "round_counts": {"root": self._root.result_count}
             | {link.name: link.result_count for link in joined},
+            "pool_cpu_time_s": self._cpu_time_s,
             "speculated_round_count": self._cache.hit_count,
             "excluded_machines": self._pool_list.failures
             | {name: reason for name, reason in reasons.items() if reason},
@@ -190,6 +192,7 @@ class _PoolNetwork:
             entry = machine.copies[frame.key].future.round
             connection.send_frame(entry.request, [entry.file])
         elif machine and isinstance(frame, RoundResult):
+            self._cpu_time_s += frame.cpu_time_s
             if frame.failure:  # Only a failure on the root's own machine ends the job.
                 self._exclude_pool(link, frame.failure)
             elif frame.packing:  # Its relay keeps it packed.

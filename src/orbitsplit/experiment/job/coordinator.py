@@ -246,16 +246,18 @@ class JobCoordinator:
         if not failure:
             self._store.retain_checkpoints(self._store.list_extension_start())
             release_rewound_records(self._directory, None)
+        machines = cluster or pools
+        machine_summary = machines.summarize_machines() if machines else {}
+        remote_cpu_s = self._hosts_cpu_s + machine_summary.pop("pool_cpu_time_s", 0.0)
         summary = summarize_job(world, self._results, self._events, failure, end_us) | {
             "wall_time_s": round(time.monotonic() - self._started_s, 3),
-            "cpu_time_s": round(sum(os.times()[:4]) + self._hosts_cpu_s - self._started_cpu_s, 3),
+            "cpu_time_s": round(sum(os.times()[:4]) + remote_cpu_s - self._started_cpu_s, 3),
             "process_count": self._process_count,
             "checkpoint_count": self._checkpointer.checkpoint_count,
             "checkpoint_time_s": round(self._checkpointer.total_time_s, 3),
             "replay_failure": read_replay_failure(self._directory, self._events, is_central),
         }
-        if machines := cluster or pools:
-            summary |= machines.summarize_machines()
+        summary |= machine_summary
         self._state = str(summary["status"])
         self._write_status()
         self._syncer.sync_run()  # first: the summary marks the job as complete
@@ -386,7 +388,7 @@ class JobCoordinator:
             self._simulation.start(self._start_us, list(self._events))
         self._state = "running"
         self._simulation.run(partial(self._finish_slot, self._simulation))
-        if isinstance(backend, ProcessBackend) and hosts_directory:
+        if isinstance(backend, ProcessBackend) and (hosts_directory or self._cluster):
             self._hosts_cpu_s = sum(backend.cpu_times_s.values())
 
     def _finish_slot(self, simulation: Simulation) -> None:

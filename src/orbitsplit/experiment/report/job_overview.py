@@ -4,7 +4,8 @@ That page reads no history and draws no figure with Matplotlib, so it takes mill
 """
 
 import contextlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import Any
 
 from orbitsplit.errors import InputError
@@ -14,7 +15,14 @@ from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.charts import HOUR_S
 from orbitsplit.experiment.report.event_tables import build_event_tables
 from orbitsplit.experiment.report.notices import list_job_notices
-from orbitsplit.experiment.report.page import Cell, Curves, Page, format_number, format_recall
+from orbitsplit.experiment.report.page import (
+    Cell,
+    Curves,
+    Page,
+    format_cost,
+    format_number,
+    format_recall,
+)
 from orbitsplit.experiment.report.species_table import build_species_table
 from orbitsplit.experiment.report.states import format_state
 from orbitsplit.experiment.report.sweep_jobs import JobResult, format_setting
@@ -23,17 +31,20 @@ from orbitsplit.experiment.status import is_job_pending
 from orbitsplit.records.layout import JOB_DIRECTORY, REPORT_FILE, SCENARIO_FILE, SWEEP_FILE
 from orbitsplit.records.run import Run
 
-# By column of results.csv: a header, a number format and a divisor.
-QUANTITY_COLUMNS = {
+# By column of results.csv: a header, and what formats its value.
+QUANTITY_COLUMNS: dict[str, tuple[str, Callable[[float | None], Cell]]] = {
     **{
-        f"{tier}_byte_count": (f"{label} (MB)", "{:,.1f}", 1e6)
+        f"{tier}_byte_count": (f"{label} (MB)", partial(format_cost, scale=1e6))
         for tier, label in TIER_LABELS.items()
     },
-    "sensor_energy_j": ("Sensor energy (J)", "{:,.0f}", 1),
-    "mean_contribution_count": ("Contributions a version", "{:,.1f}", 1),
-    "mean_staleness": ("Mean staleness", "{:.2f}", 1),
-    "longest_wait_s": ("Longest wait (s)", "{:,.0f}", 1),
-    "starved_relay_count": ("Relays never included", "{:,.3g}", 1),
+    "sensor_energy_j": ("Sensor energy (J)", format_cost),
+    "mean_contribution_count": (
+        "Contributions a version",
+        partial(format_number, template="{:,.1f}"),
+    ),
+    "mean_staleness": ("Mean staleness", partial(format_number, template="{:.2f}")),
+    "longest_wait_s": ("Longest wait (s)", partial(format_number, template="{:,.0f}")),
+    "starved_relay_count": ("Relays never included", partial(format_number, template="{:,.3g}")),
 }
 
 
@@ -59,8 +70,8 @@ def list_result_facts(
 
 def format_quantities(quantities: Mapping[str, float | None]) -> dict[str, Cell]:
     return {
-        header: format_number(quantities.get(column), template, scale)
-        for column, (header, template, scale) in QUANTITY_COLUMNS.items()
+        header: format_value(quantities.get(column))
+        for column, (header, format_value) in QUANTITY_COLUMNS.items()
     }
 
 

@@ -26,7 +26,7 @@ from orbitsplit.experiment.report.learning_charts import (
     plot_recall_by_time,
 )
 from orbitsplit.experiment.report.notices import list_job_notices
-from orbitsplit.experiment.report.page import Cell, Page, Table, format_number
+from orbitsplit.experiment.report.page import Cell, Page, Table, format_cost, format_number
 from orbitsplit.experiment.report.relay_charts import plot_inclusion, plot_outcomes
 from orbitsplit.experiment.report.species_table import build_species_table
 from orbitsplit.experiment.report.states import read_state
@@ -189,11 +189,8 @@ def _build_traffic_table(measures: dict[str, Any]) -> Table:
     by_kind = measures["bytes_by_kind"]
     kinds = dict.fromkeys(kind for counts in by_kind.values() for kind in counts)
     rows = [
-        {"Tier": Cell(label), "Total": format_number(measures["bytes"][tier], "{:,.1f}", 1e6)}
-        | {
-            kind.capitalize(): format_number(by_kind[tier].get(kind), "{:,.1f}", 1e6)
-            for kind in kinds
-        }
+        {"Tier": Cell(label), "Total": format_cost(measures["bytes"][tier], 1e6)}
+        | {kind.capitalize(): format_cost(by_kind[tier].get(kind), 1e6) for kind in kinds}
         for tier, label in TIER_LABELS.items()
     ]
     caption = "Megabytes by kind of message. Crosslinks count every hop."
@@ -225,7 +222,7 @@ def _build_work_table(measures: dict[str, Any]) -> Table:
 
 def _build_energy_table(run: Run, energy: dict[str, Any]) -> Table:
     values = {
-        label: format_number(energy[key], "{:,.1f} J")
+        label: format_cost(energy[key], unit=" J")
         for label, key in (
             ("All sensors: transmitting", "transmit_j"),
             ("All sensors: receiving", "receive_j"),

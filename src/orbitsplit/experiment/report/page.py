@@ -76,6 +76,12 @@ def format_number(value: float | None, template: str = "{:,}", scale: float = 1)
     return Cell(template.format(value if scale == 1 else value / scale), value)
 
 
+def format_cost(value: float | None, scale: float = 1, unit: str = "") -> Cell:
+    """Show `value / scale` with one decimal, or with as many as three significant digits need."""
+    magnitude = math.floor(math.log10(value / scale)) if value and 0 < value < math.inf else 1
+    return format_number(value, f"{{:,.{max(2 - magnitude, 1)}f}}{unit}", scale)
+
+
 def format_recall(recall: float | None) -> Cell:
     return format_number(recall, "{:.3f}")
 

@@ -175,6 +175,11 @@ class Gateway:
     def _update_rank(self, relay: WaitingRelay[Any]) -> None:
         request, index = relay.request, relay.node - self._environment.plan.satellite_count
         is_upload = isinstance(request, m.UploadRequest)
+        byte_count = (
+            request.header.byte_count
+            if isinstance(request, m.UploadRequest)
+            else self._downlink.byte_count
+        )
         option = AdmissionRequest(
             index,
             int(self._environment.relays.region_index[index]),
@@ -182,7 +187,7 @@ class Gateway:
             to_seconds(relay.arrived_us),
             to_seconds(request.last_served_us),
             relay.kbit_s,
-            (self._uplink if is_upload else self._downlink).byte_count - request.offset,
+            byte_count - request.offset,
         )
         relay.rank = rank_option(self._get_policies().admission, option)
 
