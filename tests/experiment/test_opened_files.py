@@ -223,7 +223,6 @@ def test_file_that_the_seed_chooses_is_an_input_of_that_job_alone(tmp_path):
     assert [load_run(job.directory).load_model()[0][0].gain for job in result.jobs] == [2, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="a subprocess or a native library raises no audit event")
 def test_file_that_a_subprocess_reads_is_an_input(tmp_path):
     header = (
         f"import subprocess\nGAIN = float(subprocess.check_output(['cat', '{tmp_path}/gain.txt']))"

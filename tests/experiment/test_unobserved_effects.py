@@ -29,7 +29,6 @@ def test_mapped_file_that_is_edited_during_a_job_stops_it(tmp_path):
     assert run_study(tmp_path, resume=True, **options).summary["status"] == "finished"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `np.memmap` names its file")
 def test_edit_of_a_file_that_a_layer_keeps_open_stops_the_job(tmp_path):
     edit = f"cd {tmp_path}; rm pending 2>&- && echo 2 > gain.txt"
     header = f"""

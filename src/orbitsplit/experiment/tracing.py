@@ -23,6 +23,7 @@ from orbitsplit.scenario.opened_files import (
 
 # With a factory's own settings, these decide what it is called with.
 _TRACED_PREFIXES = ("data.path", "data.synthetic.", "training.scheme")
+MAX_TRACE_COUNT = 5  # of one job, if a file that it reads is modified during each
 
 
 def trace_jobs(
@@ -67,22 +68,23 @@ def _trace_groups(
 ) -> list[tuple[list[ScheduledJob], list[OpenedFile]]]:
     """Return each group with the files of its first job.
 
-    Only its time shows a native write to a file, and an edit by the user looks the same. So a
-    second trace follows, and such a file is an input unless it is modified again.
+    Only its time shows a native write to a file, and an edit by the user looks the same. So
+    further traces follow, and such a file is an input unless it is modified during each.
     """
     jobs = [group[0] for group in groups]
     traces = _run_traces(executor, jobs, cache_directory, has_cluster)
-    modified_paths = {
-        index: paths for index, files in enumerate(traces) if (paths := _find_modified_paths(files))
-    }
-    repeated_jobs = [jobs[index] for index in modified_paths]
-    second_traces = _run_traces(executor, repeated_jobs, cache_directory, has_cluster)
-    for (index, paths), second_files in zip(modified_paths.items(), second_traces, strict=True):
-        # The first trace alone has the files from which the code fills a cache.
-        first_files = [file for file in traces[index] if file.path not in paths]
-        written_files = [file for file in first_files if file.digest == WRITTEN]
-        files = {file.key: file for file in (*first_files, *second_files, *written_files)}
-        traces[index] = sorted(files.values())
+    pending_paths = dict(enumerate(map(_find_modified_paths, traces)))
+    for _ in range(MAX_TRACE_COUNT - 1):
+        indices = [index for index, paths in pending_paths.items() if paths]
+        repeated_jobs = [jobs[index] for index in indices]
+        later_traces = _run_traces(executor, repeated_jobs, cache_directory, has_cluster)
+        for index, later_files in zip(indices, later_traces, strict=True):
+            # The first trace alone has the files from which the code fills a cache.
+            kept_files = [file for file in traces[index] if file.path not in pending_paths[index]]
+            written_files = [file for file in kept_files if file.digest == WRITTEN]
+            files = {file.key: file for file in (*kept_files, *later_files, *written_files)}
+            traces[index] = sorted(files.values())
+            pending_paths[index] = _find_modified_paths(later_files)
     return [
         (group, [file for file in files if file.factory_key != MODIFIED_KEY])
         for group, files in zip(groups, traces, strict=True)

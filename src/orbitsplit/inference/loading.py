@@ -26,6 +26,7 @@ from orbitsplit.records.layout import RUN_FILE, SCENARIO_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.file_digests import hash_if_readable
+from orbitsplit.scenario.input_guard import watch_call
 from orbitsplit.scenario.opened_files import read_input_digests
 from orbitsplit.scenario.relocation import iterate_copies
 from orbitsplit.scenario.run_inputs import RunGuard
@@ -49,6 +50,7 @@ class Classifier:
     class_names: list[str]
     preprocessing: Preprocessing
     settings: ProcessSettings  # as the model's factory has left them
+    guard: RunGuard | None = None  # of the files that the model may keep open
 
     def standardize_clips(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
         images = clips.astype(np.float32).reshape(-1, *self.input_shape)
@@ -64,7 +66,7 @@ class Classifier:
             # A model's `squeeze()` would remove the axis of a single clip.
             values = images if len(images) > 1 else torch.cat([images, images])
             # With more threads, OpenMP spins after each operator (journal/command-speed.md).
-            with isolate_caller(self.settings), torch.no_grad():
+            with isolate_caller(self.settings), watch_call(self.guard), torch.no_grad():
                 outputs.append(model(values)[: len(images)])
         return torch.cat(outputs).numpy()
 
@@ -87,7 +89,7 @@ def load_classifier(
 ) -> Classifier:
     """`data_path` may be the moved data set of a run that stores no preprocessing."""
     version = resolve_version(run, version)
-    model, settings = _build_model(run, version, factory)
+    model, settings, guard = _build_model(run, version, factory)
     return Classifier(
         model,
         version,
@@ -96,6 +98,7 @@ def load_classifier(
         run.info["class_names"],
         load_preprocessing(run, data_path),
         settings,
+        guard,
     )
 
 
@@ -114,7 +117,7 @@ def load_model(run: Run, version: int | None, factory: str | None) -> nn.Sequent
 
 def _build_model(
     run: Run, version: int, factory: str | None
-) -> tuple[nn.Sequential, ProcessSettings]:
+) -> tuple[nn.Sequential, ProcessSettings, RunGuard | None]:
     tensors = {name: value.copy() for name, value in run.load_version(version).items()}
     path = run.get_version_path(version)
     if hash_if_readable(path) != run.read_manifest(version).get("digest"):
@@ -126,7 +129,8 @@ def _build_model(
 
         if (factory or settings.factory) is None:
             children = list_children(settings, input_shape, class_count)
-            return torch_model.create_builtin_module(children, tensors).eval(), ProcessSettings()
+            model = torch_model.create_builtin_module(children, tensors)
+            return model.eval(), ProcessSettings(), None
         guard = _create_guard(run, settings, factory)
         settings, seed = guard.scenario.model, run.settings["seed"]
         keeps_float64 = "former_format_version" not in run.settings
@@ -142,7 +146,7 @@ def _build_model(
         raise InputError(
             f"{path} does not fit {settings.factory!r}: {format_user_error(error)}"
         ) from error
-    return model.eval(), process_settings
+    return model.eval(), process_settings, guard
 
 
 def load_preprocessing(run: Run, data_path: Path | None = None) -> Preprocessing:

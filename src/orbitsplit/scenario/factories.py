@@ -80,6 +80,7 @@ class Factory:
     def _call_function(self, copies: ModuleCopies, values: tuple[object, ...]) -> Any:
         if self._guard:
             self._guard.check_data_files(self.key)
+            self._guard.start_call()
         try:
             with copies.activate(is_constructing=True):
                 function = getattr(copies.load_main(), self._specification.rpartition(":")[2])
@@ -91,8 +92,8 @@ class Factory:
                 f"{self.description} failed when called {call}: {format_user_error(error)}"
             ) from error
         finally:
-            if self._guard:  # The user's code may have caught the exception.
-                self._guard.raise_failure()
+            if self._guard:
+                self._guard.finish_call()
 
     def _check_arguments(self, positional_count: int) -> None:
         try:
@@ -158,7 +159,7 @@ def _load_modules(specification: str, call_key: str) -> ModuleCopies:
         ) from error
     finally:
         if guard:
-            guard.raise_failure()
+            guard.finish_call()
     # The module may have raised the thread count, and OpenMP's threads do not survive a fork.
     if torch := sys.modules.get("torch"):
         torch.set_num_threads(1)

@@ -6,27 +6,22 @@ import importlib.util
 import os
 import sys
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from types import FrameType
 from typing import Any
 
 from orbitsplit.errors import is_user_file
-from orbitsplit.scenario.mirror import redirect_path
 from orbitsplit.scenario.module_copies import ModuleCopies, get_active_copies, get_frame_copies
+from orbitsplit.scenario.native_readers import ARGUMENT_EVENT, OPEN_EVENT, parse_database_path
 from orbitsplit.scenario.sources import Sources
 
-_EVENTS = frozenset(("open", "os.rename", "sqlite3.connect", "pickle.find_class"))
+_EVENTS = frozenset(
+    ("open", "os.rename", "sqlite3.connect", "pickle.find_class", OPEN_EVENT, ARGUMENT_EVENT)
+)
 _WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 # What these open is a library's own file, or source text for a traceback or for `inspect`.
 _IGNORED_CALLERS = {("importlib._bootstrap", "_find_and_load"), ("linecache", "updatecache")}
-# These open their first argument in native code, which raises no audit event.
-_NATIVE_READERS = (
-    ("safetensors", "safe_open"),
-    ("safetensors.numpy", "safe_open"),
-    ("safetensors.torch", "safe_open"),
-    ("torch.jit", "load"),
-)
 
 
 class _ThreadState(threading.local):
@@ -48,17 +43,6 @@ def observe_other_threads(sources: Sources) -> None:
     _default_sources[:] = [sources]
 
 
-def observe_native_readers() -> None:
-    """Replace those that this process has imported, so it must not be a caller's."""
-    importlib.import_module("safetensors")  # Its submodules import the reader from it.
-    for module_name, name in _NATIVE_READERS:
-        function = getattr(sys.modules.get(module_name), name, None)
-        if function and getattr(function, "func", None) is not _call_native_reader:
-            setattr(
-                sys.modules[module_name], name, functools.partial(_call_native_reader, function)
-            )
-
-
 @contextlib.contextmanager
 def suspend_observing() -> Iterator[None]:
     was_suspended, _thread.is_suspended = _thread.is_suspended, True
@@ -66,15 +50,6 @@ def suspend_observing() -> Iterator[None]:
         yield
     finally:
         _thread.is_suspended = was_suspended
-
-
-def _call_native_reader(function: Callable[..., Any], /, *values: Any, **keywords: Any) -> Any:
-    name = next((name for name in ("filename", "f") if name in keywords), None)
-    path, *others = (keywords.pop(name), *values) if name else values
-    if isinstance(path, str | os.PathLike):
-        path = redirect_path(os.fsdecode(path))
-        _handle_event("open", (path, "r", os.O_RDONLY))
-    return function(path, *others, **keywords)
 
 
 def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
@@ -94,8 +69,13 @@ def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
     path = os.fsdecode(path)
     if event == "open" and _is_user_bytecode(path):
         raise FileNotFoundError(path)  # It can be stale. The loader then reads the source.
-    is_written = event == "os.rename" or (event == "open" and bool(arguments[2] & _WRITE_FLAGS))
-    sources.observer.handle_open(sources, path, is_written)
+    if event == ARGUMENT_EVENT:
+        sources.observer.handle_argument(sources, path)
+    elif event == "sqlite3.connect":
+        sources.observer.handle_database(sources, parse_database_path(path))
+    else:
+        is_written = arguments[2] & _WRITE_FLAGS if event == "open" else arguments[1]
+        sources.observer.handle_open(sources, path, event == "os.rename" or bool(is_written))
 
 
 def _find_copies(frame: FrameType | None) -> ModuleCopies | None:

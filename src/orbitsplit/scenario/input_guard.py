@@ -7,11 +7,12 @@ import sysconfig
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import file_observer
 from orbitsplit.scenario.file_digests import hash_if_readable
+from orbitsplit.scenario.open_files import list_open_paths
 from orbitsplit.scenario.opened_files import VERSION_KEY, WRITTEN, OpenedFile, list_opened_files
 from orbitsplit.scenario.sources import FileObserver, Sources
 
@@ -22,7 +23,17 @@ _SYSTEM_DIRECTORIES = (
 )
 CHANGE_MESSAGE = "is absent or has changed since the job's start"
 _CLOCK_REALTIME_COARSE = 5
+_MAX_WATCHED_COUNT = 32  # of files, above which the closed ones are forgotten
 _guards: list["InputGuard"] = []
+
+
+class _WatchedFile(NamedTuple):
+    """A file that the user's code has opened, and may still read."""
+
+    digest: str
+    keys: list[str]
+    opened_path: str
+    real_path: str
 
 
 class InputGuard(FileObserver):
@@ -37,9 +48,14 @@ class InputGuard(FileObserver):
         self._factories = factories
         self._sources: dict[str, Sources] = {}
         self._written_paths: set[Path] = set()
-        self._code_start_ns = (
-            read_file_clock_ns()
-        )  # of the user's code that may have written a file
+        self._code_start_ns = read_file_clock_ns()  # of the code that may have written a file
+        self._watched_files: dict[Path, _WatchedFile] = {}
+        self._max_watched_count = _MAX_WATCHED_COUNT
+        # Of the current call of the user's code: whether each file was opened for the first time.
+        self._call_paths: dict[Path, bool] = {}
+        self._call_arguments: list[tuple[Sources, str]] = []
+        self._known_paths: set[Path] = set()
+        self._database_paths: set[Path] = set()
         self._opened_files = [
             file for file in list_opened_files(inputs) if file.factory_key in factories
         ]
@@ -55,6 +71,9 @@ class InputGuard(FileObserver):
             if digest := inputs.get(f"sha256({key})"):
                 self.expected_files[path] = digest, key
                 self._check_file(path)
+        for key, path in self._argument_files:  # Native code may keep one open unobserved.
+            if path in self.expected_files:
+                self._watch_file([key], str(path), path, self.expected_files[path][0])
 
     def read_code(self) -> None:
         """Read all factories' modules. Raise InputError if one of them or an opened file differs."""
@@ -79,6 +98,7 @@ class InputGuard(FileObserver):
                         self._fail(format_change(file.factory_key, path))
                 else:
                     self._data_files.add((file.factory_key, path))
+                    self._watch_file([file.factory_key], str(path), path, file.digest)
 
     def load_sources(self, source: str) -> Sources:
         """Return the checked modules of a factory that is about to run."""
@@ -94,6 +114,20 @@ class InputGuard(FileObserver):
         for key, path in self._data_files:
             if key.endswith(factory_key) and path in self.expected_files:  # also in `before_fork`
                 self._check_file(path)
+
+    def start_call(self) -> None:
+        """Precede a call of the user's code."""
+
+    def finish_call(self) -> None:
+        """Raise InputError if the call may have read a changed file, even if it caught the error."""
+        arguments, self._call_arguments = self._call_arguments, []
+        for sources, word in arguments:  # Its time now shows whether the subprocess wrote it.
+            self.handle_open(sources, word, False)
+        call_paths, self._call_paths = self._call_paths, {}
+        if self._watched_files:
+            with file_observer.suspend_observing():
+                self._check_watched_files(call_paths)
+        self.raise_failure()
 
     def raise_failure(self) -> None:
         if self.failure:
@@ -115,26 +149,64 @@ class InputGuard(FileObserver):
             if is_written:
                 self._handle_write(keys, opened_path, path)
                 return
-            if not is_expected and self._handle_native_write(keys, opened_path, path):
+            is_input = is_expected or self._is_input(path)
+            if not is_input and self._handle_native_write(keys, opened_path, path):
                 return
             if is_expected:
                 self._check_file(path)
             if path not in self._written_paths and (digest := hash_if_readable(path)):
                 sources.opened_digests[path] = digest
+                self._call_paths.setdefault(path, path not in self._known_paths)
+                self._known_paths.add(path)
+                self._watch_file(keys, opened_path, path, digest)
                 keys = [key for key in keys if (key, path) not in self._argument_files]
                 if keys and path not in sources.files.values():
                     self._handle_read(keys, opened_path, path, digest)
+
+    def handle_database(self, sources: Sources, opened_path: str) -> None:
+        self._database_paths.add(Path(os.path.abspath(opened_path)))
+        self.handle_open(sources, opened_path, False)
+
+    def handle_argument(self, sources: Sources, word: str) -> None:
+        if os.path.isfile(word):
+            self._call_arguments.append((sources, word))
 
     def handle_import(self, sources: Sources, path: Path, digest: str) -> None:
         with file_observer.suspend_observing():
             if path not in self._written_paths:
                 self._handle_read(self._list_keys(sources), str(path), path, digest)
 
+    def _watch_file(self, keys: list[str], opened_path: str, path: Path, digest: str) -> None:
+        self._watched_files[path] = _WatchedFile(digest, keys, opened_path, os.path.realpath(path))
+
+    def _check_watched_files(self, call_paths: Mapping[Path, bool]) -> None:
+        """A file that was closed before the call is checked when it is opened again."""
+        files = self._watched_files
+        is_pruned = len(files) > self._max_watched_count
+        open_paths = list_open_paths() if is_pruned else None
+        for path, file in list(files.items()):
+            if path not in call_paths and open_paths and file.real_path not in open_paths:
+                del files[path]
+            elif (digest := hash_if_readable(path)) != file.digest:
+                del files[path]
+                may_be_written = call_paths.get(path) or path in self._database_paths
+                if may_be_written and path not in self.expected_files:
+                    self._handle_native_write(file.keys, file.opened_path, path)
+                is_read = (digest and path in call_paths) or file.real_path in list_open_paths()
+                if is_read and file.keys and not self._is_written(path):
+                    self._fail(format_change(file.keys[0], path))
+        if is_pruned:
+            self._max_watched_count = len(files.keys() - call_paths) + _MAX_WATCHED_COUNT
+
     def _handle_native_write(self, keys: list[str], opened_path: str, path: Path) -> bool:
         """Return whether the file, which the code is about to read, counts as written by it."""
         if is_written := self._is_written_natively(path):
             self._handle_write(keys, opened_path, path)
         return is_written
+
+    def _is_input(self, path: Path) -> bool:
+        """Return whether an earlier call has left it unchanged, so that a change is an edit."""
+        return False
 
     def _is_written_natively(self, path: Path) -> bool:
         """`torch.save` and subprocesses raise no audit event, so only the file's time shows them."""
@@ -238,6 +310,18 @@ def apply_guard(guard: InputGuard) -> Iterator[None]:
         yield
     finally:
         _guards.remove(guard)
+
+
+@contextlib.contextmanager
+def watch_call(guard: InputGuard | None = None) -> Iterator[None]:
+    """Enclose a call of the user's code. A changed file also explains that code's error."""
+    if guard := guard or get_guard():
+        guard.start_call()
+    try:
+        yield
+    finally:
+        if guard:
+            guard.finish_call()
 
 
 def _is_library_file(path: Path, factory_directory: Path | None) -> bool:

@@ -3,7 +3,7 @@
 import contextlib
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from orbitsplit.errors import RestartError
@@ -19,6 +19,9 @@ from orbitsplit.scenario.input_guard import (
     read_file_clock_ns,
 )
 from orbitsplit.scenario.mirror import enter_mirror, redirect_path, restore_path
+from orbitsplit.scenario.module_copies import get_active_copies
+from orbitsplit.scenario.native_readers import wrap_native_readers
+from orbitsplit.scenario.open_files import separate_offsets
 from orbitsplit.scenario.opened_files import (
     WRITTEN,
     OpenedFile,
@@ -40,7 +43,8 @@ class JobGuard(InputGuard):
         self._directory, self._is_tracing = directory.absolute(), is_tracing
         self._stamps: dict[Path, FileStamp | None] = {}  # from before each file's first check
         self._working_directory = os.getcwd()
-        self._has_world = False
+        self._world_interval_ns: range | None = None  # of its construction, once that has ended
+        self._start_ns = read_file_clock_ns()
         self._traced_reads: dict[Path, tuple[list[str], str]] = {}  # the keys and the opened path
         inputs = read_input_digests(self._directory)
         super().__init__(list_input_files(scenario), list_factories(scenario), inputs)
@@ -48,7 +52,7 @@ class JobGuard(InputGuard):
 
     def require_unchanged_files(self) -> None:
         """Raise an exception if a file may have had other content since its first check."""
-        self._has_world = True
+        self._world_interval_ns = range(self._start_ns, time.time_ns())
         self.raise_failure()
         for path, stamp in self._stamps.items():
             if _read_stamp(path) != stamp and not self._is_written(path):
@@ -61,10 +65,28 @@ class JobGuard(InputGuard):
             for path, (keys, opened_path) in list(self._traced_reads.items()):
                 self._handle_native_write(keys, opened_path, path)
 
-    def check_data_files(self, factory_key: str) -> None:
-        if self._has_world:
+    def start_call(self) -> None:
+        if self._world_interval_ns is not None and not get_active_copies():
             self._code_start_ns = read_file_clock_ns()
-        super().check_data_files(factory_key)
+
+    def separate_file_offsets(self) -> None:
+        if self._watched_files:
+            with file_observer.suspend_observing():
+                separate_offsets({file.real_path for file in self._watched_files.values()})
+
+    def _check_watched_files(self, call_paths: Mapping[Path, bool]) -> None:
+        if not self._is_tracing:  # `log_native_writes` covers a trace.
+            super()._check_watched_files(call_paths)
+
+    def _is_input(self, path: Path) -> bool:
+        is_reread = path in self._known_paths and path not in self._call_paths
+        return is_reread and not (self._is_tracing or path in self._database_paths)
+
+    def _is_written_natively(self, path: Path) -> bool:
+        with contextlib.suppress(OSError):
+            if path.stat().st_mtime_ns in (self._world_interval_ns or ()):
+                return True
+        return super()._is_written_natively(path)
 
     def _check_file(self, path: Path) -> None:
         if path not in self._stamps:
@@ -75,7 +97,7 @@ class JobGuard(InputGuard):
         return Path(os.path.normpath(Path(self._working_directory, redirect_path(file.path))))
 
     def _prepare_sources(self, sources: Sources) -> Sources:
-        file_observer.observe_native_readers()
+        wrap_native_readers()
         if self._is_tracing:
             file_observer.observe_other_threads(sources)
         return sources
@@ -130,7 +152,8 @@ def guard_task(scenario: Scenario, directory: Path, is_tracing: bool = False) ->
     The process and its children must serve no other task. With `is_tracing`, it starts no threads.
     """
     enter_mirror(directory)
-    install_guard(JobGuard(scenario, directory, is_tracing))
+    install_guard(guard := JobGuard(scenario, directory, is_tracing))
+    os.register_at_fork(after_in_child=guard.separate_file_offsets)
 
 
 @contextlib.contextmanager

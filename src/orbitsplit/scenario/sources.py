@@ -26,6 +26,12 @@ class FileObserver:
     def handle_open(self, sources: "Sources", opened_path: str, is_written: bool) -> None:
         """Called before the file is opened, which need not exist."""
 
+    def handle_database(self, sources: "Sources", opened_path: str) -> None:
+        """Called before SQLite opens the file, for reading or writing."""
+
+    def handle_argument(self, sources: "Sources", word: str) -> None:
+        """Called before a subprocess starts, which may read or write a file of that name."""
+
     def handle_import(self, sources: "Sources", path: Path, digest: str) -> None:
         """Called before a module with that SHA-256 is first executed."""
 

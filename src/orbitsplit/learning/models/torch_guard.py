@@ -1,11 +1,12 @@
 """The stage of a user's own code, which finds state outside the `state_dict` while the job runs."""
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from orbitsplit.errors import JobError
+from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.stages import Batch
 from orbitsplit.learning.models.torch_reference import (
@@ -16,6 +17,7 @@ from orbitsplit.learning.models.torch_reference import (
 from orbitsplit.learning.models.torch_snapshot import Changes, StateSnapshot, describe_late_state
 from orbitsplit.learning.models.torch_stage import TorchStage, is_custom
 from orbitsplit.learning.seeding import save_generators
+from orbitsplit.scenario.input_guard import watch_call
 
 STATE_TOLERANCE = 1e-4  # of a tensor's norm. A cached value may be rounded unlike a computed one.
 REPETITION_PERIOD = 16  # A half's seed advances by an odd number, so one step in 16 is repeated.
@@ -31,6 +33,15 @@ class _Comparison(NamedTuple):
     initial_changes: Changes  # that the pass from the initial state made
     carried_changes: Changes  # that the other pass started from
     tolerance: float
+
+
+@contextlib.contextmanager
+def _watch_pass() -> Iterator[None]:
+    try:
+        with watch_call():
+            yield
+    except InputError as error:
+        raise JobError(str(error)) from error
 
 
 class GuardedStage(TorchStage):
@@ -54,6 +65,7 @@ class GuardedStage(TorchStage):
         ]
         self._snapshot = StateSnapshot(modules, self._model.state_dict(keep_vars=True).values())
 
+    @_watch_pass()
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
         is_repeated = self._custom_layers and seed % REPETITION_PERIOD == 0
         if not ((changes := self._snapshot.find_changes()) or is_repeated):
@@ -70,6 +82,7 @@ class GuardedStage(TorchStage):
         tolerance = STATE_TOLERANCE if is_equal else MAX_TIE_TOLERANCE
         return output, _Comparison(context, carried_context, initial_changes, changes, tolerance)
 
+    @_watch_pass()
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> FloatArray | None:
@@ -93,6 +106,7 @@ class GuardedStage(TorchStage):
             raise self._describe_difference(context.carried_changes)
         return result
 
+    @_watch_pass()
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
         if not (changes := self._snapshot.find_changes()):
             return super().evaluate(inputs, tensors)

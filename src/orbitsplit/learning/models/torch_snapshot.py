@@ -27,8 +27,6 @@ from orbitsplit.learning.models.torch_state import (
     is_library,
     list_names,
 )
-from orbitsplit.scenario.file_digests import hash_if_readable
-from orbitsplit.scenario.input_guard import format_change
 
 Changes = dict[int, Sequence[Any]]  # the contents that differ from a snapshot's, by variable index
 
@@ -58,7 +56,6 @@ class StateSnapshot:
         self, modules: Sequence[tuple[str, nn.Module]], tensors: Iterable[torch.Tensor]
     ) -> None:
         self._variables: list[_Variable] = []
-        self._mapped_digests: dict[Path, str | None] = {}  # of the files of read-only arrays
         self._visited: dict[int, object] = dict.fromkeys(
             map(id, [*tensors, *_GLOBAL_GENERATORS, *(module for _, module in modules)])
         )
@@ -74,10 +71,7 @@ class StateSnapshot:
         self._contents = [variable.read() for variable in self._variables]
 
     def find_changes(self) -> Changes:
-        """Raises `JobError` if a generator or an iterator has advanced, or a mapped file differs."""
-        for path, digest in self._mapped_digests.items():
-            if hash_if_readable(path) not in (digest, None):  # A mapping outlasts its file's name.
-                raise JobError(format_change("model.factory", path))
+        """Raises `JobError` if a generator or an iterator has advanced."""
         changes = {}
         for index, (variable, initial) in enumerate(
             zip(self._variables, self._contents, strict=True)
@@ -149,10 +143,6 @@ class StateSnapshot:
         elif isinstance(value, np.ndarray):
             if value.flags.writeable and not value.dtype.hasobject:
                 add_variable(lambda: (value.tobytes(),), functools.partial(_write_array, value))
-            elif isinstance(value, np.memmap) and value.filename:
-                self._mapped_digests[Path(value.filename)] = hash_if_readable(Path(value.filename))
-            elif isinstance(value.base, np.ndarray) and not value.base.flags.writeable:
-                items = (value.base,)
         elif isinstance(value, _STREAM_TYPES):
             add_variable(lambda: tuple(describe_object(value, set()).values()), None)
         elif isinstance(value, types.CellType):

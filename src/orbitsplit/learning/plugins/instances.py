@@ -30,6 +30,7 @@ from orbitsplit.learning.plugins.witnesses import (
 from orbitsplit.learning.process_settings import seed_late_import
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 from orbitsplit.scenario import Factory, Scenario, find_factory
+from orbitsplit.scenario.input_guard import watch_call
 from orbitsplit.scenario.module_copies import ModuleCopies
 
 Result = TypeVar("Result")
@@ -100,7 +101,7 @@ class PluginInstance:
 
         def call_object(plugin: Any, copies: ModuleCopies, arguments: Sequence[object]) -> Result:
             seed_generators(seed)
-            with np.errstate(all="ignore"), copies.activate():
+            with np.errstate(all="ignore"), watch_call(), copies.activate():
                 return convert(getattr(plugin, name)(*arguments, **keywords))
 
         if witness is None or not witness.is_usable:

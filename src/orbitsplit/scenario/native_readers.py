@@ -1,0 +1,144 @@
+"""Wraps the functions that open a file in native code or in a subprocess, without an audit event."""
+
+import functools
+import importlib.util
+import inspect
+import os
+import shlex
+import subprocess
+import sys
+import urllib.parse
+from collections.abc import Callable
+from importlib.machinery import ModuleSpec
+from types import ModuleType
+from typing import Any
+
+from orbitsplit.scenario.mirror import redirect_path
+
+OPEN_EVENT = "orbitsplit.open"  # with the path, and whether the file is opened for writing
+ARGUMENT_EVENT = "orbitsplit.argument"  # with a word of a command, which may be a path
+# By module: each function or class, and the name of its first parameter, which is a path.
+_READERS = {
+    "av": {"open": "file"},
+    "h5py": {"File": "name"},
+    "onnxruntime": {"InferenceSession": "path_or_bytes"},
+    "safetensors": {"safe_open": "filename"},
+    "safetensors.numpy": {"safe_open": "filename"},
+    "safetensors.torch": {"safe_open": "filename"},
+    "soundfile": {"SoundFile": "file"},
+    "sqlite3": {"connect": "database"},
+    "torch": {"from_file": "filename", "load": "f"},
+    "torch.jit": {"load": "f"},
+}
+_MODULES_WITH_MODES = ("av", "h5py", "soundfile")  # The second parameter is `mode`.
+
+
+class _ReaderFinder:
+    """An entry of `sys.meta_path`, which wraps a module's readers once it has been executed."""
+
+    _pending_names = set(_READERS)  # noqa: RUF012
+
+    @classmethod
+    def find_spec(cls, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
+        if name not in cls._pending_names:
+            return None
+        cls._pending_names.remove(name)
+        try:
+            specification = importlib.util.find_spec(name)
+        finally:
+            cls._pending_names.add(name)
+        loader: Any = specification and specification.loader
+        if loader and not isinstance(loader, type):  # A class would serve other modules too.
+            loader.exec_module = functools.partial(_execute_module, loader.exec_module)
+        return specification
+
+
+@functools.cache
+def wrap_native_readers() -> None:
+    """Also wrap those that are imported later. This process must not be a caller's."""
+    for name in _READERS.keys() & sys.modules.keys():
+        _wrap_module(sys.modules[name])
+    sys.meta_path.insert(0, _ReaderFinder)
+    start_process, run_command = subprocess.Popen.__init__, os.system
+    signature = inspect.signature(start_process)
+
+    @functools.wraps(start_process)
+    def start_observed_process(*values: Any, **keywords: Any) -> None:
+        call = signature.bind(*values, **keywords)
+        call.arguments["args"] = _report_command(call.arguments["args"], call.arguments.get("cwd"))
+        start_process(*call.args, **call.kwargs)
+
+    subprocess.Popen.__init__ = start_observed_process  # type: ignore[method-assign]
+    os.system = lambda command: run_command(_report_command(command, None))
+
+
+def parse_database_path(name: str) -> str:
+    """Return the path in a name that `sqlite3.connect` takes, which may be a URI."""
+    is_uri = name.startswith("file:")
+    return urllib.parse.unquote(urllib.parse.urlsplit(name).path) if is_uri else name
+
+
+def _execute_module(execute: Callable[[ModuleType], None], module: ModuleType) -> None:
+    execute(module)
+    _wrap_module(module)
+
+
+def _wrap_module(module: ModuleType) -> None:
+    for name, parameter_name in _READERS.get(module.__name__, {}).items():
+        reader: Any = getattr(module, name, None)
+        wrap = functools.partial(_wrap_reader, module.__name__, parameter_name)
+        if isinstance(reader, type) and inspect.isfunction(reader.__init__):  # type: ignore[misc]
+            reader.__init__ = wrap(reader.__init__, 1)  # type: ignore[misc]
+        elif reader:
+            setattr(module, name, wrap(reader, 0))
+
+
+def _wrap_reader(
+    module_name: str, parameter_name: str, function: Callable[..., Any], path_index: int
+) -> Callable[..., Any]:
+    @functools.wraps(function, updated=())
+    def call_reader(*values: Any, **keywords: Any) -> Any:
+        arguments: dict[Any, Any] = dict(enumerate(values)) | keywords
+        key = path_index if path_index in arguments else parameter_name
+        if isinstance(name := arguments.get(key), str | os.PathLike):
+            name = os.fsdecode(name)
+            path = parse_database_path(name) if module_name == "sqlite3" else name
+            if (copy := redirect_path(path)) != path:
+                # A mirror's copy is the path after a prefix, also in a URI.
+                prefix, index = copy.removesuffix(path), name.index("/")
+                arguments[key] = f"{name[:index]}{prefix}/{name[index:].lstrip('/')}"
+            mode = arguments.get(path_index + 1, keywords.get("mode")) or "r"
+            is_written = module_name in _MODULES_WITH_MODES and str(mode)[0] in "wx"
+            if module_name != "sqlite3":  # It raises an event of its own.
+                sys.audit(OPEN_EVENT, copy, is_written)
+        values = tuple(arguments.pop(index) for index in range(len(values)))
+        return function(*values, **arguments)
+
+    return call_reader
+
+
+def _report_command(command: Any, directory: Any) -> Any:
+    """Return `command` with the mirror's copies of the files that it names."""
+    if isinstance(command, list | tuple):
+        return [_report_word(word, directory, index > 0) for index, word in enumerate(command)]
+    if isinstance(command, str):
+        words = shlex.shlex(command, posix=True, punctuation_chars=True)
+        words.whitespace_split = True
+        try:
+            indices = {word: index for index, word in enumerate(words)}
+        except ValueError:  # The shell reports the unclosed quotation.
+            return command
+        for word, index in indices.items():
+            command = command.replace(word, _report_word(word, directory, index > 0))
+    return command
+
+
+def _report_word(word: Any, directory: Any, is_redirected: bool) -> Any:
+    """A program is not redirected, because its copy is not executable."""
+    if not isinstance(word, str | os.PathLike) or "\0" in (text := os.fsdecode(word)):
+        return word
+    option, separator, path = text.partition("=") if text.startswith("-") else ("", "", text)
+    path = os.path.join(os.fsdecode(directory or ""), path)
+    copy = redirect_path(path) if is_redirected else path
+    sys.audit(ARGUMENT_EVENT, copy)
+    return f"{option}{separator}{copy}" if copy != path and os.path.isfile(copy) else word

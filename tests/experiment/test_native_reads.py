@@ -1,0 +1,184 @@
+"""Files that a native library or a subprocess reads, or that the user's code keeps open."""
+
+import sqlite3
+
+import numpy as np
+import pytest
+import soundfile
+import torch
+from tests.experiment.studies import (
+    MODEL_SETTINGS,
+    STRATEGY_SETTINGS,
+    format_model,
+    format_strategy,
+    run_study,
+    write_files,
+    write_study,
+)
+
+from orbitsplit import InputError
+from orbitsplit.scenario.opened_files import WRITTEN, list_opened_files, read_input_digests
+
+HEADER = "import os, sqlite3, subprocess\nPATH = Path(__file__).with_name('gain.wav')\n"
+QUERY = "execute('select gain from gains').fetchone()[0]"
+
+
+def write_text(path, gain):
+    path.write_text(str(gain))
+
+
+def write_audio(path, gain):
+    soundfile.write(path, [gain / 4] * 4, 8000)
+
+
+def write_database(path, gain):
+    with sqlite3.connect(path) as database:
+        database.executescript(
+            f"drop table if exists gains; create table gains(gain); insert into gains values ({gain})"
+        )
+
+
+def write_hdf5(path, gain):
+    with pytest.importorskip("h5py").File(path, "w") as file:
+        file["gain"] = gain
+
+
+def write_floats(path, gain):
+    np.float32([gain]).tofile(path)
+
+
+def write_tensor(path, gain):
+    torch.save(torch.tensor(gain), path)
+
+
+# The function that writes the file, and the expression that reads it
+READERS = {
+    "soundfile": (write_audio, "4 * __import__('soundfile').read(PATH)[0][0]"),
+    "av": (
+        write_audio,
+        "next(__import__('av').open(str(PATH)).decode()).to_ndarray()[0, 0] / 8192",
+    ),
+    "h5py": (write_hdf5, "__import__('h5py').File(PATH)['gain'][()]"),
+    "sqlite_uri": (write_database, f"sqlite3.connect(f'file:{{PATH}}?mode=ro', uri=True).{QUERY}"),
+    "from_file": (write_floats, "__import__('torch').from_file(str(PATH), size=1)"),
+    "mapped_tensor": (write_tensor, "__import__('torch').load(PATH, mmap=True)"),
+    "subprocess": (write_text, "subprocess.check_output(['cat', PATH.name], cwd=PATH.parent)"),
+    "shell": (write_text, "os.popen(f'cat <{PATH}').read()"),
+}
+
+
+def list_recorded_files(run):
+    return {file.name: file.digest for file in list_opened_files(read_input_digests(run.path))}
+
+
+def format_edit(directory):
+    """The shell's write stands for the user's. It happens once, after version 1."""
+    command = (
+        f"cd {directory}; rm pending 2>&- && dd if=new.wav of=gain.wav conv=notrunc status=none"
+    )
+    return (
+        f"(os.path.exists('{directory}/run/versions/000001.json') and os.system('{command}') and 0)"
+    )
+
+
+@pytest.mark.parametrize("kind", READERS)
+def test_file_that_is_read_natively_in_a_later_round_is_an_input(tmp_path, kind):
+    write_file, expression = READERS[kind]
+    source = format_strategy(HEADER, gain=f"(1 if summary.version < 2 else float({expression}))")
+    write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source})
+    write_file(tmp_path / "gain.wav", 1)
+    assert run_study(tmp_path).summary["status"] == "finished"
+    write_file(tmp_path / "gain.wav", 2)
+    with pytest.raises(InputError, match=r"gain\.wav"):
+        run_study(tmp_path, resume=True, overrides={"stop.max_versions": 3})
+
+
+@pytest.mark.parametrize(
+    ("write_file", "handle", "factor"),
+    [
+        (write_database, "sqlite3.connect(PATH)", f"HANDLE.{QUERY}"),
+        (write_tensor, "torch.load(PATH, mmap=True)", "1"),
+        (write_audio, "__import__('soundfile').SoundFile(PATH)", "1"),
+        (write_text, "None", "(1 if self.training or not is_late() else float(PATH.read_text()))"),
+    ],
+    ids=["sqlite", "mapped_tensor", "soundfile", "reopened"],
+)
+def test_edit_of_a_file_that_a_layer_still_reads_stops_the_job(
+    tmp_path, write_file, handle, factor
+):
+    header = f"{HEADER}HANDLE = {handle}\n"
+    header += f"is_late = lambda: os.path.exists('{tmp_path}/run/versions/000000.json')\n"
+    source = format_model(header, gain="1", factor=f"({factor} + {format_edit(tmp_path)})")
+    write_study(tmp_path, MODEL_SETTINGS, {"model.py": source, "pending": ""})
+    write_file(tmp_path / "gain.wav", 1)
+    write_file(tmp_path / "new.wav", 2)
+    summary = run_study(tmp_path, overrides={"stop.max_versions": 4}).summary
+    assert summary["status"] == "failed"
+    assert "gain.wav" in summary["reason"]
+
+
+def test_edit_of_a_file_that_a_model_has_closed_does_not_stop_the_job(tmp_path):
+    source = format_model(
+        HEADER, "float(PATH.read_text())", f"(self.gain + {format_edit(tmp_path)})"
+    )
+    files = {"model.py": source, "pending": "", "gain.wav": "1", "new.wav": "2"}
+    run = run_study(
+        write_study(tmp_path, MODEL_SETTINGS, files), overrides={"stop.max_versions": 4}
+    )
+    assert (tmp_path / "gain.wav").read_text() == "2"
+    assert run.summary["status"] == "finished"
+
+
+@pytest.mark.parametrize(
+    ("write_file", "statement"),
+    [
+        (write_text, "os.system(f'echo 1 >> {PATH}')"),
+        (write_database, "sqlite3.connect(PATH).executescript('insert into gains values (1)')"),
+        (write_audio, "__import__('soundfile').write(PATH, [summary.version / 9], 8000)"),
+    ],
+    ids=["shell", "sqlite", "soundfile"],
+)
+def test_log_that_is_written_natively_in_later_rounds_is_no_input(tmp_path, write_file, statement):
+    source = format_strategy(HEADER, gain=f"(1 if summary.version < 2 else [{statement}, 1][1])")
+    write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source})
+    write_file(tmp_path / "gain.wav", 1)
+    run = run_study(tmp_path, overrides={"stop.max_versions": 4})
+    assert run.summary["status"] == "finished"
+    assert list_recorded_files(run).get("gain.wav", WRITTEN) == WRITTEN
+
+
+def test_file_that_is_saved_during_two_traces_is_an_input(tmp_path):
+    header = f"""
+        import os
+        os.system("cd {tmp_path}; (rm first || rm second) 2>&- && echo 2 > gain.txt")
+        GAIN = float(Path(__file__).with_name("gain.txt").read_text())
+        """
+    files = {"model.py": format_model(header), "gain.txt": "1", "first": "", "second": ""}
+    run = run_study(write_study(tmp_path, MODEL_SETTINGS, files))
+    write_files(tmp_path, {"gain.txt": "3"})
+    with pytest.raises(InputError, match=r"gain\.txt"):
+        run.load_model()
+
+
+def test_each_process_has_its_own_offset_in_an_open_file(tmp_path):
+    """A child's read would otherwise move the offset between another's seek and read."""
+    header = """
+        import os
+        DESCRIPTOR, PID = os.open(Path(__file__).with_name("gain.txt"), os.O_RDONLY), os.getpid()
+
+        def read_gain():
+            if os.getpid() == PID:
+                return 1 + os.lseek(DESCRIPTOR, 0, os.SEEK_CUR)
+            os.lseek(DESCRIPTOR, os.getpid(), os.SEEK_SET)
+            if os.fork() == 0:
+                os.lseek(DESCRIPTOR, 0, os.SEEK_SET)
+                os._exit(0)
+            os.wait()
+            assert os.lseek(DESCRIPTOR, 0, os.SEEK_CUR) == os.getpid()
+            return 1
+        """
+    files = {
+        "model.py": format_model(header, "1", "(1 if self.training else read_gain())"),
+        "gain.txt": "1",
+    }
+    assert run_study(write_study(tmp_path, MODEL_SETTINGS, files)).summary["status"] == "finished"
