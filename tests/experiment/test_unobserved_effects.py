@@ -1,7 +1,6 @@
 """Effects on a model that no opened file and no training step shows."""
 
 import numpy as np
-import pytest
 from tests.experiment.studies import MODEL_SETTINGS, format_model, run_study, write_study
 
 
@@ -45,7 +44,6 @@ def test_edit_of_a_file_that_a_layer_keeps_open_stops_the_job(tmp_path):
     assert run_study(tmp_path, overrides={"stop.max_versions": 3}).summary["status"] == "failed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job repeats no evaluation")
 def test_unseeded_generator_in_later_evaluations_ends_the_job(tmp_path):
     noise = "np.random.default_rng().uniform()"
     factor = f"(1 if self.training or self.step_count < 12 else {noise})"

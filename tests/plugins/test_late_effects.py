@@ -182,7 +182,6 @@ def test_relay_in_another_process_finds_a_sensors_late_attribute(load_tiny, writ
         )
 
 
-@pytest.mark.xfail(strict=True, reason="a round's witness counts only the calls of its process")
 def test_new_worker_finds_an_algorithms_counter(load_tiny, write_plugin):
     source = write_plugin(define_change("0.5 if len(CALLS) > 40 else 1"))
     learner = build_world(load_tiny({"training.algorithm_factory": source})).learner

@@ -6,6 +6,7 @@ The lowest priority value goes first; ties go to the lowest node index.
 import math
 import random
 from collections.abc import Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
@@ -13,6 +14,8 @@ from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.plugins.instances import create_plugin
 from orbitsplit.learning.seeding import save_generators
 from orbitsplit.scenario import Factory, Scenario, find_factory
+from orbitsplit.scenario.input_guard import watch_call
+from orbitsplit.scenario.module_copies import ModuleCopies
 from orbitsplit.scenario.sections.base import Section
 
 SAMPLE_GROWTH = 1.25  # of the call count, between two checks of a policy by a new object
@@ -80,7 +83,8 @@ class CheckedPolicy:
 
     def __init__(self, factory: Factory) -> None:
         self._factory, self._call_count, self._next_sample_count = factory, 0, 2.0
-        self._policy = self._create_policy()
+        self._clock, self._copies = factory.paused_clock, ModuleCopies()
+        self._policy = self._create_policy(self._copies)
 
     def get_priority(self, option: Any) -> float:
         call = f"{type(self._policy).__name__}.get_priority({option})"
@@ -88,9 +92,16 @@ class CheckedPolicy:
         is_sampled = self._call_count >= self._next_sample_count
         if is_sampled:
             self._next_sample_count = self._call_count * SAMPLE_GROWTH
-        policies = self._policy, self._create_policy() if is_sampled else self._policy
         try:
-            first, second = (float(policy.get_priority(option)) for policy in policies)
+            with watch_call():
+                first = float(self._policy.get_priority(option))
+            with (
+                self._clock.replace_clock(self._copies.list_namespaces())
+                if self._clock
+                else nullcontext()
+            ):
+                policy = self._create_policy(ModuleCopies()) if is_sampled else self._policy
+                second = float(policy.get_priority(option))
         except Exception as error:
             raise JobError(f"{call} raised {format_user_error(error)}") from error
         if math.isnan(first):
@@ -101,9 +112,9 @@ class CheckedPolicy:
             )
         return first
 
-    def _create_policy(self) -> Any:
+    def _create_policy(self, copies: ModuleCopies) -> Any:
         restore_generators = save_generators()
-        policy = create_plugin(self._factory)
+        policy = create_plugin(self._factory, copies)
         restore_generators()
         if not callable(getattr(policy, "get_priority", None)):
             description = self._factory.description

@@ -3,6 +3,7 @@
 import contextlib
 import contextvars
 import copy
+import functools
 import inspect
 import re
 import sys
@@ -10,6 +11,7 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from orbitsplit.errors import InputError, format_user_error
+from orbitsplit.scenario.clocks import PausedClock, reads_clock
 from orbitsplit.scenario.files import get_factory_source
 from orbitsplit.scenario.input_guard import get_guard
 from orbitsplit.scenario.keys import format_suggestion, format_value
@@ -62,6 +64,11 @@ class Factory:
         self.modules = _load_modules(specification, self._call_key)
         self._function = _get_function(self.modules, specification)
         self._check_arguments(positional_count)
+
+    @functools.cached_property
+    def paused_clock(self) -> PausedClock | None:
+        """It exists only if the user's code appears to read the clock."""
+        return PausedClock() if reads_clock(self.modules.sources.contents.values()) else None
 
     def create_object(self, *values: object) -> Any:
         """Return the factory's result, or raise InputError. All calls share `modules`."""

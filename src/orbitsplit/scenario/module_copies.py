@@ -21,6 +21,7 @@ from types import FrameType, ModuleType
 from typing import Any
 
 from orbitsplit.errors import is_user_file
+from orbitsplit.scenario.clocks import substitute_module
 from orbitsplit.scenario.imports import Location, find_top_level_module
 from orbitsplit.scenario.mirror import redirect_path
 from orbitsplit.scenario.sources import MODULE_PREFIX, Sources
@@ -131,6 +132,9 @@ class ModuleCopies:
                 if module is not None:
                     sys.modules[name] = module
 
+    def list_namespaces(self) -> list[dict[str, Any]]:
+        return list(map(vars, self.modules.values()))
+
     def load_main(self) -> ModuleType:
         """Return the factory's own module, which is executed at the first call."""
         if (path := self.sources.main_path) is None:
@@ -239,7 +243,7 @@ class ModuleCopies:
         self._take_added_directories()
         if not self._owns_module(name):
             with self._import_library():
-                return self._proxies.get(name) or importlib.import_module(name)
+                return self._proxies.get(name) or substitute_module(importlib.import_module(name))
         name = name.removeprefix(self._prefix)
         location, is_source = (
             (None, True) if self._prefix + name in self.modules else self._locate(name)
@@ -266,7 +270,9 @@ class ModuleCopies:
         self._take_added_directories()
         if not self._owns_module(name):
             with self._import_library():
-                module = builtins.__import__(name, globals, locals, fromlist or ())
+                module = substitute_module(
+                    builtins.__import__(name, globals, locals, fromlist or ())
+                )
             return self._proxies.get(name if fromlist else name.partition(".")[0], module)
         module = self._import_by_name(name)
         if not fromlist:

@@ -17,10 +17,16 @@ from orbitsplit.learning.models.torch_reference import (
 from orbitsplit.learning.models.torch_snapshot import Changes, StateSnapshot, describe_late_state
 from orbitsplit.learning.models.torch_stage import TorchStage, is_custom
 from orbitsplit.learning.seeding import save_generators
+from orbitsplit.scenario.clocks import CLOCK_NAMES, PausedClock
 from orbitsplit.scenario.input_guard import watch_call
 
 STATE_TOLERANCE = 1e-4  # of a tensor's norm. A cached value may be rounded unlike a computed one.
 REPETITION_PERIOD = 16  # A half's seed advances by an odd number, so one step in 16 is repeated.
+# Each pass is repeated if the layers' code uses one of these names.
+_UNREPEATABLE_NAMES = CLOCK_NAMES | {
+    *("default_rng", "RandomState", "SeedSequence", "PCG64", "MT19937", "Philox", "SFC64"),
+    *("Random", "SystemRandom", "seed", "urandom", "secrets", "uuid1", "uuid4", "getpid"),
+}
 
 _Result = TypeVar("_Result")
 
@@ -50,7 +56,8 @@ class GuardedStage(TorchStage):
     So no result depends on what a process computed earlier. PyTorch would instead carry the state
     from pass to pass. While the two states differ, each pass runs on both, and different results
     raise `JobError`. A cache or a temporary value therefore costs time, but is accepted. Some
-    steps of the user's code run twice in any case, which finds the clock and unseeded generators.
+    passes of the user's code run twice in any case, and all if it names a clock or a generator that
+    may be unseeded. The pass on the carried state reads a `PausedClock`.
     """
 
     def __init__(self, *arguments: Any) -> None:
@@ -64,10 +71,13 @@ class GuardedStage(TorchStage):
             if is_custom(module)
         ]
         self._snapshot = StateSnapshot(modules, self._model.state_dict(keep_vars=True).values())
+        self._clock, self._evaluation_count = PausedClock(), 0
+        is_suspect = not self._snapshot.names.isdisjoint(_UNREPEATABLE_NAMES)
+        self._repetition_period = 1 if is_suspect else REPETITION_PERIOD
 
     @_watch_pass()
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
-        is_repeated = self._custom_layers and seed % REPETITION_PERIOD == 0
+        is_repeated = self._custom_layers and seed % self._repetition_period == 0
         if not ((changes := self._snapshot.find_changes()) or is_repeated):
             return super().forward(inputs, tensors, seed)
         copies, forward = self._copy_tensors(tensors), super().forward
@@ -108,7 +118,9 @@ class GuardedStage(TorchStage):
 
     @_watch_pass()
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
-        if not (changes := self._snapshot.find_changes()):
+        is_repeated = self._custom_layers and self._evaluation_count % self._repetition_period == 0
+        self._evaluation_count += 1
+        if not ((changes := self._snapshot.find_changes()) or is_repeated):
             return super().evaluate(inputs, tensors)
         copies, evaluate = self._copy_tensors(tensors), super().evaluate
         carried_output, output, _ = self._run_twice(
@@ -130,7 +142,8 @@ class GuardedStage(TorchStage):
         The modules keep the state of `run_carried`, and the generators that of `run_initial`.
         """
         restore_generators = save_generators()
-        carried_result = run_carried()
+        with self._clock.replace_clock(self._snapshot.namespaces.values()):
+            carried_result = run_carried()
         restore_generators()
         carried_changes = self._snapshot.replace_changes(start)
         initial_result = run_initial()
@@ -155,6 +168,6 @@ class GuardedStage(TorchStage):
             return describe_late_state(self._snapshot.describe_changes(changes))
         return JobError(
             f"model.factory: {' or '.join(self._custom_layers)} gave two results for the same "
-            "step; a layer may use only its input, its half's state_dict and the global random "
+            "input; a layer may use only its input, its half's state_dict and the global random "
             "generators, and no clock or unseeded generator"
         )

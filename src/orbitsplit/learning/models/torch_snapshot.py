@@ -55,6 +55,8 @@ class StateSnapshot:
     def __init__(
         self, modules: Sequence[tuple[str, nn.Module]], tensors: Iterable[torch.Tensor]
     ) -> None:
+        self.namespaces: dict[int, dict[str, Any]] = {}  # of the user's reachable functions, by id
+        self.names: set[str] = set()  # that those use, and of the libraries' callables among them
         self._variables: list[_Variable] = []
         self._visited: dict[int, object] = dict.fromkeys(
             map(id, [*tensors, *_GLOBAL_GENERATORS, *(module for _, module in modules)])
@@ -123,6 +125,8 @@ class StateSnapshot:
             self._variables.append(_Variable(read, write, lambda _: description))
 
         items: Any = ()
+        if inspect.isroutine(value) or isinstance(value, type):
+            self.names.add(getattr(value, "__name__", ""))
         if isinstance(value, nn.Module):
             self._add_module(description, value)
         elif isinstance(value, type):
@@ -182,6 +186,8 @@ class StateSnapshot:
         names, namespaces = set(list_names(function.__code__)), [function.__globals__]
         for namespace in namespaces:
             if _is_user_namespace(namespace):
+                self.namespaces[id(namespace)] = namespace
+                self.names |= names
                 self._add_entries(lambda name: f"global variable {name!r}", namespace, names)
                 namespaces += [
                     vars(value)

@@ -81,10 +81,16 @@ class PluginActivationCodec:
     """One node's `ActivationCodec` in one round. The user's code sees PyTorch's order of axes."""
 
     def __init__(
-        self, factory: Factory, seed: int, shape: Shape, byte_count: int, is_channels_last: bool
+        self,
+        factory: Factory,
+        seed: int,
+        shape: Shape,
+        byte_count: int,
+        is_channels_last: bool,
+        role: str,
     ) -> None:
         """`shape` is that of one sensor's batch. `is_channels_last` applies only to images."""
-        self._instance = PluginInstance(factory, f"activations/{seed}")
+        self._instance = PluginInstance(factory, f"activations/{seed}", role=role)
         self._shape, self._byte_count = shape, byte_count
         is_permuted = is_channels_last and len(shape) == 4
         self._memory_axes = (0, 2, 3, 1) if is_permuted else tuple(range(len(shape)))
@@ -132,7 +138,7 @@ class PluginPayloadCodec:
     def encode_values(self, values: Array) -> bytes:
         if not values.any():
             return bytes(_CHECKSUMS.size)
-        instance = PluginInstance(self._factory, compute_checksums(values)[0])
+        instance = PluginInstance(self._factory, compute_checksums(values)[0], role="encoder")
         changes = (values / self._scale).astype(np.float32)
         encoded = {
             name: _encode_tensor(instance, self._layout.view_tensor(changes, name), limit, False)
@@ -159,7 +165,7 @@ class PluginPayloadCodec:
             return words
         lengths = np.frombuffer(body, "<u4", len(self._names)).tolist()
         offsets = list(itertools.accumulate(lengths, initial=4 * len(lengths)))
-        instance = PluginInstance(self._factory, 0)
+        instance = PluginInstance(self._factory, 0, role="decoder")
         for name, (start, end) in zip(self._names, itertools.pairwise(offsets), strict=True):
             if name in self._aliases:
                 continue

@@ -4,6 +4,7 @@ Each object has its own copies of the user's modules, and the global generators 
 each call. So it does not matter which process makes the calls, or what that process did before.
 """
 
+import contextlib
 import copy
 import dataclasses
 import difflib
@@ -15,12 +16,13 @@ import sys
 import weakref
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import numpy as np
 
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.plugins.recordings import Recording, copy_argument, get_earlier_round_count
 from orbitsplit.learning.plugins.witnesses import (
     Witness,
     discard_output,
@@ -39,6 +41,8 @@ MAX_SIZE_FACTOR = 16
 MAX_EXTRA_BYTE_COUNT = 1 << 20
 MISSPELLING_SIMILARITY = 0.85
 _idle_witnesses = weakref.WeakKeyDictionary[Factory, list[Witness]]()
+# By role: the last session's calls, or None once their replay has failed.
+_recordings = weakref.WeakKeyDictionary[Factory, dict[str, Recording | None]]()
 
 
 class PluginError(JobError):
@@ -53,7 +57,7 @@ def find_plugin(scenario: Scenario, key_prefix: str) -> Factory | None:
     """Like `find_factory`. Witnesses repeat its objects' calls, unless the job predates them."""
     factory = find_factory(getattr(scenario, key_prefix.partition(".")[0]), key_prefix)
     if factory and scenario.former_format_version is None:
-        _idle_witnesses[factory] = []
+        _idle_witnesses[factory], _recordings[factory] = [], {}
     return factory
 
 
@@ -73,14 +77,20 @@ class PluginInstance:
         seed: int | str,
         earlier_call_count: int = 0,
         seed_prefix: str = "plugin",
+        role: str = "",
     ) -> None:
-        """A plain loop would already have made `earlier_call_count` calls of each called method."""
+        """A plain loop would already have made `earlier_call_count` calls of each called method.
+
+        An object that serves a round has a `role`, which those with the same calls share.
+        """
+        self._role, self._earlier_round_count = role, get_earlier_round_count()
+        self._recording = Recording()
         self._factory, self._earlier_call_count = factory, earlier_call_count
         self._description, self._sources = factory.description, factory.modules.sources
         self._seeds = random.Random(f"{seed_prefix}/{seed}")
         self._copies = ModuleCopies()
         self._object = create_plugin(factory, self._copies)
-        self._contexts: dict[int, tuple[object, object]] = {}  # as those of a `Witness`
+        self._contexts: dict[int, tuple[object, ...]] = {}  # as those of a `Witness`
 
     def call_method(self, name: str, convert: Callable[[Any], Result], *values: object) -> Result:
         """Return the method's result after `convert`, which raises an exception if it is invalid."""
@@ -107,17 +117,30 @@ class PluginInstance:
         if witness is None or not witness.is_usable:
             return call_object(self._object, self._copies, values)
         had_torch = "torch" in sys.modules
-        result = call_object(self._object, self._copies, self._copy_arguments(values, False))
+        result = call_object(self._object, self._copies, self._copy_arguments(values, 0))
+        if self._role:
+            self._recording.add_call(name, values, keywords)
         repeated: Result | None = witness.repeat_call(
             name,
-            lambda: call_object(witness.plugin, witness.copies, self._copy_arguments(values, True)),
+            lambda: call_object(witness.plugin, witness.copies, self._copy_arguments(values, 1)),
             self._earlier_call_count,
         )
         if repeated is None:
             return result
         if not had_torch and "torch" in sys.modules:  # The first call could not seed its generator.
             return repeated
-        if not is_same_result(result, repeated):
+        if (clock := self._factory.paused_clock) and is_same_result(result, repeated):
+            with discard_output(), clock.replace_clock():
+                twin = self._twin
+                if twin:
+                    repeated = twin.repeat_call(
+                        name,
+                        lambda: call_object(
+                            twin.plugin, twin.copies, self._copy_arguments(values, 2)
+                        ),
+                        0,
+                    )
+        if repeated is not None and not is_same_result(result, repeated):
             raise HiddenStateError(
                 f"{self._factory.key}: {name} gave two results for the same inputs. It may use only "
                 "its arguments and the global random generators: no clock, unseeded generator or "
@@ -152,23 +175,58 @@ class PluginInstance:
         while idle_witnesses and not (witness and witness.is_usable):
             (witness := idle_witnesses.pop()).count_session()
         if witness is None or not witness.is_usable:
-            copies = ModuleCopies()
-            with discard_output():
-                witness = Witness(create_plugin(self._factory, copies), copies)
+            witness = self._create_witness()
+        if self._role:
+            witness = self._replay_earlier_rounds(witness)
         weakref.finalize(self, idle_witnesses.append, witness)
         return witness
 
-    def _copy_arguments(self, values: Sequence[object], is_for_witness: bool) -> list[object]:
-        """A method may modify its arguments. Each object gets one context in all its calls."""
+    @functools.cached_property
+    def _twin(self) -> Witness | None:
+        """A new object, which reads a `PausedClock`. The witness needs the real one to grow old."""
+        with contextlib.suppress(InputError):
+            return self._create_witness()
+        return None
+
+    def _create_witness(self) -> Witness:
+        copies = ModuleCopies()
+        with discard_output():
+            return Witness(create_plugin(self._factory, copies), copies)
+
+    def _replay_earlier_rounds(self, witness: Witness) -> Witness:
+        """Return `witness`, or a new one if the replay has made it unusable."""
+        recordings = _recordings[self._factory]
+        recording = recordings.get(self._role)
+
+        def replay_round() -> None:
+            with np.errstate(all="ignore"), witness.copies.activate():
+                cast(Recording, recording).replay_calls(witness.plugin)
+
+        seed_generators(CONSTRUCTION_SEED)
+        witness.start_round(
+            self._role, replay_round if recording else None, self._earlier_round_count
+        )
+        if not witness.is_usable:
+            recordings[self._role] = None
+            return self._create_witness()
+        weakref.finalize(self, _keep_recording, recordings, self._role, self._recording)
+        return witness
+
+    def _copy_arguments(self, values: Sequence[object], object_index: int) -> list[object]:
+        """A method may modify its arguments. Each object gets one context in all its calls.
+
+        `object_index` is 0 for the job's object, 1 for the witness and 2 for the twin.
+        """
         arguments: list[object] = []
         for value in values:
             if dataclasses.is_dataclass(value):
                 if id(value) not in self._contexts and self._witness:
-                    self._contexts[id(value)] = value, copy.deepcopy(value)
+                    copy_count = 2 if self._factory.paused_clock else 1
+                    self._contexts[id(value)] = value, *map(copy.deepcopy, [value] * copy_count)
                     self._witness.contexts = self._contexts
-                arguments.append(self._contexts[id(value)][is_for_witness])
+                arguments.append(self._contexts[id(value)][object_index])
             else:
-                arguments.append(value.clone() if hasattr(value, "clone") else copy.deepcopy(value))
+                arguments.append(copy_argument(value))
         return arguments
 
     def list_methods(self, known_names: Collection[str]) -> frozenset[str]:
@@ -203,6 +261,13 @@ class PluginInstance:
                     f"{self._description}: the random generator {name!r} would start anew in every "
                     "round; use the global generators of PyTorch, NumPy or random, which are seeded"
                 )
+
+
+def _keep_recording(
+    recordings: dict[str, Recording | None], role: str, recording: Recording
+) -> None:
+    if recordings.get(role, recording) is not None:
+        recordings[role] = recording
 
 
 def get_size_limit(value_count: int) -> int:

@@ -32,8 +32,9 @@ class Witness:
         self.plugin, self.copies = plugin, copies
         self.is_usable = True
         # By the original's id. They outlast their session, so that the next has other ids.
-        self.contexts: dict[int, tuple[object, object]] = {}
+        self.contexts: dict[int, tuple[object, ...]] = {}
         self._call_counts: Counter[str] = Counter()
+        self._round_counts: Counter[str] = Counter()  # by the role of the session
         self._session_count = 0
         self._byte_count: int | None = None
 
@@ -61,19 +62,37 @@ class Witness:
             if previous_count is not None:
                 self.is_usable &= self._byte_count - previous_count <= MAX_GROWTH_BYTE_COUNT
 
+    def start_round(self, role: str, replay: Callable[[], None] | None, earlier_count: int) -> None:
+        """Let `replay` stand in for each of `earlier_count` rounds in which it has not had `role`."""
+        if replay and (missed_count := earlier_count - self._round_counts[role]) > 0:
+            try:
+                with discard_output():
+                    is_stateless = self._repeat_until_stable(replay, missed_count)
+            except (Exception, SystemExit):
+                self.is_usable = False
+                return
+            # A replay that changes nothing only costs time, so the next one is postponed.
+            self._round_counts[role] = earlier_count + is_stateless * earlier_count // 8
+        self._round_counts[role] += 1
+
     def _catch_up(self, name: str, call: Callable[[], Any], earlier_count: int) -> None:
-        """Stand in for the calls that other processes made, unless a call changes no state."""
+        """Stand in for the calls that other processes made."""
+        self._repeat_until_stable(call, earlier_count - self._call_counts[name])
+        self._call_counts[name] = max(self._call_counts[name], earlier_count)
+
+    def _repeat_until_stable(self, call: Callable[[], Any], count: int) -> bool:
+        """Make `count` calls. Return True at once if one of the first changes no state."""
         digest = None
-        for index in range(earlier_count - self._call_counts[name]):
+        for index in range(count):
             if index <= 2:  # The first call may fill a cache.
                 previous_digest, digest = digest, self._hash_state()
                 if digest == previous_digest:
-                    break
+                    return True
             if not self.is_usable:
                 break
             call()
             self.count_session()
-        self._call_counts[name] = max(self._call_counts[name], earlier_count)
+        return False
 
     def _hash_state(self) -> bytes:
         digest = hashlib.sha256()

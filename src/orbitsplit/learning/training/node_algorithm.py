@@ -51,10 +51,15 @@ class NodeAlgorithm:
     """Only the two methods that see a batch import PyTorch."""
 
     def __init__(
-        self, setup: TrainingSetup, algorithm: Algorithm, seed: int, context: RoundContext
+        self,
+        setup: TrainingSetup,
+        algorithm: Algorithm,
+        seed: int,
+        context: RoundContext,
+        role: str,
     ) -> None:
         self._setup, self._methods, self._context = setup, algorithm.methods, context
-        self._instance = PluginInstance(algorithm.factory, seed)
+        self._instance = PluginInstance(algorithm.factory, seed, role=role)
 
     def augment_batch(
         self, images: FloatArray, targets: FloatArray
@@ -131,6 +136,7 @@ def start_algorithm(
     position: tuple[int, int, int],
     dictionaries: Sequence[Tensors],
     back_step_count: int | None = None,
+    role: str = "",
 ) -> NodeAlgorithm | None:
     """`position` is the context's relay, base version and step count, and `dictionaries` the rest.
 
@@ -159,4 +165,4 @@ def start_algorithm(
         relay_state,
         step_counts,
     )
-    return NodeAlgorithm(setup, algorithm, seed, context)
+    return NodeAlgorithm(setup, algorithm, seed, context, role)

@@ -45,7 +45,7 @@ class PluginSetup:
         self.changes_steps = not self.methods.isdisjoint(_STEP_METHODS)
         self.sends_targets = "augment_batch" in self.methods
 
-    def create_codec(self, seed: int) -> ActivationCodec | None:
+    def create_codec(self, seed: int, role: str) -> ActivationCodec | None:
         if self._codec_factory is None or self.activation_byte_count is None:
             return None
         return PluginActivationCodec(
@@ -54,6 +54,7 @@ class PluginSetup:
             self._activation_shape,
             self.activation_byte_count,
             self._is_channels_last,
+            role,
         )
 
 
@@ -69,7 +70,8 @@ def _start_algorithm(
     back_step_count = None
     if is_relay and setup.settings.scheme == "splitfed_v2":
         back_step_count = sum(map(len, plan.steps)) if plan else setup.settings.sensors_per_round
-    return start_algorithm(setup, seed, position, dictionaries, back_step_count)
+    role = "relay" if is_relay else "sensor"
+    return start_algorithm(setup, seed, position, dictionaries, back_step_count, role)
 
 
 class PluginFrontSession(FrontSession):
@@ -86,7 +88,7 @@ class PluginFrontSession(FrontSession):
         ends = np.cumsum([layout.value_count for layout in (chain.layout, *layouts)])
         front, *vectors = np.split(np.frombuffer(invitation, np.float32), ends[:-1])
         super().__init__(setup, front.data, clip_indices, seed)
-        self._codec, self._plugins = plugins.create_codec(seed) or setup.codec, plugins
+        self._codec, self._plugins = plugins.create_codec(seed, "sensor") or setup.codec, plugins
         dictionaries = [chain.parameter_layout.view_tensors(front)]
         dictionaries += map(Layout.view_tensors, layouts, vectors)
         self._algorithm = _start_algorithm(setup, plan, seed, dictionaries, is_relay=False)
@@ -112,7 +114,7 @@ class PluginBackSession(BackSession):
         plan: RoundPlan | None,
     ) -> None:
         super().__init__(setup, version_file, seed)
-        self._codec, self._plugins = plugins.create_codec(seed) or setup.codec, plugins
+        self._codec, self._plugins = plugins.create_codec(seed, "relay") or setup.codec, plugins
         self._allows_fused_step = not plugins.changes_steps
         self._algorithm = None
         if (algorithm := plugins.algorithm) is None:

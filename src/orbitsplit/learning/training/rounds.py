@@ -10,6 +10,7 @@ from typing import Any
 
 from orbitsplit.learning.layout import Array, Buffer
 from orbitsplit.learning.learner import Learner, Update
+from orbitsplit.learning.plugins.recordings import declare_earlier_rounds
 from orbitsplit.learning.training.fused import FusedBack, FusedFronts
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.learning.training.sessions import FrontSession
@@ -165,7 +166,8 @@ def divide_memory(memory: memoryview, learner: Learner, plan: RoundPlan) -> Sens
 def iterate_fronts(learner: Learner, plan: RoundPlan, buffers: SensorBuffers) -> Iterator[None]:
     """Run the sensors' half of `plan`, and yield whenever `buffers` hold their next messages."""
     rounds = SensorRounds(learner, plan)
-    rounds.start_fronts(plan.front_seeds, buffers)
+    with declare_earlier_rounds(plan.base_version):
+        rounds.start_fronts(plan.front_seeds, buffers)
     yield
     for sensors in plan.steps[1:]:
         rounds.step_fronts(sensors, buffers, is_last=False)
@@ -182,10 +184,11 @@ def compute_round(
     fronts: Iterator[None],
 ) -> Update:
     """Run the relay's half of `plan`, in turn with `fronts`, which acts as `iterate_fronts`."""
-    relay_round = RelayRound(learner, version_file, plan.back_seed, buffers, plan)
-    for sensors in plan.steps:
-        next(fronts)
-        relay_round.step_back(sensors)
-    if plan.has_fronts:
-        next(fronts)
-    return relay_round.finish_round(plan.clip_counts, plan.has_fronts)
+    with declare_earlier_rounds(plan.base_version):  # Each version has merged at least one.
+        relay_round = RelayRound(learner, version_file, plan.back_seed, buffers, plan)
+        for sensors in plan.steps:
+            next(fronts)
+            relay_round.step_back(sensors)
+        if plan.has_fronts:
+            next(fronts)
+        return relay_round.finish_round(plan.clip_counts, plan.has_fronts)
