@@ -232,14 +232,6 @@ def test_file_that_a_subprocess_reads_is_an_input(tmp_path):
     assert "gain.txt" in (run.path / "inputs.json").read_text()
 
 
-@pytest.mark.xfail(strict=True, reason="the trace before a job covers only its first round")
-def test_file_that_is_first_read_in_a_later_round_is_known_before_the_job(tmp_path):
-    """Only the files of inputs.json travel to a cluster."""
-    source, files, _ = READERS["after the trial"]
-    run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source, **files}))
-    assert "gain.txt" in (run.path / "inputs.json").read_text()
-
-
 def test_file_that_native_code_writes_is_no_input(tmp_path):
     header = """
         import tempfile

@@ -12,6 +12,7 @@ from types import FrameType
 from typing import Any
 
 from orbitsplit.errors import is_user_file
+from orbitsplit.scenario.file_requests import FileRequest
 from orbitsplit.scenario.module_copies import ModuleCopies, get_active_copies, get_frame_copies
 from orbitsplit.scenario.native_readers import ARGUMENT_EVENT, OPEN_EVENT, parse_database_path
 from orbitsplit.scenario.sources import Sources
@@ -22,6 +23,7 @@ _EVENTS = frozenset(
 _WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 # What these open is a library's own file, or source text for a traceback or for `inspect`.
 _IGNORED_CALLERS = {("importlib._bootstrap", "_find_and_load"), ("linecache", "updatecache")}
+_OWN_MODULES = (Sources.__module__, FileRequest.__module__)
 
 
 class _ThreadState(threading.local):
@@ -83,7 +85,7 @@ def _find_copies(frame: FrameType | None) -> ModuleCopies | None:
         if copies := get_frame_copies(frame):
             return copies
         name = frame.f_globals.get("__name__")
-        if (name, frame.f_code.co_name) in _IGNORED_CALLERS or name == Sources.__module__:
+        if (name, frame.f_code.co_name) in _IGNORED_CALLERS or name in _OWN_MODULES:
             return None
         frame = frame.f_back
     return get_active_copies()  # The factory may be in an installed library.

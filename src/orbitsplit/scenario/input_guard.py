@@ -2,8 +2,6 @@
 
 import contextlib
 import os
-import sys
-import sysconfig
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
@@ -11,18 +9,18 @@ from typing import NamedTuple, NoReturn
 
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import file_observer
-from orbitsplit.scenario.file_digests import hash_if_readable
+from orbitsplit.scenario.file_digests import hash_if_readable, read_file_clock_ns
 from orbitsplit.scenario.open_files import list_open_paths
-from orbitsplit.scenario.opened_files import VERSION_KEY, WRITTEN, OpenedFile, list_opened_files
+from orbitsplit.scenario.opened_files import (
+    VERSION_KEY,
+    WRITTEN,
+    OpenedFile,
+    is_library_file,
+    list_opened_files,
+)
 from orbitsplit.scenario.sources import FileObserver, Sources
 
-# Files under these belong to the system or to libraries, unless the factory is there too.
-_SYSTEM_DIRECTORIES = (
-    *("/proc", "/sys", "/dev", "/etc", "/usr", "/lib", "~/.cache", "~/.config"),
-    *(sys.prefix, sys.base_prefix, sysconfig.get_path("stdlib"), str(Path(__file__).parents[1])),
-)
 CHANGE_MESSAGE = "is absent or has changed since the job's start"
-_CLOCK_REALTIME_COARSE = 5
 _MAX_WATCHED_COUNT = 32  # of files, above which the closed ones are forgotten
 _guards: list["InputGuard"] = []
 
@@ -144,7 +142,7 @@ class InputGuard(FileObserver):
             ):
                 path = Path(opened_path := os.path.realpath(opened_path))  # `..` of a link
             is_expected, keys = path in self.expected_files, self._list_keys(sources)
-            if not is_expected and _is_library_file(path, sources.directory):
+            if not is_expected and is_library_file(path, sources.directory):
                 return
             if is_written:
                 self._handle_write(keys, opened_path, path)
@@ -288,11 +286,6 @@ def format_new_input(key: str, path: Path) -> str:
     )
 
 
-def read_file_clock_ns() -> int:
-    """Return the time that a file would get now, which lags behind `time.time_ns`."""
-    return time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)
-
-
 def get_guard() -> InputGuard | None:
     return _guards[-1] if _guards else None
 
@@ -322,19 +315,3 @@ def watch_call(guard: InputGuard | None = None) -> Iterator[None]:
     finally:
         if guard:
             guard.finish_call()
-
-
-def _is_library_file(path: Path, factory_directory: Path | None) -> bool:
-    directories = [Path(os.path.expanduser(name)) for name in _SYSTEM_DIRECTORIES]
-    directories += [
-        parent
-        for parent in path.parents
-        if parent.name in ("site-packages", "dist-packages")
-        or parent.name.endswith((".dist-info", ".egg-info"))
-        or parent.name.startswith("torchinductor_")
-    ]
-    return any(
-        path.is_relative_to(directory)
-        and not (factory_directory and factory_directory.is_relative_to(directory))
-        for directory in directories
-    )

@@ -8,7 +8,13 @@ from pathlib import Path
 
 from orbitsplit.errors import RestartError
 from orbitsplit.scenario import file_observer
-from orbitsplit.scenario.file_digests import FileStamp, read_file_stamp
+from orbitsplit.scenario.file_digests import (
+    FileStamp,
+    is_changed_since,
+    read_file_clock_ns,
+    read_file_stamp,
+)
+from orbitsplit.scenario.file_requests import CHANGED_TIME_NS, UNCHANGED_TIME_NS
 from orbitsplit.scenario.files import list_factories, list_input_files
 from orbitsplit.scenario.input_guard import (
     InputGuard,
@@ -16,9 +22,8 @@ from orbitsplit.scenario.input_guard import (
     format_new_input,
     get_guard,
     install_guard,
-    read_file_clock_ns,
 )
-from orbitsplit.scenario.mirror import enter_mirror, redirect_path, restore_path
+from orbitsplit.scenario.mirror import enter_mirror, redirect_path, report_opened_file, restore_path
 from orbitsplit.scenario.module_copies import get_active_copies
 from orbitsplit.scenario.native_readers import wrap_native_readers
 from orbitsplit.scenario.open_files import separate_offsets
@@ -109,6 +114,10 @@ class JobGuard(InputGuard):
         )
         return OpenedFile(key, restore_path(path), digest)
 
+    def _log_file(self, file: OpenedFile) -> None:
+        self.inputs[file.key] = log_opened_file(self._directory, file)
+        report_opened_file(file)
+
     def _handle_read(self, keys: list[str], opened_path: str, path: Path, digest: str) -> None:
         for key in keys:
             file = self._describe_file(key, opened_path, digest)
@@ -116,7 +125,7 @@ class JobGuard(InputGuard):
                 # Earlier rounds, or other jobs of the sweep, have run without a file that is new.
                 if not (self._is_tracing or path in self.expected_files) and _is_new(path):
                     self._fail(format_new_input(key, path))
-                self.inputs[file.key] = log_opened_file(self._directory, file)
+                self._log_file(file)
             if self.inputs[file.key] not in (digest, WRITTEN) and not self._is_written(path):
                 self._fail(format_change(key, path))
 
@@ -136,7 +145,7 @@ class JobGuard(InputGuard):
             file = self._describe_file(key, opened_path, WRITTEN)
             recorded = self.inputs.get(file.key)
             if recorded != WRITTEN and (recorded or self._is_tracing):
-                self.inputs[file.key] = log_opened_file(self._directory, file)
+                self._log_file(file)
 
     def _is_written(self, path: Path) -> bool:
         """Another of the job's processes may have written it."""
@@ -177,10 +186,11 @@ def check_reads() -> Iterator[None]:
 
 
 def _is_new(path: Path) -> bool:
-    """A rename changes only the ctime, but so does a backup by hard links."""
-    stat = path.stat()
-    time_ns = stat.st_ctime_ns if stat.st_nlink == 1 else stat.st_mtime_ns
-    return _COMMAND_START_NS <= time_ns <= time.time_ns()
+    """The launcher has decided that for a file that a worker has requested."""
+    time_ns = path.stat().st_mtime_ns
+    return time_ns == CHANGED_TIME_NS or (
+        time_ns != UNCHANGED_TIME_NS and is_changed_since(path, _COMMAND_START_NS)
+    )
 
 
 def _read_stamp(path: Path) -> FileStamp | None:

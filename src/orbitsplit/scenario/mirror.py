@@ -1,4 +1,7 @@
-"""On a cluster's worker, a job's factories run in a copy of the launcher's directory tree."""
+"""On a cluster's worker, a job's factories run in a copy of the launcher's directory tree.
+
+It begins with the job's inputs, and gains any other file when the user's code first looks for it.
+"""
 
 import builtins
 import contextlib
@@ -6,15 +9,21 @@ import functools
 import io
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 import msgspec
 
 from orbitsplit.records.layout import MIRROR_FILE
+from orbitsplit.scenario.file_digests import is_changed_since, read_file_clock_ns
+from orbitsplit.scenario.file_requests import FileRequest, RequestKind, has_content, wait_for_reply
+from orbitsplit.scenario.opened_files import OpenedFile, is_library_file
+from orbitsplit.scenario.sources import MODULE_PREFIX
 
-_root = ""  # of this process's mirror, if it has one
+# These pass on the user's calls. What any other module of orbitsplit looks for is its own file.
+_WRAPPER_MODULES = (__name__, "orbitsplit.scenario.native_readers")
 
 
 class Mirror(msgspec.Struct):
@@ -24,35 +33,43 @@ class Mirror(msgspec.Struct):
     working_directory: str
     import_directories: list[str]
     links: dict[str, str]  # the target of each symbolic link
-    has_opened_files: bool
+    written_paths: list[str]  # by the job's code
+    request_directory: str = ""  # The worker sets it.
+
+
+_root = ""  # of this process's mirror, if it has one
+_mirror = Mirror("", "", [], {}, [])
+_start_ns = 0
 
 
 def enter_mirror(directory: Path) -> None:
     """Give this disposable process the launcher's view, if the task in `directory` has a mirror."""
-    global _root
+    global _root, _mirror, _start_ns
     if not (directory / MIRROR_FILE).exists():
         return
-    mirror = msgspec.json.decode((directory / MIRROR_FILE).read_bytes(), type=Mirror)
-    _root = os.path.realpath(directory / mirror.root)
-    for link, target in mirror.links.items():
+    _mirror = msgspec.json.decode((directory / MIRROR_FILE).read_bytes(), type=Mirror)
+    _root, _start_ns = os.path.realpath(directory / _mirror.root), read_file_clock_ns()
+    for link, target in _mirror.links.items():
         os.makedirs(os.path.dirname(_root + link), exist_ok=True)
         with contextlib.suppress(FileExistsError):  # Jobs share a mirror.
             os.symlink(_root + target, _root + link)
     others = [entry for entry in sys.path if os.path.abspath(entry) != os.getcwd()]
-    sys.path[:] = [*(_root + entry for entry in mirror.import_directories), *others]
-    os.makedirs(_root + mirror.working_directory, exist_ok=True)
-    os.chdir(_root + mirror.working_directory)
-    if mirror.has_opened_files:  # The code may name them by their absolute paths.
-        builtins.open = io.open = functools.partial(_open_file, io.open)
-        for name in ("stat", "lstat", "listdir", "scandir"):
-            setattr(os, name, functools.partial(_inspect_path, getattr(os, name)))
+    sys.path[:] = [*(_root + entry for entry in _mirror.import_directories), *others]
+    os.makedirs(_root + _mirror.working_directory, exist_ok=True)
+    os.chdir(_root + _mirror.working_directory)
+    # The code may name files by their absolute paths.
+    builtins.open = io.open = functools.partial(_open_file, io.open)
+    os.open = functools.partial(_open_descriptor, os.open)
+    for name in ("stat", "lstat"):
+        setattr(os, name, functools.partial(_inspect_path, getattr(os, name)))
+    for name in ("listdir", "scandir"):
+        setattr(os, name, functools.partial(_list_directory, getattr(os, name)))
+    sys.addaudithook(_handle_event)
 
 
 def redirect_path(path: str) -> str:
     """Return the mirror's copy of the launcher's absolute `path`, or `path` if it has none."""
-    return (
-        _root + path if _root and os.path.isabs(path) and os.access(_root + path, os.F_OK) else path
-    )
+    return _root + path if _root and os.path.isabs(path) and has_content(_root + path) else path
 
 
 def restore_path(path: str) -> str:
@@ -60,16 +77,100 @@ def restore_path(path: str) -> str:
     return path.removeprefix(_root)
 
 
-def _open_file(open_file: Callable[..., Any], /, file: Any, *values: Any, **keywords: Any) -> Any:
-    if isinstance(file, str | Path) and (copy := redirect_path(str(file))) != str(file):
-        file = copy
-    return open_file(file, *values, **keywords)
+def fetch_file(path: str) -> str:
+    """Like `redirect_path`, after asking the launcher for a file that the user's code looks for."""
+    if (launcher_path := _find_launcher_path(path)) and not has_content(_root + launcher_path):
+        _send_request("file", [launcher_path])
+    return redirect_path(path)
 
 
-def _inspect_path(function: Callable[..., Any], /, *values: Any, **keywords: Any) -> Any:
-    try:
-        return function(*values, **keywords)
-    except FileNotFoundError:
-        if not values or (copy := redirect_path(str(values[0]))) == str(values[0]):
-            raise
-    return function(copy, *values[1:], **keywords)
+def fetch_module(name: str, directories: Iterable[str]) -> bool:
+    """Ask the launcher for a top-level module's files. Return whether this process has a mirror."""
+    if _root:
+        paths = [restore_path(f"{directory}/{name}") for directory in directories]
+        _send_request("module", [path for path in paths if not is_library_file(Path(path), None)])
+    return bool(_root)
+
+
+def report_opened_file(file: OpenedFile) -> None:
+    """The launcher records it for the job, since the log of a pool or an agent does not return."""
+    if _root:
+        _send_request("record", [file.path], file)
+
+
+def _send_request(kind: RequestKind, paths: list[str], file: OpenedFile | None = None) -> None:
+    request = FileRequest(kind, _root, paths, _mirror.written_paths, file)
+    wait_for_reply(request, _mirror.request_directory)
+
+
+def _find_launcher_path(path: str) -> str | None:
+    """Return None unless the user's code names `path`, and it may be a file of the launcher."""
+    if not _root or "\0" in path or not _is_user_call(sys._getframe()):
+        return None
+    path = os.path.abspath(path)
+    if path.startswith(f"{_root}/"):
+        return restore_path(path)
+    is_own = is_library_file(Path(path), None) or is_changed_since(Path(path), _start_ns)
+    return None if is_own else path
+
+
+def _is_user_call(frame: FrameType | None) -> bool:
+    while frame:
+        name = str(frame.f_globals.get("__name__"))
+        if name.startswith(MODULE_PREFIX):
+            return True
+        is_own = name.startswith("orbitsplit.") and name not in _WRAPPER_MODULES
+        if is_own or name in ("importlib._bootstrap", "linecache"):
+            return False
+        frame = frame.f_back
+    return False
+
+
+def _decode_path(value: object) -> str:
+    """Return an empty string for a descriptor."""
+    return os.fsdecode(value) if isinstance(value, str | bytes | os.PathLike) else ""
+
+
+def _locate_opened_file(file: Any, is_read: bool) -> Any:
+    if not (path := _decode_path(file)):
+        return file
+    copy = fetch_file(path) if is_read else redirect_path(path)
+    if copy == path and not (is_read or os.access(parent := os.path.dirname(path), os.F_OK)):
+        # The code has found that directory, because the launcher has it.
+        copy = _root + path if redirect_path(parent) != parent else path
+    return file if copy == path else copy
+
+
+def _open_file(function: Callable[..., Any], /, file: Any, *values: Any, **keywords: Any) -> Any:
+    is_read = "r" in (values[0] if values else keywords.get("mode", "r"))
+    return function(_locate_opened_file(file, is_read), *values, **keywords)
+
+
+def _open_descriptor(
+    function: Callable[..., int], /, path: Any, flags: int, *values: Any, **keywords: Any
+) -> int:
+    if keywords.get("dir_fd") is None and not os.path.isdir(path):
+        path = _locate_opened_file(path, not flags & (os.O_WRONLY | os.O_CREAT))
+    return function(path, flags, *values, **keywords)
+
+
+def _inspect_path(function: Callable[..., Any], /, path: Any, **keywords: Any) -> Any:
+    """A worker's own file comes first, so that the code can wait for one on a shared disk."""
+    text = _decode_path(path) if keywords.get("dir_fd") is None and "\0" not in str(path) else ""
+    is_mirrored = not os.path.isabs(text) or text.startswith(f"{_root}/")
+    if text and (is_mirrored or not os.access(text, os.F_OK)):
+        path = fetch_file(text)
+    return function(path, **keywords)
+
+
+def _list_directory(function: Callable[..., Any], /, path: Any = ".") -> Any:
+    if (text := _decode_path(path)) and (launcher_path := _find_launcher_path(text)):
+        _send_request("listing", [launcher_path])
+        path = path if (copy := redirect_path(text)) == text else copy
+    return function(path)
+
+
+def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
+    """Cover the callers that have bound the original functions, as `pathlib` has in Python 3.13."""
+    if event == "os.scandir" and isinstance(arguments[0], str | os.PathLike):
+        _list_directory(str, arguments[0])

@@ -22,8 +22,8 @@ from typing import Any
 
 from orbitsplit.errors import is_user_file
 from orbitsplit.scenario.clocks import substitute_module
-from orbitsplit.scenario.imports import Location, find_top_level_module
-from orbitsplit.scenario.mirror import redirect_path
+from orbitsplit.scenario.imports import SHARED_NAMES, Location, find_top_level_module
+from orbitsplit.scenario.mirror import fetch_module, redirect_path
 from orbitsplit.scenario.sources import MODULE_PREFIX, Sources
 
 _OWNER_NAME = "__module_copies__"  # in the copies' builtins
@@ -222,6 +222,15 @@ class ModuleCopies:
             _thread.library_import_depth -= 1
             self._shared_path = self._shared_path and list(sys.path)
 
+    def _prepare_import(self, name: str) -> None:
+        """On a worker, the launcher may have a module that was not sent."""
+        self._take_added_directories()
+        top_name = name.removeprefix(self._prefix).partition(".")[0]
+        if top_name not in SHARED_NAMES and top_name not in self.sources.requested_names:
+            if fetch_module(top_name, self._get_search_path()):
+                self.sources.forget_absence(top_name)
+            self.sources.requested_names.add(top_name)
+
     def _get_search_path(self) -> list[str]:
         entries = map(os.path.abspath, self._proxies["sys"].path)
         return list(map(redirect_path, entries))
@@ -240,7 +249,7 @@ class ModuleCopies:
 
     def _import_by_name(self, name: str, package: str | None = None) -> ModuleType:
         name = importlib.util.resolve_name(name, package)
-        self._take_added_directories()
+        self._prepare_import(name)
         if not self._owns_module(name):
             with self._import_library():
                 return self._proxies.get(name) or substitute_module(importlib.import_module(name))
@@ -267,7 +276,7 @@ class ModuleCopies:
             name = importlib.util.resolve_name(
                 "." * level + name, (globals or {}).get("__package__")
             )
-        self._take_added_directories()
+        self._prepare_import(name)
         if not self._owns_module(name):
             with self._import_library():
                 module = substitute_module(

@@ -13,7 +13,7 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
 
-from orbitsplit.scenario.mirror import redirect_path
+from orbitsplit.scenario.mirror import fetch_file
 
 OPEN_EVENT = "orbitsplit.open"  # with the path, and whether the file is opened for writing
 ARGUMENT_EVENT = "orbitsplit.argument"  # with a word of a command, which may be a path
@@ -103,7 +103,7 @@ def _wrap_reader(
         if isinstance(name := arguments.get(key), str | os.PathLike):
             name = os.fsdecode(name)
             path = parse_database_path(name) if module_name == "sqlite3" else name
-            if (copy := redirect_path(path)) != path:
+            if (copy := fetch_file(path)) != path:
                 # A mirror's copy is the path after a prefix, also in a URI.
                 prefix, index = copy.removesuffix(path), name.index("/")
                 arguments[key] = f"{name[:index]}{prefix}/{name[index:].lstrip('/')}"
@@ -139,6 +139,6 @@ def _report_word(word: Any, directory: Any, is_redirected: bool) -> Any:
         return word
     option, separator, path = text.partition("=") if text.startswith("-") else ("", "", text)
     path = os.path.join(os.fsdecode(directory or ""), path)
-    copy = redirect_path(path) if is_redirected else path
+    copy = fetch_file(path) if is_redirected else path
     sys.audit(ARGUMENT_EVENT, copy)
     return f"{option}{separator}{copy}" if copy != path and os.path.isfile(copy) else word

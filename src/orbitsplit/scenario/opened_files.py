@@ -8,6 +8,8 @@ import contextlib
 import fcntl
 import json
 import os
+import sys
+import sysconfig
 from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -20,6 +22,11 @@ VERSION_KEY = "opened_files_version"
 FORMAT_VERSION = 1
 WRITTEN = "written"  # by the code itself, like a cache or a log, so it is no input
 KEY_PREFIX = "opened("
+# Files under these belong to the system or to libraries, unless the factory is there too.
+_SYSTEM_DIRECTORIES = (
+    *("/proc", "/sys", "/dev", "/etc", "/usr", "/lib", "~/.cache", "~/.config"),
+    *(sys.prefix, sys.base_prefix, sysconfig.get_path("stdlib"), str(Path(__file__).parents[1])),
+)
 
 
 class OpenedFile(NamedTuple):
@@ -35,6 +42,22 @@ class OpenedFile(NamedTuple):
     def name(self) -> str:
         """Unlike the path, it stays when a study is moved."""
         return os.path.basename(self.path)
+
+
+def is_library_file(path: Path, factory_directory: Path | None) -> bool:
+    directories = [Path(os.path.expanduser(name)) for name in _SYSTEM_DIRECTORIES]
+    directories += [
+        parent
+        for parent in path.parents
+        if parent.name in ("site-packages", "dist-packages")
+        or parent.name.endswith((".dist-info", ".egg-info"))
+        or parent.name.startswith("torchinductor_")
+    ]
+    return any(
+        path.is_relative_to(directory)
+        and not (factory_directory and factory_directory.is_relative_to(directory))
+        for directory in directories
+    )
 
 
 def is_opened_key(key: str) -> bool:

@@ -1,6 +1,7 @@
 """One version of a factory's source files, which no later edit changes."""
 
 import hashlib
+import importlib
 from collections.abc import Sequence
 from pathlib import Path
 from types import CodeType
@@ -56,6 +57,8 @@ class Sources:
         self.name_prefix = f"{MODULE_PREFIX}{digest.hexdigest()[:16]}_"
         self.observer = FileObserver()
         self.opened_digests: dict[Path, str | None] = {}  # of what the code has read beyond `files`
+        # The top-level modules for which a worker need not ask the launcher
+        self.requested_names = {name.removesuffix(".py").partition("/")[0] for name in self.files}
         self._codes: dict[Path, CodeType] = {}
         self._locations: dict[tuple[str, tuple[str, ...]], tuple[Location | None, bool]] = {}
         for name in self.files:  # A lazy import then succeeds although its file has been moved.
@@ -78,6 +81,11 @@ class Sources:
             )
             self._locations[key] = location, bool(is_own)
         return self._locations[key]
+
+    def forget_absence(self, top_name: str) -> None:
+        """Look again for a module whose files may have arrived."""
+        importlib.invalidate_caches()
+        self._locations = {key: item for key, item in self._locations.items() if key[0] != top_name}
 
     def read_file(self, path: Path) -> str:
         """Add the file to `contents`, unless it is there, and return the SHA-256 of those bytes."""

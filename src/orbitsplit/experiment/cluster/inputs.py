@@ -74,7 +74,12 @@ def relocate_inputs(scenario: Scenario, inputs: Mapping[str, str]) -> RelocatedI
             for entry in dict.fromkeys([*list_import_directories(), *roots])
             if any(file.path.is_relative_to(entry) for file in (*factory_files, *found_files))
         ]
-        mirror = Mirror(root, os.getcwd(), directories, links, bool(opened_files))
+        written_paths = [
+            os.path.abspath(file.path)
+            for file in list_opened_files(inputs)
+            if file.digest == WRITTEN
+        ]
+        mirror = Mirror(root, os.getcwd(), directories, links, written_paths)
         descriptions[MIRROR_FILE] = msgspec.json.encode(mirror)
     return RelocatedInputs(format_scenario(replace_files(scenario, paths)), files, descriptions)
 

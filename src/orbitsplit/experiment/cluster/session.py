@@ -26,6 +26,7 @@ class Session:
 
     def __init__(self, parent_directory: Path) -> None:
         self.directory = parent_directory / f"{DIRECTORY_PREFIX}{uuid.uuid4().hex}"
+        self.request_directory = self.directory / "file-requests"
         self.input_lock = threading.Lock()
         self.is_closed = False
         self._requests: queue.SimpleQueue[tuple[Task, Future[TaskResult] | None]] = (
@@ -35,7 +36,7 @@ class Session:
         self._waiting: list[Task] = []
         self._stack = contextlib.ExitStack()
         with _directory_lock:
-            self.directory.mkdir()
+            self.request_directory.mkdir(parents=True)
             self._stack.enter_context(lock_directory(self.directory))
 
     def submit_task(self, task: Task) -> Future[TaskResult]:

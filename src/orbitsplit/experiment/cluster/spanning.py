@@ -159,7 +159,12 @@ class SpanningJob:
 
     def _start_agents(self, task: Task) -> Task:
         secret = os.urandom(wire.TOKEN_BYTES)
-        arguments = (claim_run_id(self._directory), uuid.uuid4().hex, secret)
+        arguments = (
+            self._workers.session_id,
+            claim_run_id(self._directory),
+            uuid.uuid4().hex,
+            secret,
+        )
 
         def start_agent(worker: str) -> Any:
             return self._calls.call_function(
