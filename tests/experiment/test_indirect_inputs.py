@@ -1,0 +1,114 @@
+"""Code that is loaded by other means than `import`, and files whose names alone are read."""
+
+import subprocess
+import sys
+import zipfile
+from pathlib import Path
+
+import pytest
+from tests.experiment.studies import (
+    MODEL_SETTINGS,
+    format_model,
+    format_strategy,
+    run_study,
+    write_files,
+    write_study,
+)
+
+from orbitsplit import InputError, run_sweep
+
+# The recipe of the documentation of `importlib`
+REGISTRATION = """
+    import importlib.util, sys
+    if "settings" not in sys.modules:
+        path = Path(__file__).with_name("other") / "settings.py"
+        specification = importlib.util.spec_from_file_location("settings", path)
+        module = sys.modules["settings"] = importlib.util.module_from_spec(specification)
+        specification.loader.exec_module(module)
+    from settings import Settings
+    """
+SETTINGS = """
+    from __future__ import annotations
+    import dataclasses
+
+    @dataclasses.dataclass
+    class Settings:
+        gain: int = {}
+    """
+PROBES = {
+    "listing": "len(list(Path(__file__).parent.glob('*.txt')))",
+    "existence": "Path(__file__).with_name('second.txt').exists() + 1",
+}
+
+
+def get_gain(run):
+    return run.load_model()[0][0].gain
+
+
+@pytest.mark.xfail(strict=True, reason="the module stays in the real sys.modules")
+def test_module_that_a_factory_registers_is_its_own(tmp_path):
+    source = format_model(REGISTRATION, "Settings().gain")
+    for gain in (2, 3):
+        files = {"model.py": source, "other/settings.py": SETTINGS.format(gain)}
+        run = run_study(write_study(tmp_path / str(gain), MODEL_SETTINGS, files))
+        assert get_gain(run) == gain
+    assert "settings" not in sys.modules
+
+
+@pytest.mark.xfail(strict=True, reason="a member of an archive is read as a file")
+def test_zip_archive_on_the_search_path_is_an_input(tmp_path):
+    def write_archive(gain):
+        with zipfile.ZipFile(tmp_path / "vendored.zip", "w") as archive:
+            archive.writestr("library/__init__.py", "from .gains import GAIN")
+            archive.writestr("library/gains.py", f"GAIN = {gain}")
+
+    header = """
+        import sys
+        sys.path.insert(0, str(Path(__file__).with_name("vendored.zip")))
+        from library import GAIN
+        """
+    write_study(tmp_path, MODEL_SETTINGS, {"model.py": format_model(header)})
+    write_archive(2)
+    run = run_study(tmp_path)
+    assert get_gain(run) == 2
+    write_archive(30)
+    with pytest.raises(InputError, match=r"vendored\.zip"):
+        run.load_model()
+    assert get_gain(run_study(tmp_path, "second")) == 30
+
+
+@pytest.mark.xfail(strict=True, reason="dlopen raises no open event")
+def test_shared_library_is_an_input(tmp_path):
+    header = "import ctypes\nGAIN = ctypes.CDLL(str(Path(__file__).with_name('gain.so'))).labs(2)"
+    write_study(tmp_path, MODEL_SETTINGS, {"model.py": format_model(header)})
+    maps = Path("/proc/self/maps").read_text().split()
+    library = Path(next(word for word in maps if "/libm.so" in word or "/libm-" in word))
+    (tmp_path / "gain.so").write_bytes(library.read_bytes())
+    run = run_study(tmp_path)
+    (tmp_path / "gain.so").write_bytes(library.read_bytes() + b"\0")
+    with pytest.raises(InputError, match=r"gain\.so"):
+        run.load_model()
+
+
+@pytest.mark.xfail(strict=True, reason="only opened files distinguish jobs")
+@pytest.mark.parametrize("kind", PROBES)
+def test_equal_factories_that_find_different_files_are_different_jobs(tmp_path, kind):
+    files = {"sweep.toml": 'base = "scenario.toml"\n', "b/second.txt": ""}
+    for name in "ab":
+        files |= {f"{name}/strategy.py": format_strategy(gain=f"({PROBES[kind]})")}
+        files |= {f"{name}/first.txt": ""}
+        files["sweep.toml"] += f'variants.{name}.strategy.factory = "{name}/strategy.py:Strategy"\n'
+    write_study(tmp_path, "", files)
+    for _ in range(2):
+        result = run_sweep(tmp_path / "sweep.toml", tmp_path / "out", process_limit=1, report=False)
+        first, second = (job.summary["final_digest"] for job in result.jobs)
+        assert first != second
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a file's content is recorded")
+def test_new_file_that_a_model_counts_but_never_opens_is_named(tmp_path):
+    files = {"model.py": format_model(gain=PROBES["listing"]), "first.txt": ""}
+    run = run_study(write_study(tmp_path, MODEL_SETTINGS, files))
+    write_files(tmp_path, {"second.txt": ""})
+    command = [sys.executable, "-m", "orbitsplit", "evaluate", run.path]
+    assert subprocess.run(command, check=False).returncode == 2
