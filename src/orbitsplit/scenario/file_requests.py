@@ -24,6 +24,8 @@ PLACEHOLDER_TIME_NS = 1 * 10**9  # It is empty, because its directory has only b
 UNCHANGED_TIME_NS = 2 * 10**9
 CHANGED_TIME_NS = 3 * 10**9  # on the launcher's machine, since the command's start
 
+_read_status = os.stat  # A mirror replaces that function by one which calls this module.
+
 RequestKind = Literal["file", "listing", "module", "record"]
 
 
@@ -76,6 +78,6 @@ def store_reply(request_path: Path, entries: list[MirrorEntry]) -> None:
 def has_content(path: str) -> bool:
     """Return whether a mirror's `path` exists and is no placeholder."""
     try:
-        return os.stat(path).st_mtime_ns != PLACEHOLDER_TIME_NS
+        return _read_status(path).st_mtime_ns != PLACEHOLDER_TIME_NS
     except OSError:
         return False
