@@ -45,7 +45,6 @@ def get_gain(run):
     return run.load_model()[0][0].gain
 
 
-@pytest.mark.xfail(strict=True, reason="the module stays in the real sys.modules")
 def test_module_that_a_factory_registers_is_its_own(tmp_path):
     source = format_model(REGISTRATION, "Settings().gain")
     for gain in (2, 3):
@@ -55,7 +54,6 @@ def test_module_that_a_factory_registers_is_its_own(tmp_path):
     assert "settings" not in sys.modules
 
 
-@pytest.mark.xfail(strict=True, reason="a member of an archive is read as a file")
 def test_zip_archive_on_the_search_path_is_an_input(tmp_path):
     def write_archive(gain):
         with zipfile.ZipFile(tmp_path / "vendored.zip", "w") as archive:
@@ -77,7 +75,6 @@ def test_zip_archive_on_the_search_path_is_an_input(tmp_path):
     assert get_gain(run_study(tmp_path, "second")) == 30
 
 
-@pytest.mark.xfail(strict=True, reason="dlopen raises no open event")
 def test_shared_library_is_an_input(tmp_path):
     header = "import ctypes\nGAIN = ctypes.CDLL(str(Path(__file__).with_name('gain.so'))).labs(2)"
     write_study(tmp_path, MODEL_SETTINGS, {"model.py": format_model(header)})
@@ -90,7 +87,6 @@ def test_shared_library_is_an_input(tmp_path):
         run.load_model()
 
 
-@pytest.mark.xfail(strict=True, reason="only opened files distinguish jobs")
 @pytest.mark.parametrize("kind", PROBES)
 def test_equal_factories_that_find_different_files_are_different_jobs(tmp_path, kind):
     files = {"sweep.toml": 'base = "scenario.toml"\n', "b/second.txt": ""}

@@ -54,10 +54,10 @@ def locate_stored_jobs(jobs: Sequence[ScheduledJob], sweep_directory: Path) -> N
 
 def find_duplicates(jobs: Sequence[ScheduledJob]) -> dict[str, ScheduledJob]:
     """Return, by the name of each new job that needs no training, the job that it will copy."""
-    originals: dict[Identity, ScheduledJob] = {}
+    originals: dict[tuple[Identity, frozenset[str]], ScheduledJob] = {}
     duplicates = {}
     for job in sorted(jobs, key=lambda job: not job.directory.exists()):
-        original = originals.setdefault(_identify_job(job.inputs, ()), job)
+        original = originals.setdefault((_identify_job(job.inputs, ()), job.searched_sources), job)
         if original is not job and not job.directory.exists():
             duplicates[job.name] = original
     return duplicates

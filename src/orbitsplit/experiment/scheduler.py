@@ -100,6 +100,8 @@ class ScheduledJob:
     is_refused: bool = False  # Its process found the input invalid before anything was trained.
     start_progress: tuple[int, str] = (0, "")
     inputs: dict[str, str] = field(init=False)  # The one version that every attempt must read.
+    # The factories that list or look for files, so that their directories can change a result
+    searched_sources: frozenset[str] = frozenset()
     input_stamps: dict[Path, FileStamp] = field(default_factory=dict)  # At the attempt's start.
 
     def __post_init__(self) -> None:

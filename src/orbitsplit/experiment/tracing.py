@@ -11,7 +11,7 @@ from orbitsplit.experiment.executor import Executor, Task, TaskKind
 from orbitsplit.experiment.scheduler import ScheduledJob, create_task_directory, run_tasks
 from orbitsplit.records.layout import SUMMARY_FILE
 from orbitsplit.scenario import list_factories
-from orbitsplit.scenario.job_guard import MODIFIED_KEY
+from orbitsplit.scenario.job_guard import MODIFIED_KEY, SEARCHED_KEY
 from orbitsplit.scenario.opened_files import (
     FORMAT_VERSION,
     VERSION_KEY,
@@ -41,7 +41,8 @@ def trace_jobs(
         executor.prepare_jobs(replace(task, pending_count=len(pending_jobs)))
     seeded_groups: list[list[ScheduledJob]] = []
     for group, files in _trace_groups(executor, _group_jobs(jobs), cache_directory, has_cluster):
-        if any(not file.path.endswith(".py") for file in files):  # The seed can choose them.
+        paths = [file.path for file in files if file.factory_key != SEARCHED_KEY]
+        if any(not path.endswith(".py") for path in paths):  # The seed can choose them.
             group, *others = _group_jobs(group, "seed")
             seeded_groups += others
         _add_files(group, files)
@@ -119,10 +120,13 @@ def _create_task(kind: TaskKind, job: ScheduledJob, cache_directory: Path) -> Ta
 
 
 def _add_files(jobs: list[ScheduledJob], files: list[OpenedFile]) -> None:
+    searched_sources = frozenset(file.path for file in files if file.factory_key == SEARCHED_KEY)
+    files = [file for file in files if file.factory_key != SEARCHED_KEY]
     inputs = {
         file.key: file.digest
         for file in files
         if file.digest != WRITTEN or os.path.isfile(file.path)  # not a temporary file
     }
     for job in jobs:
+        job.searched_sources = searched_sources
         job.inputs |= inputs | {VERSION_KEY: str(FORMAT_VERSION)}

@@ -36,10 +36,12 @@ from orbitsplit.scenario.opened_files import (
     read_opened_log,
 )
 from orbitsplit.scenario.schema import Scenario
+from orbitsplit.scenario.searches import observe_searches
 from orbitsplit.scenario.sources import Sources
 
 # In place of a factory's key, it marks a written file of a trace that the user may have edited.
 MODIFIED_KEY = "modified"
+SEARCHED_KEY = "searched"  # Likewise, it marks a factory whose code depends on the names of files.
 _COMMAND_START_NS = read_file_clock_ns()  # The fork server imports this module as it starts.
 
 
@@ -73,6 +75,12 @@ class JobGuard(InputGuard):
     def start_call(self) -> None:
         if self._world_interval_ns is not None and not get_active_copies():
             self._code_start_ns = read_file_clock_ns()
+
+    def handle_search(self, sources: Sources) -> None:
+        file = OpenedFile(SEARCHED_KEY, sources.source, WRITTEN)
+        if file.key not in self.inputs:
+            with file_observer.suspend_observing():
+                self._log_file(file)
 
     def separate_file_offsets(self) -> None:
         if self._watched_files:
@@ -162,6 +170,8 @@ def guard_task(scenario: Scenario, directory: Path, is_tracing: bool = False) ->
     """
     enter_mirror(directory)
     install_guard(guard := JobGuard(scenario, directory, is_tracing))
+    if is_tracing:
+        observe_searches()
     os.register_at_fork(after_in_child=guard.separate_file_offsets)
 
 

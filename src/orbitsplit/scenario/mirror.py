@@ -23,7 +23,7 @@ from orbitsplit.scenario.opened_files import OpenedFile, is_library_file
 from orbitsplit.scenario.sources import MODULE_PREFIX
 
 # These pass on the user's calls. What any other module of orbitsplit looks for is its own file.
-_WRAPPER_MODULES = (__name__, "orbitsplit.scenario.native_readers")
+_WRAPPER_MODULES = (__name__, "orbitsplit.scenario.native_readers", "orbitsplit.scenario.searches")
 
 
 class Mirror(msgspec.Struct):
@@ -105,7 +105,7 @@ def _send_request(kind: RequestKind, paths: list[str], file: OpenedFile | None =
 
 def _find_launcher_path(path: str) -> str | None:
     """Return None unless the user's code names `path`, and it may be a file of the launcher."""
-    if not _root or "\0" in path or not _is_user_call(sys._getframe()):
+    if not _root or "\0" in path or not is_user_call(sys._getframe()):
         return None
     path = os.path.abspath(path)
     if path.startswith(f"{_root}/"):
@@ -114,7 +114,7 @@ def _find_launcher_path(path: str) -> str | None:
     return None if is_own else path
 
 
-def _is_user_call(frame: FrameType | None) -> bool:
+def is_user_call(frame: FrameType | None) -> bool:
     while frame:
         name = str(frame.f_globals.get("__name__"))
         if name.startswith(MODULE_PREFIX):

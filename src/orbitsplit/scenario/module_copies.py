@@ -62,18 +62,31 @@ class _ModuleProxy(ModuleType):
 class _ModuleTable(collections.UserDict[str, Any]):
     """`sys.modules`, in which a factory's modules are also found by their plain names."""
 
-    def __init__(self, copies: Mapping[str, ModuleType], prefix: str) -> None:
+    def __init__(self, copies: "ModuleCopies", prefix: str) -> None:
         self.data, self._copies, self._prefix = sys.modules, copies, prefix
 
     def __getitem__(self, name: str) -> Any:
-        return self._copies.get(f"{self._prefix}{name}") or self.data[name]
+        return self._find_own_module(name) or self.data[name]
+
+    def __setitem__(self, name: str, module: Any) -> None:
+        file = vars(module).get("__file__") if isinstance(module, ModuleType) else None
+        if isinstance(file, str) and is_user_file(Path(file).absolute()):
+            self._copies.register_module(name, module)
+        else:  # It stands in for a library, which all factories share.
+            self.data[name] = module
 
     def __contains__(self, name: object) -> bool:
-        return f"{self._prefix}{name}" in self._copies or name in self.data
+        return bool(self._find_own_module(str(name))) or name in self.data
 
     def __delitem__(self, name: str) -> None:
-        if f"{self._prefix}{name}" not in self._copies:  # A copy is never stale.
+        if self._copies.registered_modules.pop(name, None):
+            self.data.pop(name, None)
+        elif self._find_own_module(name) is None:  # A copy is never stale.
             del self.data[name]
+
+    def _find_own_module(self, name: str) -> ModuleType | None:
+        copies = self._copies
+        return copies.registered_modules.get(name) or copies.modules.get(f"{self._prefix}{name}")
 
     def copy(self) -> Any:
         return self.data.copy()
@@ -84,6 +97,7 @@ class ModuleCopies:
 
     def __init__(self) -> None:
         self.modules: dict[str, ModuleType] = {}  # by their prefixed names
+        self.registered_modules: dict[str, ModuleType] = {}  # by the code, in its `sys.modules`
         # It encloses the top level of a module that a method imports, after the factory's call.
         self.enclose_late_import: Callable[[], contextlib.AbstractContextManager[None]] = (
             contextlib.nullcontext
@@ -102,7 +116,7 @@ class ModuleCopies:
             "sys": _ModuleProxy(
                 sys,
                 path=list(sources.search_path),
-                modules=_ModuleTable(self.modules, self._prefix),
+                modules=_ModuleTable(self, self._prefix),
             ),
             "importlib": _ModuleProxy(importlib, import_module=self._import_by_name),
         }
@@ -116,6 +130,8 @@ class ModuleCopies:
         self._construction_depth += is_constructing
         if previous is not self:
             sys.modules.update(self.modules)
+            for name, registered in self.registered_modules.items():
+                self._set_alias(name, registered)
             self._shared_path = list(sys.path) if is_constructing else self._shared_path
         try:
             yield
@@ -131,6 +147,18 @@ class ModuleCopies:
                 sys.modules.pop(name, None)
                 if module is not None:
                     sys.modules[name] = module
+
+    def register_module(self, name: str, module: ModuleType) -> None:
+        """The real `sys.modules` has it during each activation."""
+        self.registered_modules[name] = module
+        if _thread.active is self:
+            self._set_alias(name, module)
+        else:  # In a layer's `forward`, no end of an activation would remove an alias.
+            sys.modules[name] = module
+
+    def _set_alias(self, name: str, module: ModuleType) -> None:
+        self._hidden_modules.setdefault(name, sys.modules.get(name))
+        sys.modules[name] = module
 
     def list_namespaces(self) -> list[dict[str, Any]]:
         return list(map(vars, self.modules.values()))
@@ -237,6 +265,8 @@ class ModuleCopies:
 
     def _owns_module(self, name: str) -> bool:
         top_name = name.removeprefix(self._prefix).partition(".")[0]
+        if top_name in self.registered_modules:  # The import system finds it in an activation.
+            return False
         return self._prefix + top_name in self.modules or self._locate(top_name)[1]
 
     def _locate(self, name: str) -> tuple[Location | None, bool]:

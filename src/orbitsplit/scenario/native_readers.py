@@ -20,6 +20,7 @@ ARGUMENT_EVENT = "orbitsplit.argument"  # with a word of a command, which may be
 # By module: each function or class, and the name of its first parameter, which is a path.
 _READERS = {
     "av": {"open": "file"},
+    "ctypes": {"CDLL": "name"},
     "h5py": {"File": "name"},
     "onnxruntime": {"InferenceSession": "path_or_bytes"},
     "safetensors": {"safe_open": "filename"},

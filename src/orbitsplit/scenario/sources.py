@@ -2,6 +2,7 @@
 
 import hashlib
 import importlib
+import zipfile
 from collections.abc import Sequence
 from pathlib import Path
 from types import CodeType
@@ -32,6 +33,9 @@ class FileObserver:
 
     def handle_argument(self, sources: "Sources", word: str) -> None:
         """Called before a subprocess starts, which may read or write a file of that name."""
+
+    def handle_search(self, sources: "Sources") -> None:
+        """Called before the code lists a directory, or looks whether a file exists."""
 
     def handle_import(self, sources: "Sources", path: Path, digest: str) -> None:
         """Called before a module with that SHA-256 is first executed."""
@@ -96,8 +100,12 @@ class Sources:
 
     def compile_file(self, path: Path) -> CodeType:
         if path not in self._codes:
+            if archive_path := _find_archive(path):
+                self.observer.handle_open(self, str(archive_path), False)
+                with zipfile.ZipFile(archive_path) as archive:
+                    self.contents[path] = archive.read(str(path.relative_to(archive_path)))
             # Whether a package's file is imported does not follow from `import` statements alone.
-            if self.files.get(path.name) != path:
+            elif self.files.get(path.name) != path:
                 self.observer.handle_import(self, path, self.read_file(path))
             self._codes[path] = compile(self.contents[path], path, "exec", dont_inherit=True)
         return self._codes[path]
@@ -117,6 +125,11 @@ def reuse_sources(sources: Sources, recorded_files: object) -> Sources:
     ):
         _reusable_sources[key] = sources
     return _reusable_sources[key]
+
+
+def _find_archive(path: Path) -> Path | None:
+    """Return the ZIP file on `sys.path` of which `path` is a member, if it is one."""
+    return next(filter(Path.is_file, path.parents), None)
 
 
 def discard_reusable_sources() -> None:
