@@ -14,9 +14,11 @@ A file is checked when it is opened, and the snapshot of a layer's state skips r
 
 ## Fix
 
-Each pass of the user's layers first compares the digest of each such array's file, which is cached while the file is unchanged. The pass during which the edit happens can still use the new values.
-A file that a layer keeps open in another way is not covered.
+The first fix hashed each memmap's file before a pass. It missed the pass during which the edit happened, and every other way to keep a file open.
+
+The guard now checks each opened file after every pass of a layer and every call of a plug-in, at the cost of a `stat`. If one differs, the job ends if that call opened it, or if
+`/proc/self` shows it open or mapped. So an edit of a file that a model has read and closed still lets the job finish. A forked process also reopens such files, because it would share its parent's offset.
 
 ## Test
 
-The first test of `tests/experiment/test_unobserved_effects.py`. The second is an expected failure for the open file.
+`tests/experiment/test_unobserved_effects.py` and `tests/experiment/test_native_reads.py`.

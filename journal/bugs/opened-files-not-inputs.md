@@ -26,8 +26,8 @@ ran without it. The mirror recreates symbolic links, so that `Path(__file__).res
 The cost is one more build of the world before a job with factories. For 20 versions of the tests' tiny scenario, in three alternating runs on a loaded machine, CPU time rose from
 6.7-7.4 s to 8.3-8.7 s with `examples/model.py`, and from 3.4-3.9 s to 4.0-4.2 s with `examples/strategy.py`. Those figures include other changes since the release.
 
-Reads by a subprocess or by native code other than `safetensors` and `torch.jit.load` are not seen, and a file that is first read after the trial round does not travel.
+native-reads.md and late-files-on-workers.md cover the reads that this fix left out.
 
 ## Test
 
-`tests/experiment/test_opened_files.py` and `tests/cluster/test_sent_inputs.py`. The two limits are expected failures in the former.
+`tests/experiment/test_opened_files.py` and `tests/cluster/test_sent_inputs.py`.

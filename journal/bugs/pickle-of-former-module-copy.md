@@ -15,8 +15,12 @@ A pickle stores the module's name, and the name of a private copy has the digest
 
 ## Fix
 
-While a factory's code unpickles, a name with any such prefix means that factory's current copy. A pickle that the caller makes of a loaded model still has the prefixed names, so no other program can load it.
+While a factory's code unpickles, a name with any such prefix means that factory's current copy.
+
+The caller's own pickle of a loaded model had the prefixed names too, so no other program could load it. `load_model` now registers a `copyreg` reducer for the user's classes, and for layers that hold
+the user's functions. The pickle then has calls of the standard library, which take the private copy if the process has it, and otherwise import the plain name. It needs `weights_only=False`.
+Plain names alone were rejected: the same process could not load the pickle, or would get another study's class.
 
 ## Test
 
-The first two tests of `tests/experiment/test_factory_side_effects.py`. The last is an expected failure for the caller's pickle.
+The first two tests and the last of `tests/experiment/test_factory_side_effects.py`.

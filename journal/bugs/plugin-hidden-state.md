@@ -20,8 +20,8 @@ Rejected: refusing every attribute that changes, which refuses caches and diagno
 
 Cost: each call runs twice. CPU time of one round of the examples, in three alternating measurements without and with witnesses: SCAFFOLD 26, 27, 31 ms and 37, 41, 38 ms; mixup 46, 48, 52 and 64, 63, 73; top-k 25, 28, 28 and 55, 37, 39. The payloads are equal. Side effects other than `print` happen twice. A sum over one round that is never reset is refused too: nothing distinguishes it from a counter over all rounds.
 
-Still open: an algorithm's or codec's witness sees only its own process's rounds since the last resume, so a counter whose threshold is above that number stays unnoticed. It cannot catch up as the aggregator's does: repeating a call within one `context` would advance valid counters of that round.
+rare-effects.md covers counters that outlast one process, and coarse clocks.
 
 ## Test
 
-`tests/plugins/test_late_effects.py`. Its expected failure shows what is open.
+`tests/plugins/test_late_effects.py`.

@@ -1,7 +1,18 @@
 """Effects on a model that no opened file and no training step shows."""
 
 import numpy as np
-from tests.experiment.studies import MODEL_SETTINGS, format_model, run_study, write_study
+import pytest
+from tests.experiment.studies import (
+    MODEL_SETTINGS,
+    format_model,
+    run_study,
+    write_files,
+    write_study,
+)
+
+from orbitsplit import load_scenario
+from orbitsplit.errors import JobError
+from orbitsplit.simulation.world import build_world
 
 
 def test_mapped_file_that_is_edited_during_a_job_stops_it(tmp_path):
@@ -54,3 +65,31 @@ def test_unseeded_generator_in_later_evaluations_ends_the_job(tmp_path):
     )
     write_study(tmp_path, MODEL_SETTINGS, {"model.py": source})
     assert run_study(tmp_path, overrides={"stop.max_versions": 10}).summary["status"] == "failed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only arguments name its files")
+def test_file_that_a_subprocess_finds_by_itself_is_an_input(tmp_path):
+    header = f"""
+        import subprocess
+        GAIN = float(subprocess.check_output(["sh", "{tmp_path}/read.sh"]))
+        """
+    files = {"model.py": format_model(header), "gain.txt": "1"}
+    write_study(tmp_path, MODEL_SETTINGS, files | {"read.sh": f"cat {tmp_path}/gain.txt"})
+    assert "gain.txt" in (run_study(tmp_path).path / "inputs.json").read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one step in 16 is repeated")
+def test_unseeded_generator_of_a_library_in_one_step_ends_the_job(tmp_path, monkeypatch):
+    library = """
+        import os, random
+        draw_gain = lambda: random.Random().random() if os.getenv("NOISY") else 1
+        """
+    monkeypatch.syspath_prepend(write_files(tmp_path / "site-packages", {"noisy.py": library}))
+    source = format_model("import noisy", "1", "noisy.draw_gain()")
+    write_study(tmp_path, MODEL_SETTINGS, {"model.py": source})
+    learner = build_world(load_scenario(tmp_path / "scenario.toml")).learner
+    invitation = learner.start_back(learner.initial_version, 0).invitation
+    monkeypatch.setenv("NOISY", "1")
+    for seed in range(4):
+        with pytest.raises(JobError, match="gave two results"):
+            learner.start_front(invitation, 0, seed).forward()

@@ -29,6 +29,7 @@ _READERS = {
     "soundfile": {"SoundFile": "file"},
     "sqlite3": {"connect": "database"},
     "torch": {"from_file": "filename", "load": "f"},
+    "torchaudio": {"load": "uri"},
     "torch.jit": {"load": "f"},
 }
 _MODULES_WITH_MODES = ("av", "h5py", "soundfile")  # The second parameter is `mode`.

@@ -1,0 +1,31 @@
+# A clock, a generator or a counter that acted rarely or late was missed
+
+## Found by
+
+The independent review of the fixes.
+
+## Symptom
+
+A layer with an unseeded generator in a few steps or in evaluation, a deadline in a layer or plug-in, and an algorithm's counter with a high threshold all gave exit 0.
+
+## Cause
+
+One step in 16 and no evaluation was repeated. Two calls in a row read almost the same time. A witness counted only the rounds of its own process.
+
+## Fix
+
+Every pass runs twice if the layers' reachable code names a clock or a generator that can be unseeded; the names decide only the cost, never a refusal. Otherwise one evaluated batch in 16 does too.
+
+The repetition reads a clock that runs only during repetitions (`scenario/clocks.py`), so it reaches a deadline later than the job's own call. A plug-in gets a third, new object for this, because its witness needs the real clock to exceed
+a time budget. A clock that jumps was rejected: it would refuse a timeout that is never reached.
+
+A witness that has had fewer rounds than the base version replays a recorded round, each time with a new context, until it has that many or its state stops changing. Repeating single calls, as for a strategy, would advance
+valid counters of one round. The count is a lower bound, that of one relay. Multiplying it by the relays would refuse thresholds that a job never reaches.
+
+Still open: a clock or generator inside an installed library that a layer calls is found only by the sample. Repeating every pass of every model that uses a library would double its time.
+
+Cost: two passes for such layers, a third call for plug-ins that read the clock, and at most one replay for each version, process and witness.
+
+## Test
+
+`tests/plugins/test_rare_effects.py`, and the last test of `tests/plugins/test_late_effects.py`. The last of `tests/experiment/test_unobserved_effects.py` is an expected failure.
