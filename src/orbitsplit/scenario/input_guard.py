@@ -198,7 +198,7 @@ class InputGuard(FileObserver):
 
     def _handle_native_write(self, keys: list[str], opened_path: str, path: Path) -> bool:
         """Return whether the file, which the code is about to read, counts as written by it."""
-        if is_written := self._is_written_natively(path):
+        if is_written := self._is_written_natively(keys, path):
             self._handle_write(keys, opened_path, path)
         return is_written
 
@@ -206,7 +206,7 @@ class InputGuard(FileObserver):
         """Return whether an earlier call has left it unchanged, so that a change is an edit."""
         return False
 
-    def _is_written_natively(self, path: Path) -> bool:
+    def _is_written_natively(self, keys: list[str], path: Path) -> bool:
         """`torch.save` and subprocesses raise no audit event, so only the file's time shows them."""
         with contextlib.suppress(OSError):
             return self._code_start_ns <= path.stat().st_mtime_ns <= time.time_ns()

@@ -95,11 +95,13 @@ class JobGuard(InputGuard):
         is_reread = path in self._known_paths and path not in self._call_paths
         return is_reread and not (self._is_tracing or path in self._database_paths)
 
-    def _is_written_natively(self, path: Path) -> bool:
+    def _is_written_natively(self, keys: list[str], path: Path) -> bool:
+        """A model's factory runs only while the world is built, and its layers may read later."""
+        interval_ns = self._world_interval_ns if keys and keys[0].endswith("model.factory") else ()
         with contextlib.suppress(OSError):
-            if path.stat().st_mtime_ns in (self._world_interval_ns or ()):
+            if path.stat().st_mtime_ns in (interval_ns or ()):
                 return True
-        return super()._is_written_natively(path)
+        return super()._is_written_natively(keys, path)
 
     def _check_file(self, path: Path) -> None:
         if path not in self._stamps:
