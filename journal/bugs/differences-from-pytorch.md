@@ -22,6 +22,9 @@ Ties: rounding puts a value on the other side of a ReLU's threshold, or selects 
 | 3 | Refused as `out_of_range`, rightly: the changes exceed 8, the limit at the 28 fixed-point bits of the comparison. |
 | 8 | Refused, because PyTorch cannot differentiate their in-place operations. |
 
+A later campaign met a difference of 15% on one bias again, in a model with three `InstanceNorm2d` layers and one clip. PyTorch's own float32 result moved by 15.2% too in 25 of 300 repetitions
+with clips moved by a relative 1e-7, and came within 2% of ours. The same campaign found [an error in BatchNorm's statistics](repeated-step-updates-twice.md), which release 8374605 did not have.
+
 Two other effects looked like errors in an earlier campaign. A buffer's change is rounded to 2^-20, which is 0.1% of a small one. A bias before BatchNorm has no true gradient, so its change is rounding noise alone.
 
 ## Fix

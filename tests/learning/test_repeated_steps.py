@@ -19,7 +19,6 @@ def tie_weights(model):
 """
 
 
-@pytest.mark.xfail(strict=True, reason="both passes update a standard layer's statistics")
 @pytest.mark.parametrize("layer", ["BatchNorm2d(2)", "InstanceNorm2d(2, track_running_stats=True)"])
 def test_statistics_beside_a_fixed_graph_advance_once(
     create_learner, write_model, train_version, layer

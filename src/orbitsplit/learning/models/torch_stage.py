@@ -79,18 +79,17 @@ class TorchStage:
         )
         exposed_bindings = self._bindings if has_custom_code else []
         self.exposed_names = [name for binding in exposed_bindings for name in binding.names]
-        self._carried_names = [name for name in self.exposed_names if name not in frozen_names]
         # A user's `train` method may read or modify any tensor, whichever stage calls it.
         self._evaluation_bindings = (
             list_bindings([("", model)], initial_tensors)
             if any(map(has_custom_mode, model.modules()))
             else exposed_bindings
         )
-        self._mutable_names = [
-            binding.names[0]
+        self._carried_names = [  # of the tensors that a pass may change
+            name
             for binding in self._bindings
-            if binding.names[0] not in frozen_names
-            and (has_custom_code or not binding.requires_grad)
+            for name in binding.names
+            if name not in frozen_names and (has_custom_code or not binding.requires_grad)
         ]
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
@@ -142,7 +141,7 @@ class TorchStage:
         finally:
             self._model.train()
         self._store_tensors(copies, views)
-        for name in self._carried_names:
+        for name in self._carried_names if self.exposed_names else ():
             tensors[name][...] = copies[name]
         return output
 
@@ -176,7 +175,7 @@ class TorchStage:
         # which another session advances if a layer updates a tensor in place. The input is cloned
         # because a layer may modify it.
         if self._uses_kernel_mode:
-            initial_values = {name: tensors[name].copy() for name in self._mutable_names}
+            initial_values = {name: tensors[name].copy() for name in self._carried_names}
             restore_generators = (
                 partial(seed_generators, seed) if self.seeds_forward else save_generators()
             )
