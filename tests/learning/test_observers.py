@@ -19,7 +19,6 @@ def prepare_convolution(version):
 """
 pytestmark = [
     pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::UserWarning"),
-    pytest.mark.xfail(strict=True, reason="the tensors are loaded or sized wrongly"),
 ]
 
 

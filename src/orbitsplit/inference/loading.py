@@ -16,6 +16,7 @@ from orbitsplit.data.preprocessing import Preprocessing, describe_preprocessing
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.inference.pickling import register_reducers
 from orbitsplit.learning.models.architecture import list_children
+from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.process_settings import (
     ProcessSettings,
     isolate_caller,
@@ -141,7 +142,7 @@ def _build_model(
         if (process_settings := read_process_settings()) != ProcessSettings():
             discard_reusable_sources()  # The next call needs the top level's effect too.
     try:
-        model.load_state_dict({name: torch.from_numpy(value) for name, value in tensors.items()})
+        load_state(model, tensors)
     except RuntimeError as error:
         raise InputError(
             f"{path} does not fit {settings.factory!r}: {format_user_error(error)}"

@@ -1,5 +1,6 @@
 """Points the parameters and buffers of shared modules at one session's float32 memory."""
 
+from collections import OrderedDict
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
@@ -50,6 +51,20 @@ class Binding(NamedTuple):
                 f"the model changed requires_grad of {self.names[0]}, which is not in the "
                 "state_dict and cannot follow the model between nodes; use detach()"
             )
+
+
+def load_state(module: nn.Module, tensors: Tensors) -> None:
+    """Call `load_state_dict` with the metadata without which a layer assumes its oldest format.
+
+    Buffers are copied, because a layer may keep the tensor that it is given.
+    """
+    parameters = dict(module.named_parameters(remove_duplicate=False))
+    state: Any = OrderedDict(
+        (name, torch.from_numpy(value) if name in parameters else torch.tensor(value))
+        for name, value in tensors.items()
+    )
+    state._metadata = getattr(module.state_dict(keep_vars=True), "_metadata", None)
+    module.load_state_dict(state)
 
 
 def list_bindings(

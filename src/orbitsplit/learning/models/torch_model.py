@@ -17,6 +17,7 @@ from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.architecture import Child, check_cut
 from orbitsplit.learning.models.forward_interpreter import derive_graph
 from orbitsplit.learning.models.stages import Chain, Division, SplitModel
+from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_layers import Layer
 from orbitsplit.learning.models.torch_matching import (
@@ -131,7 +132,7 @@ def _select_division(
 def _load_state(module: nn.Sequential, tensors: Tensors) -> None:
     try:
         module.train()
-        module.load_state_dict({name: torch.tensor(value) for name, value in tensors.items()})
+        load_state(module, {name: value.copy() for name, value in tensors.items()})
     except Exception as error:
         raise InputError(
             f"model.initial_weights_path: load_state_dict failed: {format_user_error(error)}"
@@ -226,6 +227,7 @@ class TracedModel:
                 f"expected ({class_count},) for {class_count} classes"
             )
         layers = self._front_layers + self._back_layers
+        initial_values |= _find_resized_tensors(model, initial_values, input_shape)
         model.train()
         self._graphs = {
             layer.prefix: graph
@@ -350,6 +352,35 @@ def _enter_evaluation_mode(model: nn.Module) -> set[int]:
         if len(vars(module)) != len(expected)
         or any(map(operator.is_not, vars(module).values(), expected.values()))
     }
+
+
+@torch.no_grad()
+def _find_resized_tensors(
+    model: nn.Sequential, initial_values: dict[str, torch.Tensor], input_shape: tuple[int, ...]
+) -> dict[str, torch.Tensor]:
+    """Return the tensors whose shape the first pass has changed, as an observer of weights does.
+
+    Version 0 needs their final shape. Raise `InputError` if their values depend on the clips.
+    """
+    state = _get_state(model)
+    resized = {
+        name: state[name].clone()
+        for name, value in initial_values.items()
+        if name in state and state[name].shape != value.shape
+    }
+    if resized:
+        for name in initial_values.keys() & state.keys():
+            state[name].data = initial_values[name].clone()
+        shape = (_PROBE_CLIP_COUNT, *input_shape)
+        model(torch.randn(shape, generator=torch.Generator().manual_seed(0)))
+        state = _get_state(model)
+    for name, value in resized.items():
+        if not torch.equal(value, state[name]):
+            raise InputError(
+                f"model.factory: {name} gets its shape and values from the first clips, but all "
+                "versions need one shape; call the layer on one batch in the factory"
+            )
+    return resized
 
 
 def _exposes_replaced_layer(layers: Sequence[Layer], graph_prefixes: Collection[str]) -> bool:

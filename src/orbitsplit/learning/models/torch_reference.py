@@ -16,6 +16,7 @@ from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors, restore_precision
 from orbitsplit.learning.models.flops import FlopCount
 from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel, concatenate_batch
+from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.models.torch_flops import FlopCounter
 from orbitsplit.learning.models.torch_operators import copy_to_default_layout
 from orbitsplit.learning.models.torch_stage import get_gradient
@@ -236,9 +237,7 @@ class Reference:
     def _load_tensors(self, module: nn.Module, step: _Step, is_training: bool) -> None:
         module.train()  # A layer may keep other values in its tensors for evaluation.
         if step.tensors:
-            module.load_state_dict(
-                {name: torch.from_numpy(value) for name, value in step.tensors.items()}
-            )
+            load_state(module, step.tensors)
         if not is_training:
             module.eval()
         module.zero_grad()
