@@ -7,7 +7,6 @@ from tests.data.test_surveys import list_labels, write_table
 from orbitsplit.data.recordings import find_recordings
 
 
-@pytest.mark.xfail(strict=True, reason="the name or the label is misread")
 def test_absent_part_of_a_series_labels_no_shorter_name(tmp_path):
     write_recordings(tmp_path, "dawn.wav", "dawn.1.wav")
     write_table(tmp_path / "dawn.2.Table.1.selections.txt", [(0, 1, "wren")])
@@ -16,7 +15,6 @@ def test_absent_part_of_a_series_labels_no_shorter_name(tmp_path):
 
 
 @pytest.mark.parametrize("columns", [(), ("Begin File",)])
-@pytest.mark.xfail(strict=True, reason="the name or the label is misread")
 def test_names_match_in_any_unicode_form(tmp_path, columns):
     write_recordings(tmp_path, name := "fore\u0302t.wav")
     write_table(
@@ -25,7 +23,6 @@ def test_names_match_in_any_unicode_form(tmp_path, columns):
     assert list_labels(tmp_path) == [(name, "owl", (0, 1))]
 
 
-@pytest.mark.xfail(strict=True, reason="the name or the label is misread")
 def test_ditto_mark_is_no_species(tmp_path):
     write_recordings(tmp_path, "a.wav")
     write_table(tmp_path / "a.txt", [(0, 1, "owl"), (1, 2, '"'), (0, 2, "\u201d")])
@@ -33,7 +30,6 @@ def test_ditto_mark_is_no_species(tmp_path):
     assert rows == [("owl", False), ("", True), ("", True)]
 
 
-@pytest.mark.xfail(strict=True, reason="the name or the label is misread")
 def test_annotation_file_without_its_recording_names_that_cause(tmp_path):
     write_recordings(tmp_path, "a.wav")
     write_table(tmp_path / "b.txt", [])

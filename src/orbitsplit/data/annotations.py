@@ -21,6 +21,7 @@ OFFSET_TOLERANCE_S = 0.01  # Raven rounds the offset.
 
 _SUFFIXES = (".txt", ".tsv", ".csv")
 _HEAD_BYTE_COUNT = 2**16
+_DITTO_MARKS = "\"'\u201c\u201d\u201e\u3003"
 _BEGIN, _END, _OFFSET = "Begin Time (s)", "End Time (s)", "File Offset (s)"
 _FILE_COLUMNS = ("Begin Path", "Begin File")
 _END_FILE_COLUMNS = ("End Path", "End File")
@@ -157,6 +158,7 @@ def read_raven_table(path: Path, label_column: str | None) -> list[Annotation]:
         )
     column = _find_filled_column(table, label_columns)
     labels = table[column].tolist() if column else [""] * table.row_count
+    labels = [label if label.strip(_DITTO_MARKS) else "" for label in labels]
     end_files = _list_end_files(table, files, table[_BEGIN] - starts_s)
     fields = (starts_s.tolist(), ends_s.tolist(), labels, files, end_files)
     return list(dict.fromkeys(map(Annotation, *fields)))

@@ -3,6 +3,7 @@
 import functools
 import os
 import re
+import unicodedata
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path, PureWindowsPath
@@ -31,8 +32,11 @@ class RecordingFinder:
         self._by_directory: dict[Path, list[Path]] = defaultdict(list)
         for path in paths:
             self._by_directory[path.parent].append(path)
-            for name in {path.name.casefold(), path.stem.casefold()}:
+            for name in {_fold_name(path.name), _fold_name(path.stem)}:
                 self._by_name[name].append(path)
+        self._series_patterns = {
+            _get_name_pattern(path) for path in paths if path.suffix.lower() in AUDIO_SUFFIXES
+        }
         self._list_names = functools.cache(self._list_directory_names)
         self._has_better_site = functools.cache(self._find_better_site)
         self._is_distinctive = functools.cache(self._identifies_directory)
@@ -56,7 +60,7 @@ class RecordingFinder:
 
     def find_named(self, file: str, annotation_path: Path) -> Path | None:
         """Return the recording of a table's `file`, which may be a path on another machine."""
-        parts = PureWindowsPath(file.casefold()).parts or ("",)
+        parts = PureWindowsPath(_fold_name(file)).parts or ("",)
         namesakes = self._list_recordings(parts[-1])
         if os.path.isfile(path := annotation_path.parent / file.replace("\\", "/")):
             return next((other for other in namesakes if other.resolve() == path.resolve()), path)
@@ -71,9 +75,11 @@ class RecordingFinder:
         return list(filter(self._is_recording, self._by_name.get(name, ())))
 
     def _find_stem(self, annotation_path: Path) -> str:
-        stem = annotation_path.stem.casefold()
+        stem = _fold_name(annotation_path.stem)
         stem = stem if self._list_recordings(stem) else stem.removesuffix("labels").rstrip("_- ")
         while stem and not self._list_recordings(stem):
+            if "." in stem and _NUMBER.sub("#", stem) in self._series_patterns:
+                return ""  # `NAME.2` is absent from a series with `NAME.1`, and is not `NAME`.
             stem = stem.rpartition(".")[0]
         return stem
 
@@ -147,7 +153,7 @@ class RecordingFinder:
             and not directory.is_relative_to(other)
             for path in paths
             if _get_name_pattern(path) == pattern
-            or annotation_directory in self._annotation_directories.get(path.stem.casefold(), ())
+            or annotation_directory in self._annotation_directories.get(_fold_name(path.stem), ())
         )
 
     def _rank_directory(
@@ -155,12 +161,17 @@ class RecordingFinder:
     ) -> tuple[int, int]:
         """Return the length of the common end with `parts`, and the number of common names."""
         pairs = zip(reversed(directory.parts), reversed(parts), strict=False)
-        common_end_count = [*(own.casefold() == other for own, other in pairs), False].index(False)
+        common_end_count = [*(_fold_name(own) == other for own, other in pairs), False].index(False)
         annotation_names = self._list_names(annotation_directory).union(parts)
         return common_end_count, len(self._list_names(directory) & annotation_names)
 
     def _list_directory_names(self, directory: Path) -> frozenset[str]:
-        return frozenset(name.casefold() for name in directory.relative_to(self._root).parts)
+        return frozenset(_fold_name(name) for name in directory.relative_to(self._root).parts)
+
+
+def _fold_name(name: str) -> str:
+    """macOS writes an accent as a separate character, and other systems do not."""
+    return unicodedata.normalize("NFC", name.casefold())
 
 
 def _is_recording(path: Path) -> bool:
@@ -170,7 +181,7 @@ def _is_recording(path: Path) -> bool:
 def _contains_name(path: Path, name: str) -> bool:
     """Return whether whole words of the file's name spell `name`, whatever their separators."""
     pattern = r"[\W_]*".join(map(re.escape, normalize_column(name)))
-    return bool(re.search(rf"(?<![^\W_]){pattern}(?![^\W_])", path.stem.casefold()))
+    return bool(re.search(rf"(?<![^\W_]){pattern}(?![^\W_])", _fold_name(path.stem)))
 
 
 def _is_date(name: str) -> bool:
@@ -179,5 +190,5 @@ def _is_date(name: str) -> bool:
 
 def _get_name_pattern(path: Path) -> str:
     """Return the name with # for each number. All names without a number have one pattern."""
-    pattern, number_count = _NUMBER.subn("#", path.stem.casefold())
+    pattern, number_count = _NUMBER.subn("#", _fold_name(path.stem))
     return pattern if number_count else ""

@@ -138,10 +138,10 @@ def _apply_annotations(
     if not lists_other_files:
         return segments
     if not any(segment.segment_s for segment in segments):
+        reasons = dict.fromkeys(formats, _NO_RECORDING_REASON.format("like this file"))
+        reasons |= dict.fromkeys(used_paths, _NO_CALL_REASON)
         return [
-            replace(file, skip_reason=_NO_CALL_REASON)
-            if file.skip_reason and file.path in used_paths
-            else file
+            replace(file, skip_reason=file.skip_reason and reasons.get(file.path, file.skip_reason))
             for file in files
         ]
     species = {normalize_name(segment.species) for segment in segments if segment.species}
