@@ -19,9 +19,19 @@ No leak was found in the hosts: the bytes that `malloc` had handed out stayed at
 
 ## Fix
 
-Open. Trimming a host after 1 MiB instead of 12 gave the same digest and 1,005 MiB at version 437, instead of 1,223. But that still rose, from 849 MiB at
-version 80, and its cost in page faults was not measured on a quiet machine, so it was not kept. A lower `--processes` should lower the plateau.
+A host with satellites trims its heap at every trim period, whatever it has gained. With 60 satellites, 8 relays and 96 processes, for which `plan`
+estimates 1.3 GB, the anonymous PSS in MiB was:
+
+| Version | 60 | 180 | 430 | 670 |
+|---|---|---|---|---|
+| Before | 1,157 | 1,364 | 1,426 | 1,463 |
+| After | 927 | 1,078 | 1,129 | 1,164 |
+
+So it is not quite level: 8% more over the last 490 versions. `tracemalloc` in three hosts found 90 to 165 KB of new objects over 260 versions, mostly
+one connection for each new peer. Their resident memory rose by about 1 MB, probably copies of inherited pages, which the parent's size bounds.
+
+Cost: the weekly sweep, run alternately, took 61.1, 60.0 and 60.7 s, against 64.1, 59.4 and 59.1 s before.
 
 ## Test
 
-`tests/learning/test_retained_heap.py`, an expected failure, shows the first cause.
+`tests/learning/test_retained_heap.py`.
