@@ -1,6 +1,5 @@
 """`plan` counts a link's adjacent rows as one pass."""
 
-import pytest
 from tests.contacts.test_plan_passes import (  # noqa: F401
     END_S,
     PASSES,
@@ -14,7 +13,6 @@ from orbitsplit.experiment.preview.contacts import load_contacts, summarize_pass
 from orbitsplit.units import SECOND_US
 
 
-@pytest.mark.xfail(strict=True, reason="each row counts")
 def test_rate_steps_are_one_previewed_pass(build_plan):  # noqa: F811
     plan = build_plan(RING + format_passes(PASSES, (32, 64, 128, 32)))
     summary = summarize_passes(load_contacts(plan, END_S * SECOND_US), plan)

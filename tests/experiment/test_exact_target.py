@@ -16,7 +16,6 @@ def is_met(recall, **settings):
     return StopRule(Stop(**settings), [], uses_validation=False).is_met([evaluation] * 4)
 
 
-@pytest.mark.xfail(strict=True, reason="the mean of three times 0.7 is below 0.7")
 @pytest.mark.parametrize(
     "settings",
     [

@@ -8,8 +8,6 @@ from tests.inference.test_other_conditions import arrays, train_model  # noqa: F
 
 from orbitsplit import InputError, evaluate_run, run_job
 
-XFAIL = pytest.mark.xfail(strict=True, reason="the argument is not checked")
-
 
 def replace_rates(arrays, rates_hz):  # noqa: F811
     origin = json.loads(str(arrays["spectrogram_settings"])) | {"sample_rates_hz": rates_hz}
@@ -19,19 +17,17 @@ def replace_rates(arrays, rates_hz):  # noqa: F811
 @pytest.mark.parametrize(
     ("trained_rates_hz", "accepted", "refused"),
     [
-        pytest.param(
-            [8000, 16000], [[8000, 8000], None], [[16000, 48000], [4000, 8000]], marks=XFAIL
-        ),
-        pytest.param([48000, 48000], [[32000, 96000]], [[22050, 48000]], marks=XFAIL),
+        ([8000, 16000], [[8000, 8000], None], [[16000, 48000], [4000, 8000]]),
+        ([48000, 48000], [[32000, 96000]], [[22050, 48000]]),
     ],
 )
 def test_other_frequencies_are_refused(
     trained_rates_hz,
     accepted,
     refused,
-    arrays,
-    train_model,
-    tmp_path,  # noqa: F811
+    arrays,  # noqa: F811
+    train_model,  # noqa: F811
+    tmp_path,
 ):
     run, path = train_model(replace_rates(arrays, trained_rates_hz)), tmp_path / "other.npz"
     for rates_hz in accepted:
@@ -43,7 +39,6 @@ def test_other_frequencies_are_refused(
             evaluate_run(run, path)
 
 
-@XFAIL
 def test_version_and_split_are_checked(repository_directory, tmp_path):
     path = repository_directory / "tests/scenarios/tiny.toml"
     options = {"overrides": {"stop.max_versions": 2}, "process_limit": 1, "report": False}

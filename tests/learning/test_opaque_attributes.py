@@ -1,6 +1,5 @@
 """The search for a model's hidden state runs no `__getattr__` of the objects that it holds."""
 
-import pytest
 from torch import nn
 
 from orbitsplit.learning.models.torch_state import describe_state
@@ -15,9 +14,6 @@ class Placeholder:
         raise RuntimeError(name)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=RuntimeError, reason="getattr suppresses only AttributeError"
-)
 def test_state_behind_a_raising_getattr_is_found():
     layer = nn.Identity()
     layer.config = Placeholder()

@@ -43,7 +43,7 @@ from orbitsplit.records.layout import (
     PLAN_FILE,
     RUN_FILE,
 )
-from orbitsplit.records.run import Run
+from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Overrides, Scenario
 from orbitsplit.scenario.exclusions import restore_ignored_keys
 from orbitsplit.scenario.loading import StoredInputs, build_scenario, read_assignments
@@ -105,8 +105,9 @@ def run_job(
     scenario = inherit_format_version(scenario, Path(fork or directory))
     if (fork is None) != (at_version is None):
         raise InputError("--fork RUN and --at-version K must be given together")
-    source = None if fork is None or at_version is None else (Path(fork).absolute(), at_version)
-    if source:
+    source = None
+    if fork is not None:
+        source = Path(fork).absolute(), convert_version(at_version, "at_version")
         scenario = create_fork_scenario(scenario, *source)
     elif resume:
         scenario = inherit_forks(scenario, directory)

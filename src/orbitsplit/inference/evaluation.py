@@ -18,6 +18,8 @@ from orbitsplit.records.run import load_run
 from orbitsplit.scenario.sections.data import SyntheticCalls
 from orbitsplit.tables.names import normalize_name
 
+SPLIT_NAMES = ("test", "validation", "train")
+
 
 def evaluate_run(
     run: str | os.PathLike[str],
@@ -31,6 +33,8 @@ def evaluate_run(
 
     Classes are matched by name if the data set has names. An undefined metric is None.
     """
+    if split not in SPLIT_NAMES:
+        raise InputError(f"split = {split!r} must be one of {', '.join(SPLIT_NAMES)}")
     run, path = load_run(run), None if data_path is None else Path(data_path)
     classifier = load_classifier(run, version, factory, path)
     source: Path | SyntheticCalls | None = path
@@ -82,8 +86,27 @@ def _check_clips(
                     f"it was imported with {key} = {getattr(origin.settings, key):g}, but the "
                     f"run's data set with {expected:g}; import it with the same settings"
                 )
+        _check_sample_rates(origin, preprocessing.spectrogram)
     elif moments := preprocessing.get_training_moments():
         check_scale(split, images, *moments)
+
+
+def _check_sample_rates(origin: ClipOrigin, trained: ClipOrigin) -> None:
+    """Unlike `predict`, this has no recordings from which to leave out the untrained frequencies."""
+    if not (origin.sample_rates_hz and trained.sample_rates_hz):
+        return
+    full_rate_hz = 2 * trained.settings.max_frequency_hz
+    lowest_hz, highest_hz = (min(rate_hz, full_rate_hz) for rate_hz in trained.sample_rates_hz)
+    for rate_hz in origin.sample_rates_hz:
+        if not lowest_hz <= min(rate_hz, full_rate_hz) <= highest_hz:
+            trained_text = " to ".join(map(str, dict.fromkeys(trained.sample_rates_hz)))
+            common_hz = min(*origin.sample_rates_hz, lowest_hz) / 2
+            raise InputError(
+                f"it has recordings with a sample rate of {rate_hz} Hz, whose bands differ from "
+                f"those of the training recordings ({trained_text} Hz); "
+                f"import both with --max-frequency-hz {common_hz:g} and train again, or resample "
+                "the recordings that have the higher rate"
+            )
 
 
 def _convert_labels(

@@ -24,7 +24,7 @@ from orbitsplit.learning.process_settings import (
 )
 from orbitsplit.learning.seeding import seed_generators
 from orbitsplit.records.layout import RUN_FILE, SCENARIO_FILE
-from orbitsplit.records.run import Run
+from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.file_digests import hash_if_readable
 from orbitsplit.scenario.input_guard import watch_call
@@ -107,7 +107,7 @@ def resolve_version(run: Run, version: int | None) -> int:
     version = run.final_version if version is None else version
     if version is None:
         raise InputError(f"{run.path}: no version has been evaluated yet; name one with --version")
-    return version
+    return convert_version(version, "version")
 
 
 def load_model(run: Run, version: int | None, factory: str | None) -> nn.Sequential:

@@ -5,6 +5,7 @@ import csv
 import io
 import itertools
 import json
+import numbers
 import os
 import tomllib
 from collections.abc import Iterator, Mapping
@@ -283,6 +284,13 @@ def is_drain_version(
     if version > (stop["max_versions"] if target_version is None else target_version):
         return True
     return bool(version and max_time_s and metric_row["time_s"] > max_time_s)
+
+
+def convert_version(version: object, parameter_name: str) -> int:
+    """Return a version number from the Python API, which may be a NumPy integer, as an `int`."""
+    if isinstance(version, bool) or not isinstance(version, numbers.Integral):
+        raise InputError(f"{parameter_name} = {version!r} must be an integer")
+    return int(version)
 
 
 def load_run(path: str | os.PathLike[str]) -> Run:

@@ -116,7 +116,7 @@ def _check_version(source: Run, version: int, scenario: Scenario) -> None:
     early_count = sum(time_s < stop_s for time_s in source.read_commit_times_s().values())
     # The final version may have committed at the time of the stop, or may not be evaluated yet.
     final_version = max(early_count - 1, source.final_version or -1)
-    if type(version) is not int or not 0 <= version <= final_version:
+    if not 0 <= version <= final_version:
         raise InputError(
             f"--at-version {version!r}: expected a version of {source.path}, from 0 to {final_version}"
         )

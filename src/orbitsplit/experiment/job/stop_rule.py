@@ -7,6 +7,9 @@ import numpy as np
 from orbitsplit.learning.metrics import Evaluation
 from orbitsplit.scenario.sections.control import Stop
 
+# A mean of ratios that equals its target, such as that of three times 7/10, can be rounded below it.
+ROUNDING_FACTOR = 1 - 1e-12
+
 
 class StopRule:
     """With `uses_validation`, no metric of the test split affects a decision."""
@@ -18,7 +21,10 @@ class StopRule:
         self._metric, self._value = stop.get_target()
 
     def has_target_value(self, evaluation: Evaluation) -> bool:
-        return self._select_split(evaluation).get_columns()[self._metric] >= self._value
+        return (
+            self._select_split(evaluation).get_columns()[self._metric]
+            >= self._value * ROUNDING_FACTOR
+        )
 
     def is_met(self, evaluations: Sequence[Evaluation]) -> bool:
         """Return whether the last of `evaluations`, which start at version 0, meets the target."""
@@ -32,7 +38,7 @@ class StopRule:
         recalls = np.mean([evaluation.recalls for evaluation in recent], axis=0)
         # The recall of a species without clips is NaN, which satisfies no floor above 0.
         recalls = np.nan_to_num(np.delete(recalls, list(self._exempt_labels)))
-        return bool((recalls >= self._stop.min_class_recall).all())
+        return bool((recalls >= self._stop.min_class_recall * ROUNDING_FACTOR).all())
 
     def _select_split(self, evaluation: Evaluation) -> Evaluation:
         return (evaluation.validation if self._uses_validation else None) or evaluation

@@ -12,7 +12,14 @@ from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.contacts.capacity import GroundLinks
 from orbitsplit.contacts.graph import find_components
 from orbitsplit.contacts.plan import ContactPlan
-from orbitsplit.contacts.rows import Rows, concatenate_contacts, select_rows
+from orbitsplit.contacts.rows import (
+    Rows,
+    concatenate_contacts,
+    join_adjacent,
+    order_contacts,
+    select_rows,
+    select_uplinks,
+)
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.protocol.timing import compute_step_durations
 from orbitsplit.simulation.world import World
@@ -61,7 +68,8 @@ def load_contacts(plan: ContactPlan, horizon_us: int) -> Rows:
 
 
 def summarize_passes(contacts: Rows, plan: ContactPlan) -> dict[str, Any]:
-    uplinks = select_rows(contacts, contacts["source"] >= plan.satellite_count)
+    uplinks = select_uplinks(contacts, plan.satellite_count)
+    uplinks = join_adjacent(select_rows(uplinks, order_contacts(uplinks)))
     durations_s = (uplinks["end_us"] - uplinks["start_us"]) / SECOND_US
     is_whole = uplinks["start_us"] > 0
     durations_s = durations_s[is_whole] if is_whole.any() else durations_s

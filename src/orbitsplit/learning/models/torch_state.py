@@ -92,13 +92,13 @@ def _list_references(value: Any) -> list[tuple[object, Any]]:
         return []
     if isinstance(value, np.ndarray):
         return list(enumerate(value.flat)) if value.dtype.hasobject else []
-    attributes = getattr(value, "__dict__", None)
     if isinstance(value, list | tuple | types.CellType | types.MethodType | nn.Module):
         return list(enumerate(gc.get_referents(value)))
     # An extension type shows its numbers, such as a generator's position, only to `pickle`.
     with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
         if not isinstance(reduced := value.__reduce_ex__(4), str):
             contents = (*reduced[1:3], *(list(items or ()) for items in reduced[3:5]))
+            attributes = getattr(value, "__dict__", None)
             return list(enumerate([type(value), attributes, *contents]))
     return list(enumerate(gc.get_referents(value)))
 
