@@ -86,6 +86,13 @@ def test_outcomes_add_up_to_the_contributions(run_tiny):
     (check,) = [check for check in run.verdict.checks if check.promise == "P5"]
     total_count, *counts = map(int, re.findall(r"\d+", check.notes[0]))
     assert check.measures["contribution_counts"]["lost"]
+    trained = {
+        (row.relay, row.base_version, row.payload_digest)
+        for row in run.read_history()
+        if isinstance(row, events.ContributionSent)
+        or (isinstance(row, events.ContributionLost) and not row.payload_digest)  # never sent
+    }
+    assert total_count == len(trained) and "open" not in check.measures["contribution_counts"]
     assert total_count == sum(counts) == sum(check.measures["contribution_counts"].values())
 
 
@@ -117,8 +124,13 @@ def test_summary_of_an_earlier_release_is_corrected(tmp_path):
         {"links.duplicate_fraction": 0.5},
         {"links.impairments": [{"tier": "sensor", "region": "north", "loss_fraction": 0.4}]},
         {"sensors.awake_fraction": 0.5, "sensors.duty_period_s": 20},
+        {
+            "mobility": {"mobile_fraction": 1, "mean_dwell_s": 60},
+            "training.sensor_step_s": 20,
+            "links.loss_fraction": 0.2,
+        },
     ],
-    ids=["duplicates", "losses", "sleep"],
+    ids=["duplicates", "losses", "sleep", "moves"],
 )
 def test_energy_is_what_the_batteries_paid(run_tiny, overrides):
     overrides |= {"training.sensors_per_round": 8, "stop.max_time_s": 1445}
