@@ -21,8 +21,9 @@ The first fix counted only products, in the shape probe, and inferred the backwa
 missed dropout and augmentation, and it charged gradients under `no_grad`. PyTorch's own counter knows only products, and is the tests' reference for them.
 
 The default rates rose with the default model's count. With the former ones, every default job's step would have taken 4.67 s. A stored scenario has
-both rates even if its step times are set, so the former values still count as defaults. A job of an earlier format keeps them and its count of products, so
-that a sweep's added jobs have the step times of its earlier ones.
+both rates even if its step times are set, so the former values still count as defaults. A job of an earlier format keeps them and its release's count, so
+that a sweep's added jobs have the step times of its earlier ones. Counting all of its products was not enough: the independent test of the operator's tools extended a run with `F.conv2d`,
+whose rounds grew from 5 s to 3,618 s while `run.json` kept the former, which gave false violations of P4.
 
 Cost: building a user's model takes one more step, or eight if it has its own layers. Other models' step times change unless `training.sensor_step_s` and `training.relay_step_s` are set.
 

@@ -4,6 +4,7 @@ import math
 
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 from torch.nn import functional
 from torch.utils.flop_counter import FlopCounterMode
@@ -49,6 +50,16 @@ def create_augmentation(shape, class_count):
     front = Function(lambda self, x: x + torch.randn_like(x) if self.training else x)
     return add_head(front, shape, class_count)
 
+def create_functional(shape, class_count):
+    front = Function(lambda self, x: nn.functional.conv2d(x, self.weight, padding=1))
+    front.weight = nn.Parameter(torch.ones(2, 1, 3, 3))
+    return add_head(front, shape, class_count)
+
+def create_frozen(shape, class_count):
+    model = create_builtin(shape, class_count)
+    model[0].requires_grad_(False)
+    return model
+
 def create_detached(shape, class_count):
     front = Function(torch.no_grad()(lambda self, x: self.body(x)))
     front.body = nn.Conv2d(1, 2, 3, padding=1, bias=False)
@@ -67,11 +78,12 @@ def count_flops(function):
 def describe_model(repository_directory, tmp_path):
     (tmp_path / "models.py").write_text(MODELS)
 
-    def build_description(factory, overrides):
+    def build_description(factory, overrides, former_format_version=None):
         settings = {"data.synthetic.image_shape": [13, 10]} | overrides
         if factory:
             settings["model.factory"] = f"{tmp_path / 'models.py'}:{factory}"
         scenario = load_scenario(repository_directory / "tests/scenarios/tiny.toml", settings)
+        scenario = replace(scenario, former_format_version=former_format_version)
         return build_world(scenario).learner.describe_model()
 
     return build_description
@@ -139,7 +151,7 @@ def test_builtin_model_costs_as_much_as_its_layers_in_pytorch(describe_model, cu
     settings = Model(conv_channels=(4, 6), hidden_units=(7,))
     expected = count_builtin_flops(list_children(settings, (1, 13, 10), 4), cut)
     actual = [written["front_flops_per_clip"], written["back_flops_per_clip"]]
-    assert actual == [sum(count) for count in expected]
+    assert actual == [count.get_total(False) for count in expected]
 
 
 @pytest.mark.parametrize(
@@ -153,3 +165,16 @@ def test_builtin_model_costs_as_much_as_its_layers_in_pytorch(describe_model, cu
 )
 def test_front_costs_what_a_training_step_executes(describe_model, factory, expected):
     assert describe_model(factory, {})["front_flops_per_clip"] == expected
+
+
+@pytest.mark.parametrize(
+    ("factory", "expected"),
+    [
+        (None, [2 * 9360, 3 * (17280 + 384)]),
+        ("create_functional", [0, 3 * 2080]),
+        ("create_frozen", [9360, 2 * 12960 + 3 * (504 + 56)]),
+    ],
+)
+def test_job_of_a_former_format_keeps_the_count_of_its_release(describe_model, factory, expected):
+    description = describe_model(factory, {}, former_format_version=3)
+    assert [description["front_flops_per_clip"], description["back_flops_per_clip"]] == expected

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.utils._pytree import tree_leaves
 from torch.utils.flop_counter import conv_flop_count
@@ -70,6 +70,23 @@ class FlopCounter(EagerDispatchMode):  # type: ignore[no-untyped-call]
         elif not _COPYING_NAMES.fullmatch(name):
             self._other_count += _count_other_flops(name, arguments, keywords, output)
         return output
+
+
+@contextlib.contextmanager
+def record_matrix_layers(
+    module: nn.Module, clip_count: int, layers: list[tuple[int, bool]]
+) -> Iterator[None]:
+    """Append to `layers` what `count_former_flops` needs of the layers that run meanwhile."""
+
+    def record_layer(layer: Any, _: object, output: Tensor) -> None:
+        count = 2 * output.numel() * layer.weight.shape[1:].numel() // clip_count
+        layers.append((count, any(value.requires_grad for value in layer.parameters())))
+
+    with contextlib.ExitStack() as stack:
+        for layer in module.modules():
+            if isinstance(layer, nn.Conv1d | nn.Conv2d | nn.Conv3d | nn.Linear):
+                stack.enter_context(layer.register_forward_hook(record_layer))
+        yield
 
 
 def _count_product(name: str, arguments: Sequence[Any], output: Any) -> FlopCount | None:

@@ -15,9 +15,11 @@ from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.architecture import Child, check_cut
+from orbitsplit.learning.models.flops import count_former_flops
 from orbitsplit.learning.models.forward_interpreter import derive_graph
 from orbitsplit.learning.models.stages import Chain, Division, SplitModel
 from orbitsplit.learning.models.torch_bindings import load_state
+from orbitsplit.learning.models.torch_flops import record_matrix_layers
 from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_layers import Layer
 from orbitsplit.learning.models.torch_matching import (
@@ -105,7 +107,14 @@ def split_user_model(
     frozen_names = tuple(filter(reference.is_constant, candidates))
     model = traced.split(_select_division(traced, reference, frozen_names), is_guarded=True)
     step_count = _COUNTED_STEP_COUNT if traced.list_custom_layers() else 1
-    return dataclasses.replace(model, flop_counts=reference.count_flops(step_count))
+    former_counts = count_former_flops(traced.matrix_layers, bool(traced.untrained_parameter_names))
+    front, back = (
+        count._replace(former_count=former_count)
+        for count, former_count in zip(
+            reference.count_flops(step_count), former_counts, strict=True
+        )
+    )
+    return dataclasses.replace(model, flop_counts=(front, back))
 
 
 def _select_division(
@@ -218,9 +227,10 @@ class TracedModel:
             if not nn.parameter.is_lazy(value)
         }
         irregular_modules = _enter_evaluation_mode(model)
-        self._front_layers = _trace_layers(children[:cut], input_shape)
+        self._front_layers, front_matrices = _trace_layers(children[:cut], input_shape)
         self._activation_shape = self._front_layers[-1].output_shape
-        self._back_layers = _trace_layers(children[cut:], self._activation_shape)
+        self._back_layers, back_matrices = _trace_layers(children[cut:], self._activation_shape)
+        self.matrix_layers = front_matrices, back_matrices
         if (output_shape := self._back_layers[-1].output_shape) != (class_count,):
             raise InputError(
                 f"model.factory: the output for one clip has shape {output_shape}, "
@@ -449,13 +459,15 @@ def _iterate_modules(prefix: str, module: nn.Module) -> Iterator[tuple[str, nn.M
 
 def _trace_layers(
     children: Sequence[tuple[str, nn.Module]], input_shape: tuple[int, ...]
-) -> list[Layer]:
+) -> tuple[list[Layer], list[tuple[int, bool]]]:
+    """Return the layers, and the result of `record_matrix_layers`."""
     layers: list[Layer] = []
+    matrices: list[tuple[int, bool]] = []
     values = torch.zeros(_PROBE_CLIP_COUNT, *input_shape)
     for prefix, module in itertools.chain(*(_iterate_modules(*child) for child in children)):
         description = f"model.factory: layer {prefix} ({type(module).__name__})"
         try:
-            with torch.no_grad():
+            with torch.no_grad(), record_matrix_layers(module, _PROBE_CLIP_COUNT, matrices):
                 values = module(values)
         except Exception as error:
             raise InputError(
@@ -470,7 +482,7 @@ def _trace_layers(
             f"{description} ends a half of the model, so it must return one float32 tensor "
             "with the clips along the first of at least two axes"
         )
-    return layers
+    return layers, matrices
 
 
 def _is_batch(values: object) -> bool:
