@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from orbitsplit.records import events
+from orbitsplit.records.layout import FINAL_WATERMARK_FILE
 from orbitsplit.records.log import encode_frame, read_rows
 from orbitsplit.records.run import load_run
 from orbitsplit.verify import verify_run
@@ -54,6 +55,8 @@ def edit_rows(paths, row_type, edit_row):
         if indices:
             rows[indices[-1] : indices[-1] + 1] = edit_row(rows[indices[-1]])
             path.write_bytes(encode_frame(rows))
+            # The log stands for one that the job wrote, so its final length must not apply.
+            (path.parents[1] / FINAL_WATERMARK_FILE).unlink(missing_ok=True)
             return
     raise AssertionError(f"no log holds a {row_type.__name__}")
 
