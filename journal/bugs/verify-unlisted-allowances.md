@@ -14,32 +14,49 @@ Each allowance was added for a real case, and was wider than that case needed.
 
 ## Fix
 
-| Narrowed | Now |
+### Removed or narrowed
+
+| Allowance | Now | What that exposed |
+|---|---|---|
+| A lost control message extended both the fetch and the upload | It extends the fetch only. | |
+| A fault up to W later excused unlogged gradients | A planned fault must precede the end of that training. An unplanned one has another clock's time, and keeps W. | |
+| W/2 for a pause or an outage, and a pause as the third loss | Only a crash counts. Three silent replicas are a partition. | Misses of P4 in seeds 7100299 and 1007100385, of 1,500 |
+| Slowed holders slowed P3's clock | 3W, or twice the time that the copies need at the slowed rate | |
+| Every late rotation | It is judged like a handoff. | A bug: [late-rotation.md](late-rotation.md) |
+| A term that started too late | No excuse | A bug: [first-term-sets-at-once.md](first-term-sets-at-once.md) |
+| W/2 on lossy crosslinks, and 3W on unreliable ones | Only if the handoff arrived before the setting, which is all that F1 asks | A miss of F1 in geometry 1000092148, with 20% failed contacts, of 149 jobs |
+| 3W after a fault | W/2 for each victim, and the time that a satellite is paused, slowed or partitioned | |
+| Steps of W/256 and W/40 between interval starts | `verify` skips only a range over which the cycle's times are linear, and halves the step otherwise. The independent checker advances by the excess, between all edges. | |
+
+### No longer taken on trust
+
+| Value | Compared with |
 |---|---|
-| A lost control message that lasted from a fetch into the upload extended both | It extends the fetch only, in both checkers. |
-| A fault up to W later excused a relay's unlogged gradients | A planned fault must precede the end of that training. An unplanned one has another clock's time, and keeps W. |
-| Any slowdown of all holders stopped P3's clock | The clock runs at the fastest holder's fraction of its rate. That is still more than ample crosslinks need. |
+| W | The median pass in `contacts.csv`, or else the plan, built again. That takes 0.1 s for 200 relays. |
+| The planned training | The relay's longest whole training |
+| A real training's duration | The planned timeouts and its transfers' times, which the simulator logs in `TrainingComputed`. A first bound, from the transmission times alone, was up to 4 s too short in 17 of 800 seeds; it now includes each transfer's rounding and reply. None of 73,416 trainings exceeds it. |
+| A payload's digest and size | The worker's result, in the same row. Requiring equal checksums for equal digests was tried, but a relay that sends an old payload has those too. |
+| An attachment | The sensor's moves, restarts and repeated rounds |
+| A relay's wait, in the independent checker | The manual's bound, written again in `checker/inclusion.py` |
 
-Other allowances were removed on trial, on 669 seeded trials with time bounds and 76 fault-free geometries, 57 of them with lossy links.
-Each exposed late events of the protocol, so it stays. That shows that this protocol needs them, not that every protocol does.
+### Within the promises
 
-| Removed on trial | What then failed |
-|---|---|
-| W/2 for a paused or cut-off satellite | Seeds 7100299 (rule 4) and 1007100385 (rule 2). Nodes learn of a fault only through silence, so a long pause costs what a loss does. |
-| Late rotations | Seed 2007100319, without a fault: 77.5 s late |
-| W/2 for a handoff on lossy links | Geometry 91055, at a loss of 30%: 68 s late |
-| A term over no region, together with one that starts too late | 15 geometries. In 13, the first was the job's first term, which begins over no region and so has "set" at 1 s. Removing either excuse alone changed nothing, because the other applies. |
+- **A term over no region.** F1 is about the relays that the aggregator serves, and this one has none. An earlier count of 15 late geometries among 76 took such a term's start for its setting, so those were no misses.
+  The term is now judged at the end of its satellite's first real pass.
+- **A resume's cold start** loses every satellite at once, so it is a third loss.
+- **Rows that a power loss may have removed,** and the disks of an unfinished job on a cluster, give `partial` and never `ok`.
 
-A step of W/25,600 in the search for eligible intervals, instead of W/256, changed the verdict of none of the 669 trials. It was not adopted: it is sampling too, and its cost on large fleets was not measured.
+### Needed by every protocol
 
-These are within the promises, or are reported as unchecked:
+F1 cannot hold if the aggregator itself is lost, paused, slowed or cut off, from before its state has crossed until it sets: no message leaves it in time.
+The same holds if crosslinks separate it from the others, or if each satellite that it sends to is paused in turn, because the promises limit only losses.
 
-- A resume's cold start loses every satellite at once, so it is a third loss.
-- Rows that a power loss may have removed, and the disks of an unfinished job on a cluster, give `partial` and never `ok`. The run directory holds nothing more to judge.
+### Still open
 
-These were not attempted. `verify` takes W, the planned training, a real training's duration, a payload's digest and a codec's size from the job's own rows.
-A scheduled round's relay copies its sensors' tags. The independent checker samples every W/40, and has no bound on a relay's wait.
+The crash of a replica or of the successor within W before the setting excuses W/2. A protocol could do without that, by handing off two failure timeouts earlier, or to three successors at once.
+Of 692 seeds, about ten had a handoff that was late for such a crash, most of them beyond two losses. The allowance stays until the protocol does that, because any real kill near a handoff would otherwise fail the verdict.
 
 ## Test
 
-`tests/verify/test_unlisted_allowances.py` and `tests/checker/test_verdict_limits.py`. Each open gap is an expected failure.
+`tests/verify/test_unlisted_allowances.py`, with an expected failure for the open allowance, `tests/verify/test_links.py` and `tests/checker/test_verdict_limits.py`.
+The exposed misses are expected failures in `tests/seeded/test_deadlines.py` and `tests/faults/test_late_handoffs.py`.

@@ -65,3 +65,12 @@ def test_gateway_that_restarts_late_in_its_pass_delivers_a_version():
 )
 def test_full_downlink_delivers_a_new_version():
     Trial(2_000_000_267).run()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ViolationError,
+    reason="a known miss of rule 4: the only gateway pauses for 4.5 s just after the commit",
+)
+def test_gateway_that_pauses_briefly_delivers_a_version():
+    Trial(7100299).run()
