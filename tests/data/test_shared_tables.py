@@ -13,7 +13,6 @@ SEQUENCE_COLUMNS = ("Begin File", "File Offset (s)")
 
 
 @pytest.mark.parametrize("names", [("0600", "0600"), ("all", "all"), ("0600", "all")])
-@pytest.mark.xfail(strict=True, reason="the table is misread")
 def test_begin_file_labels_no_site_with_its_own_table(tmp_path, names):
     write_recordings(tmp_path, "north/0600.wav")
     for site, name, species in zip(("north", "south"), names, ("owl", "wren"), strict=True):
@@ -33,7 +32,6 @@ def write_paths(table_path, *directories):
     ("audio_directory", "table_directory", "expected"),
     [("north", ".", ["owl"]), ("north", "north", ["owl"]), (".", ".", []), ("audio", "tables", [])],
 )
-@pytest.mark.xfail(strict=True, reason="the table is misread")
 def test_paths_of_two_sites_label_no_common_recording(
     tmp_path, audio_directory, table_directory, expected
 ):
@@ -71,7 +69,6 @@ def test_table_above_a_site_labels_it_beside_its_own_table(tmp_path):
         (["2_b"], []),
     ],
 )
-@pytest.mark.xfail(strict=True, reason="the table is misread")
 def test_joined_sequences_continue_a_call_only_in_its_own(tmp_path, names, expected):
     """Each day was a sequence of the files a and b, of 2 s. Only `names` have a row."""
     write_recordings(tmp_path, *(f"{day}_{part}.wav" for day in "123" for part in "ab"))
@@ -92,7 +89,6 @@ def test_call_continues_in_the_next_number_without_padding(tmp_path):
 @pytest.mark.parametrize(
     "note", ["Windy, light rain\nTwo birds, distant", "Rain\nTwo birds, distant, faint", "a,b\nc,d"]
 )
-@pytest.mark.xfail(strict=True, reason="the table is misread")
 def test_note_of_two_lines_is_text(tmp_path, note):
     with (tmp_path / "index.csv").open("w", newline="") as stream:
         csv.writer(stream).writerows([("file", "species", "notes"), ("a.wav", "owl", note)])

@@ -5,24 +5,16 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
 
-from orbitsplit.data.annotations import (
-    OFFSET_TOLERANCE_S,
-    Annotation,
-    Format,
-    read_audacity_labels,
-    read_raven_table,
-)
+from orbitsplit.data.annotations import OFFSET_TOLERANCE_S, Annotation
 from orbitsplit.data.decoding import measure_duration_s
 from orbitsplit.data.recording_finder import RecordingFinder
 from orbitsplit.errors import InputError
 
 
-def read_annotations(
-    path: Path, file_format: Format, finder: RecordingFinder, label_column: str | None
+def assign_recordings(
+    path: Path, annotations: list[Annotation], finder: RecordingFinder
 ) -> Iterator[tuple[Path | None, Annotation | None]]:
-    """Yield each annotation after its recording. A file without any yields its recording alone."""
-    is_raven = file_format == "raven"
-    annotations = read_raven_table(path, label_column) if is_raven else read_audacity_labels(path)
+    """Yield each of the file's `annotations` after its recording, or else its recording alone."""
     if not annotations:
         yield finder.find_annotated(path), None
 
@@ -56,10 +48,17 @@ def _divide_annotation(
         return [(first, annotation), (last, replace(rest, end_s=length_s, skip_reason=reason))]
     if (rest_s := round(annotation.end_s - duration_s, 9)) <= OFFSET_TOLERANCE_S:
         return [(first, annotation)]
-    for path in finder.list_between(first, last) if last else ():
+    head = replace(annotation, end_s=duration_s)
+    paths_between = finder.list_between(first, last) if last else []
+    for path in paths_between:
         if (measure_s(path) or 0) < rest_s:
             raise InputError(
                 f"{table_path}: the selection at {annotation.start_s:g} s of {annotation.file} ends "
                 f"in {annotation.end_file}, and may cover {path.name}; make one for each file"
             )
-    return [(first, replace(annotation, end_s=duration_s)), (last, replace(rest, end_s=rest_s))]
+    if paths_between and annotation.is_end_file_inferred:
+        reason = (
+            f"it may continue in {paths_between[0].name} or {annotation.end_file}; add End File"
+        )
+        return [(first, head), (first, replace(annotation, start_s=duration_s, skip_reason=reason))]
+    return [(first, head), (last, replace(rest, end_s=rest_s))]

@@ -1,5 +1,6 @@
 """Reads Raven selection tables and Audacity label files."""
 
+import itertools
 import re
 from dataclasses import dataclass
 from pathlib import Path, PureWindowsPath
@@ -45,6 +46,7 @@ class Annotation:
     label: str
     file: str | None = None
     end_file: str | None = None
+    is_end_file_inferred: bool = False
     skip_reason: str = ""
 
 
@@ -159,18 +161,36 @@ def read_raven_table(path: Path, label_column: str | None) -> list[Annotation]:
     column = _find_filled_column(table, label_columns)
     labels = table[column].tolist() if column else [""] * table.row_count
     labels = [label if label.strip(_DITTO_MARKS) else "" for label in labels]
-    end_files = _list_end_files(table, files, table[_BEGIN] - starts_s)
-    fields = (starts_s.tolist(), ends_s.tolist(), labels, files, end_files)
+    if column := _find_filled_column(table, _END_FILE_COLUMNS):
+        end_files = list(map(_qualify_end_file, files, table[column].tolist()))
+    else:
+        end_files = _infer_end_files(table, files, table[_BEGIN] - starts_s)
+    is_inferred = [bool(file and not column) for file in end_files]
+    fields = (starts_s.tolist(), ends_s.tolist(), labels, files, end_files, is_inferred)
     return list(dict.fromkeys(map(Annotation, *fields)))
 
 
-def _list_end_files(
+def get_name_order(name: str) -> tuple[int, str]:
+    """Return the key that sorts a recorder's file names by time, with or without leading zeros."""
+    return len(name), name
+
+
+def _infer_end_files(
     table: Table, files: list[str | None], file_starts_s: NDArray[np.float64]
 ) -> list[str | None]:
-    """Without a column, a selection may end in a file whose start in the sequence lies within it."""
-    if column := _find_filled_column(table, _END_FILE_COLUMNS):
-        return list(map(_qualify_end_file, files, table[column].tolist()))
+    """A selection may end in a file whose start in the sequence lies within it."""
     order = np.argsort(file_starts_s, kind="stable")
+    is_same_start = np.diff(file_starts_s[order]) <= OFFSET_TOLERANCE_S
+    pairs = itertools.compress(itertools.pairwise(order), is_same_start)
+    if any(files[first] != files[second] for first, second in pairs):
+        # The table joins several sequences, so only the next name can be of the same one.
+        starts_s = dict(zip(map(str, files), file_starts_s, strict=True))
+        successors = dict(itertools.pairwise(sorted(starts_s, key=get_name_order)))
+        names = (successors.get(str(file)) for file in files)
+        return [
+            name if name and begin_s < starts_s[name] < end_s - OFFSET_TOLERANCE_S else None
+            for name, begin_s, end_s in zip(names, table[_BEGIN], table[_END], strict=True)
+        ]
     indices = np.searchsorted(file_starts_s[order], table[_END] - OFFSET_TOLERANCE_S) - 1
     rows = order[np.maximum(indices, 0)]  # of the last file that starts before each selection's end
     is_within = file_starts_s[rows] > table[_BEGIN]

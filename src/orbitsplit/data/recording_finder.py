@@ -5,9 +5,10 @@ import os
 import re
 import unicodedata
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path, PureWindowsPath
 
+from orbitsplit.data.annotations import get_name_order
 from orbitsplit.data.decoding import has_audio
 from orbitsplit.errors import InputError
 from orbitsplit.tables.names import normalize_column
@@ -42,25 +43,26 @@ class RecordingFinder:
         self._is_distinctive = functools.cache(self._identifies_directory)
         self._is_recording = functools.cache(_is_recording)
         self._annotation_directories: dict[str, set[Path]] = defaultdict(set)
+        # By a recording's stem: the directories of an annotation file, and of the path that it gives
+        self._references: dict[str, set[tuple[Path, tuple[str, ...]]]] = defaultdict(set)
         for path in annotation_paths:
-            self._annotation_directories[self._find_stem(path)].add(path.parent)
+            self._annotation_directories[stem := self._find_stem(path)].add(path.parent)
+            self._references[stem].add((path.parent, ()))
+
+    def add_references(self, annotation_path: Path, files: Iterable[str]) -> None:
+        """Register the `files` that a table names. All tables must precede the first search."""
+        for parts in map(_split_path, files):
+            stem = PureWindowsPath(parts[-1]).stem
+            self._references[stem].add((annotation_path.parent, parts[:-1]))
 
     def find_annotated(self, annotation_path: Path) -> Path | None:
         """Return `NAME.wav` for `NAME.txt`, `NAME.Table.1.selections.txt` or `NAME_labels.txt`."""
-        stem = self._find_stem(annotation_path)
-        path = self._select_path(self._list_recordings(stem), annotation_path, ())
-        if path is None or path.parent == annotation_path.parent:
-            return path
-        rank = self._rank_directory(path.parent, annotation_path.parent, ())
-        others = self._annotation_directories[stem]
-        is_taken = any(self._rank_directory(path.parent, other, ()) > rank for other in others)
-        return (
-            None if is_taken and not self._names_directory(path, annotation_path.parent) else path
-        )
+        paths = self._list_recordings(self._find_stem(annotation_path))
+        return self._select_path(paths, annotation_path, ())
 
     def find_named(self, file: str, annotation_path: Path) -> Path | None:
         """Return the recording of a table's `file`, which may be a path on another machine."""
-        parts = PureWindowsPath(_fold_name(file)).parts or ("",)
+        parts = _split_path(file)
         namesakes = self._list_recordings(parts[-1])
         if os.path.isfile(path := annotation_path.parent / file.replace("\\", "/")):
             return next((other for other in namesakes if other.resolve() == path.resolve()), path)
@@ -68,8 +70,9 @@ class RecordingFinder:
 
     def list_between(self, first: Path, last: Path) -> list[Path]:
         """Return the recordings in the directory of `first` whose names are between the two."""
+        low, high = get_name_order(first.name), get_name_order(last.name)
         paths = self._by_directory.get(first.parent, [])
-        return [p for p in paths if first.name < p.name < last.name and self._is_recording(p)]
+        return [p for p in paths if low < get_name_order(p.name) < high and self._is_recording(p)]
 
     def _list_recordings(self, name: str) -> list[Path]:
         return list(filter(self._is_recording, self._by_name.get(name, ())))
@@ -96,18 +99,36 @@ class RecordingFinder:
         if not (ranked := sorted(paths, key=rank_path, reverse=True)):
             return None
         best = ranked[0]
+        is_certain = functools.partial(self._names_directory, best, directory, parts)
         if (
             best.parent != directory
             and self._has_better_site(best.parent, _get_name_pattern(best), directory, parts)
-            and not self._names_directory(best, directory, parts)
+            and not is_certain()
         ):
             return None
-        if len(ranked) > 1 and rank_path(ranked[0]) == rank_path(ranked[1]):
+        if len(ranked) > 1 and rank_path(best) == rank_path(ranked[1]):
             raise InputError(
                 f"{annotation_path}: it could annotate {ranked[0]} or {ranked[1]}; put it beside "
                 "its recording, and name it after the recording's whole file name"
             )
-        return ranked[0]
+        return None if self._is_taken(best, directory, parts) and not is_certain() else best
+
+    def _is_taken(self, path: Path, annotation_directory: Path, parts: tuple[str, ...]) -> bool:
+        """Return whether another annotation of that name shows that `path` may be another site's."""
+        directory, names = path.parent, {_fold_name(path.stem), _fold_name(path.name)}
+        references = {item for name in names for item in self._references.get(name, ())}
+        own_parts = set(map(_fold_name, directory.absolute().parts))
+        if any(_find_site_name(parts, other) not in {None, *own_parts} for _, other in references):
+            return True
+        is_above = (
+            directory.is_relative_to(annotation_directory)
+            and self._list_names(directory).issuperset(parts)
+            and not any(map(self._is_recording, self._by_directory.get(annotation_directory, ())))
+        )
+        if is_above or directory == annotation_directory:
+            return False
+        common_count = self._rank_directory(directory, annotation_directory, parts)[1]
+        return any(self._rank_directory(directory, *item)[1] > common_count for item in references)
 
     def _names_directory(
         self, path: Path, annotation_directory: Path, parts: tuple[str, ...] = ()
@@ -167,6 +188,20 @@ class RecordingFinder:
 
     def _list_directory_names(self, directory: Path) -> frozenset[str]:
         return frozenset(_fold_name(name) for name in directory.relative_to(self._root).parts)
+
+
+def _split_path(file: str) -> tuple[str, ...]:
+    return PureWindowsPath(_fold_name(file)).parts or ("",)
+
+
+def _find_site_name(parts: tuple[str, ...], other_parts: tuple[str, ...]) -> str | None:
+    """Return the one directory in which `parts` differ, unless it is a drive or a user's home."""
+    if len(parts) != len(other_parts):
+        return None
+    indices = [index for index, name in enumerate(parts) if name != other_parts[index]]
+    if len(indices) != 1 or PureWindowsPath(parts[indices[0]]).anchor:
+        return None
+    return None if parts[: indices[0]][-1:] in (("users",), ("home",)) else parts[indices[0]]
 
 
 def _fold_name(name: str) -> str:

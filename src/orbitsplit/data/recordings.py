@@ -8,8 +8,8 @@ from pathlib import Path
 
 import numpy as np
 
-from orbitsplit.data.annotated_files import read_annotations
-from orbitsplit.data.annotations import detect_format, read_audacity_labels
+from orbitsplit.data.annotated_files import assign_recordings
+from orbitsplit.data.annotations import detect_format, read_audacity_labels, read_raven_table
 from orbitsplit.data.index_times import TIME_UNIT, check_unnamed_times
 from orbitsplit.data.recording_finder import AUDIO_SUFFIXES, RecordingFinder
 from orbitsplit.errors import InputError
@@ -112,11 +112,17 @@ def _apply_annotations(
     formats = {path: kind for path in candidate_paths if (kind := detect_format(path))}
     audio_paths = [file.path for file in files if file.path.suffix.lower() not in TEXT_SUFFIXES]
     finder = RecordingFinder(directory, audio_paths, list(formats))
-    segments, used_paths = [], set()
+    contents = {}
     for path, file_format in formats.items():
-        if file_format == "audacity" and finder.find_annotated(path) is None:
+        if file_format == "raven":
+            contents[path] = read_raven_table(path, label_column)
+            finder.add_references(path, {item.file for item in contents[path] if item.file})
+    segments, used_paths = [], set()
+    for path in formats:
+        if path not in contents and finder.find_annotated(path) is None:
             continue  # It may be any other table of numbers.
-        for audio_path, annotation in read_annotations(path, file_format, finder, label_column):
+        annotations = contents.pop(path) if path in contents else read_audacity_labels(path)
+        for audio_path, annotation in assign_recordings(path, annotations, finder):
             if audio_path is None and annotation is None:
                 continue
             target = audio_path or path

@@ -76,6 +76,7 @@ class TableParser:
         self.stream = stream
         self.required = required
         self.line_count = 0
+        self.has_spaced_header = False
         self.delimiter, self.header = self._find_header([*required, *optional])
         self.types = {
             name: kind for name, kind in {**required, **optional}.items() if name in self.header
@@ -113,6 +114,7 @@ class TableParser:
                 names = [column_by_key.get(normalize_column(cell), cell.strip()) for cell in cells]
                 missing = [name for name in self.required if name not in names]
                 if not missing:
+                    self.has_spaced_header = f"{delimiter} " in line
                     return delimiter, names
                 if any(names) and (closest is None or len(missing) < len(closest[0])):
                     closest = (missing, self.line_count, line.strip())
@@ -252,9 +254,13 @@ class TableParser:
                         f"{len(cells)} cells, but the header has {column_count}; "
                         f"quote any value that contains {self.delimiter!r}",
                     )
-                if any(holds_rows(cell, self.delimiter, column_count) for cell in cells):
+                if any(
+                    holds_rows(cell, index, self.delimiter, column_count, self.has_spaced_header)
+                    for index, cell in enumerate(cells)
+                ):
                     raise self._create_error(
-                        line_number, "a quoted cell holds later rows; remove its unpaired quotes"
+                        line_number,
+                        "a quoted cell holds later rows; remove its unpaired quotes, or its line breaks",
                     )
                 if "".join(cells).strip():
                     yield line_number, cells + [""] * (column_count - len(cells))

@@ -35,10 +35,19 @@ def _escape_cell(cell: str) -> str:
     return "\n".join('"' + line.replace('"', '""') + '"' for line in cell.split("\n"))
 
 
-def holds_rows(cell: str, delimiter: str, column_count: int) -> bool:
-    """Return whether `cell` has the delimiters that two quotes in one column of two rows enclose."""
+def holds_rows(
+    cell: str, index: int, delimiter: str, column_count: int, has_spaced_header: bool
+) -> bool:
+    """Return whether `cell`, at `index` in its row, is what two quotes in two rows enclose.
+
+    Prose has a space after each comma, which rows have only if their header does.
+    """
     if "\n" not in cell or column_count < 2:
         return False
     first_line, *lines, last_line = cell.split("\n")
+    is_ditto = not first_line.strip() or last_line.rstrip(" ").endswith(delimiter)
+    is_prose = not has_spaced_header and cell.count(delimiter) == cell.count(f"{delimiter} ")
+    if last_line.count(delimiter) < index or (is_prose and not is_ditto):
+        return False
     rows = [last_line + first_line, *filter(str.strip, lines)]
     return all(row.count(delimiter) >= column_count - 1 for row in rows)
