@@ -37,18 +37,7 @@ def create(input_shape, class_count, name):
 """
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "in_place",
-        *(
-            pytest.param(
-                name, marks=pytest.mark.xfail(strict=True, reason="the trace leaves a fake tensor")
-            )
-            for name in ("weights", "cache")
-        ),
-    ],
-)
+@pytest.mark.parametrize("name", ["in_place", "weights", "cache"])
 def test_layer_with_a_side_effect_is_exported(repository_directory, tmp_path, name):
     (tmp_path / "model.py").write_text(MODEL)
     overrides = {"model.factory": f"{tmp_path}/model.py:create", "model.arguments.name": name}

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import inspect
 import io
 import json
 import logging
@@ -15,13 +16,13 @@ import msgspec
 import torch
 from onnx_ir.passes import common
 from torch import nn
+from torch.overrides import TorchFunctionMode
 
 from orbitsplit.data.spectrogram import DYNAMIC_RANGE_DB
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.inference.export_check import (
     check_export,
     compute_outputs,
-    preserve_state,
     select_clips,
 )
 from orbitsplit.inference.export_operators import TRANSLATIONS
@@ -34,6 +35,7 @@ from orbitsplit.records.run import load_run
 EXPORT_FORMAT_VERSION = 1
 OPSET_VERSION = 18
 _EXAMPLE_CLIP_COUNT = 7  # An axis of length 0 or 1 would be exported as constant.
+_DATA_ATTRIBUTE = inspect.getattr_static(torch.Tensor, "data")
 
 
 class _Standardization(nn.Module):
@@ -54,6 +56,21 @@ class _Scores(nn.Module):
         return (logits.sigmoid() if self.is_multilabel else logits.softmax(dim=1)), logits
 
 
+class _DetachMode(TorchFunctionMode):
+    """Replaces `tensor.data` by `detach` and `copy_`. PyTorch's exporter can crash on it."""
+
+    has_access = False
+
+    def __torch_function__(
+        self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        if getattr(function, "__self__", None) is not _DATA_ATTRIBUTE:
+            return function(*arguments, **keywords or {})
+        self.has_access = True
+        tensor, *values = (argument.detach() for argument in arguments)
+        return tensor.copy_(*values) if values else tensor
+
+
 def export_run(
     run: str | os.PathLike[str],
     output_directory: Path | str,
@@ -64,10 +81,6 @@ def export_run(
     """Write the ONNX files and `preprocessing.json` to a new directory, and return their paths."""
     run, output_directory = load_run(run), Path(output_directory)
     classifier = load_classifier(run, version, factory)
-    preprocessing, children = classifier.preprocessing, list(classifier.model)
-    standardization = _Standardization(preprocessing.mean, preprocessing.standard_deviation)
-    front = nn.Sequential(standardization, *children[: classifier.cut])
-    back = nn.Sequential(*children[classifier.cut :], _Scores(preprocessing.is_multilabel))
     clips = select_clips(run, classifier)
     with (
         stage_output(output_directory, is_directory=True) as directory,
@@ -75,16 +88,18 @@ def export_run(
             classifier.settings
         ),  # It also excludes other threads, as the exporter needs.
     ):
-        activations = torch.from_numpy(compute_outputs(front, clips)[0])
-        for name, module, inputs, tensor_names in (
-            ("model", nn.Sequential(front, back), clips, ("clips", "scores", "logits")),
-            ("front", front, clips, ("clips", "activations")),
-            ("back", back, activations, ("activations", "scores", "logits")),
+        modules = _create_modules(classifier)
+        activations = torch.from_numpy(compute_outputs(modules["front"], clips)[0])
+        for name, inputs, tensor_names in (
+            ("model", clips, ("clips", "scores", "logits")),
+            ("front", clips, ("clips", "activations")),
+            ("back", activations, ("activations", "scores", "logits")),
         ):
+            # A trace can leave fake tensors in a layer, so each gets an instance of its own.
+            traced = _create_modules(load_classifier(run, classifier.version, factory))[name]
             path = directory / f"{name}.onnx"
-            with preserve_state(module):
-                _write_onnx(path, module, inputs[:_EXAMPLE_CLIP_COUNT].clone(), *tensor_names)
-            check_export(path, module, inputs)
+            _write_onnx(path, traced, inputs[:_EXAMPLE_CLIP_COUNT].clone(), *tensor_names)
+            check_export(path, modules[name], inputs)
         description = _describe_classifier(classifier) | {
             "digest": run.read_manifest(classifier.version)["digest"],
             "activation_shape": activations.shape[1:],
@@ -92,6 +107,14 @@ def export_run(
         text = json.dumps(description, indent=2, ensure_ascii=False)
         (directory / "preprocessing.json").write_text(text + "\n", encoding="utf-8")
     return sorted(output_directory.iterdir())
+
+
+def _create_modules(classifier: Classifier) -> dict[str, nn.Module]:
+    preprocessing, children = classifier.preprocessing, list(classifier.model)
+    standardization = _Standardization(preprocessing.mean, preprocessing.standard_deviation)
+    front = nn.Sequential(standardization, *children[: classifier.cut])
+    back = nn.Sequential(*children[classifier.cut :], _Scores(preprocessing.is_multilabel))
+    return {"model": nn.Sequential(front, back), "front": front, "back": back}
 
 
 def _describe_classifier(classifier: Classifier) -> dict[str, object]:
@@ -130,8 +153,12 @@ def _write_onnx(
         verbose=False,
     )
     try:
-        with _silence_exporter():
-            program = convert_model(module.eval())
+        with _DetachMode() as mode:  # This pass also fills the layers' caches with real tensors.
+            compute_outputs(module.eval(), inputs)
+        if mode.has_access:
+            module.requires_grad_(False)
+        with _silence_exporter(), mode if mode.has_access else contextlib.nullcontext():
+            program = convert_model(module)
             if not _has_dynamic_batch(program):  # Only strict capture keeps `len(inputs)` symbolic.
                 captured = torch.export.export(
                     module, (inputs,), dynamic_shapes=shapes, strict=True
