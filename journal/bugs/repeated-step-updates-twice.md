@@ -6,7 +6,7 @@ A comparison of random models with plain PyTorch, after the fix for [late state]
 
 ## Symptom
 
-In 30 of 2,348 models, the change of a running mean or variance in a round of two steps was 2% to 89% off, without a message.
+In 30 of 2,348 models, the change of a running mean or variance in a round of two steps was 1% to 89% off, without a message.
 
 ## Cause
 
