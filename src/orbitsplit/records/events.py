@@ -109,6 +109,7 @@ class TrainingComputed(RelayRow, tag=13):
     """The worker's result, as the relay's driver received it. Only `verify` reads this row.
 
     `max_duration_us` is the planned timeouts of all steps, plus the time of the sensors' transfers.
+    A training that had transfers but no result has an empty digest.
     """
 
     base_version: int

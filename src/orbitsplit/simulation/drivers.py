@@ -231,7 +231,8 @@ class RelayDriver(Driver):
 
     def _record_result(self) -> None:
         """Log the result before the relay gets it, so that `verify` need not take its word."""
-        if self._result and self._training_base:
+        result = self._result
+        if self._training_base and (result or self.cell.transfer_us):
             version = self._training_base.info.number
             timing = self.context.environment.get_phase(version).timing
             self.context.append_history(
@@ -239,8 +240,8 @@ class RelayDriver(Driver):
                     self.context.now_us,
                     self.cell.relay,
                     version,
-                    self._result.payload_digest,
-                    len(self._result.update.payload),
+                    result.payload_digest if result else b"",
+                    len(result.update.payload) if result else 0,
                     timing.max_training_us + self.cell.transfer_us,
                 )
             )
