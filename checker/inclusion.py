@@ -49,7 +49,7 @@ def measure_trainings(run):
             started_s[relay] = time_s
             if spans:
                 spans[-1][1] = min(spans[-1][1], time_s)
-        elif row["clip_count"]:
+        else:
             longest_s[relay] = max(longest_s[relay], time_s - started_s.get(relay, time_s))
         if not row.get("sensor_count", row.get("clip_count")):
             spans.append([time_s, math.inf])

@@ -7,7 +7,7 @@ pause of the relay, and after a turn in which the relay itself had nothing valid
 import bisect
 import itertools
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -33,7 +33,7 @@ from orbitsplit.verify.inclusion_bound import (
 from orbitsplit.verify.intervals import Interval, find_time_inside, merge_intervals
 from orbitsplit.verify.links import Contacts, FloatArray
 from orbitsplit.verify.run_records import RunRecords, format_time
-from orbitsplit.verify.trainings import iterate_credited_trainings
+from orbitsplit.verify.trainings import iterate_credited_attempts, iterate_credited_trainings
 from orbitsplit.verify.verdict import Check
 
 
@@ -68,7 +68,8 @@ class _WaitChecker:
         self._version_count = count_attempt_versions(phase, records.names.relay_count)
         self._commits_us = sorted(records.commit_times_us.values())
         self._commits_s = np.append(np.array(self._commits_us) / SECOND_US, np.inf)
-        self._trainings_s = _measure_trainings_s(records)
+        self._trainings_s = _measure_trainings_s(records, iterate_credited_trainings(records))
+        self._attempts_s = _measure_trainings_s(records, iterate_credited_attempts(records))
 
     def check_period(self, period: Interval, check: Check) -> None:
         """The bound is first computed without exemptions, which suffices unless it was missed."""
@@ -140,7 +141,7 @@ class _WaitChecker:
             deadlines_s = bound.compute_deadlines_s(
                 relay,
                 np.array([wait.start_us for wait in relay_waits]) / SECOND_US,
-                self._trainings_s[relay],
+                max(self._trainings_s[relay], self._attempts_s[relay]),
                 compute_loss_factor(records.scenario, region_name),
                 self._add_commits,
                 excluded,
@@ -181,9 +182,11 @@ class _WaitChecker:
         return self._commits_s.take(indices, mode="clip")
 
 
-def _measure_trainings_s(records: RunRecords) -> list[float]:
-    """Return by relay the planned training's duration, or that of its longest completed one."""
+def _measure_trainings_s(
+    records: RunRecords, trainings: Iterable[tuple[int, Interval]]
+) -> list[float]:
+    """Return by relay the planned training's duration, or that of the longest of its `trainings`."""
     durations_s = [records.facts.training_duration_s] * records.names.relay_count
-    for relay, (start_us, end_us) in iterate_credited_trainings(records):
+    for relay, (start_us, end_us) in trainings:
         durations_s[relay] = max(durations_s[relay], to_seconds(end_us - start_us))
     return durations_s

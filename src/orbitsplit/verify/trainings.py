@@ -1,11 +1,12 @@
 """The relays' trainings, compared with the workers' results and the time that their links took."""
 
+import bisect
 from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
 
-from orbitsplit.records.events import GradientsSent
+from orbitsplit.records.events import GradientsSent, TrainingFinished, TrainingStarted
 from orbitsplit.units import to_microseconds
 from orbitsplit.verify.empty_relays import iterate_completed_trainings
 from orbitsplit.verify.intervals import (
@@ -25,7 +26,9 @@ def check_computed_payloads(records: RunRecords, check: Check) -> None:
     """
     for (contribution_id, digest), sent in records.sent_contributions.items():
         rows = records.computed_trainings.get((sent.relay, sent.base_version), ())
-        times_us = [row.time_us for row in rows if row.time_us <= sent.time_us]
+        times_us = [
+            row.time_us for row in rows if row.payload_digest and row.time_us <= sent.time_us
+        ]
         node = records.names.satellite_count + sent.relay
         if (
             times_us
@@ -40,16 +43,40 @@ def check_computed_payloads(records: RunRecords, check: Check) -> None:
 
 def iterate_credited_trainings(records: RunRecords) -> Iterator[tuple[int, Interval]]:
     """Yield each completed training, up to the time that its timeouts, links and pauses explain."""
-    for relay, (start_us, end_us), base_version in iterate_completed_trainings(records):
-        rows = records.computed_trainings.get((relay, base_version), ())
-        if row := next((row for row in rows if row.time_us >= end_us), None):
-            faults = records.faults.list_node_faults(records.names.satellite_count + relay)
-            pauses = merge_intervals(
-                (fault.time_us, fault.end_us) for fault in faults if fault.kind == "pause"
-            )
-            paused_us = measure_overlap_us(pauses, start_us, end_us)
-            end_us = min(end_us, start_us + row.max_duration_us + paused_us)
-        yield relay, (start_us, end_us)
+    for relay, period, base_version in iterate_completed_trainings(records):
+        yield relay, _limit_period(records, relay, period, base_version)
+
+
+def iterate_credited_attempts(records: RunRecords) -> Iterator[tuple[int, Interval]]:
+    """Yield likewise each training with a sensor, also if it ended without a step or in a crash."""
+    faults, ends_us = records.faults, defaultdict[int, list[int]](list)
+    for finished in records.get_rows(TrainingFinished):
+        bisect.insort(ends_us[finished.relay], finished.time_us)
+    for relay in range(records.names.relay_count):
+        node_faults = faults.list_node_faults(records.names.satellite_count + relay)
+        crashes_us = [fault.time_us for fault in node_faults if fault.kind == "crash"]
+        halts_us = map(records.find_halt_us, faults.cold_starts_us)
+        ends_us[relay] = sorted([*ends_us[relay], *crashes_us, *halts_us, records.end_us])
+    for row in records.get_rows(TrainingStarted):
+        times_us = ends_us[row.relay]
+        if row.sensor_count and (index := bisect.bisect_right(times_us, row.time_us)) < len(
+            times_us
+        ):
+            period = row.time_us, times_us[index]
+            yield row.relay, _limit_period(records, row.relay, period, row.base_version)
+
+
+def _limit_period(records: RunRecords, relay: int, period: Interval, base_version: int) -> Interval:
+    start_us, end_us = period
+    rows = records.computed_trainings.get((relay, base_version), ())
+    if (row := next((row for row in rows if row.time_us >= end_us), None)) is None:
+        return period
+    faults = records.faults.list_node_faults(records.names.satellite_count + relay)
+    pauses = merge_intervals(
+        (fault.time_us, fault.end_us) for fault in faults if fault.kind == "pause"
+    )
+    explained_us = row.max_duration_us + measure_overlap_us(pauses, start_us, end_us)
+    return start_us, min(end_us, start_us + explained_us)
 
 
 def list_training_durations_us(records: RunRecords) -> list[int]:
