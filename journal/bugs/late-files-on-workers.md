@@ -20,7 +20,7 @@ what is read. The launcher marks a file that has changed since the command's sta
 Guessing the files from the source's strings was rejected, since names are computed. So was a restart for each missing file, which never ends for temporary names.
 The first version recursed, because the mirror looked for its copy with the `os.stat` that it had replaced.
 
-The cost is one round trip through the scheduler for each new path and machine, and for each installed library that the code imports.
+The cost is one round trip through the scheduler for each new path and machine. A spread job that has lost its Dask scheduler fails at a new path, and can be resumed.
 
 ## Test
 

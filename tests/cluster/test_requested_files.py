@@ -1,11 +1,21 @@
 """A worker gets the files that a job's code first looks for after the trial round."""
 
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
 import numpy as np
 import pytest
 import soundfile
+from tests.cluster.loopback import wait_until
 from tests.experiment.studies import run_study, write_files, write_study
 
 from orbitsplit import InputError, load_run
+from orbitsplit.errors import JobError
+from orbitsplit.scenario.file_requests import FileRequest, store_reply, wait_for_reply
+from orbitsplit.scenario.mirror import Mirror
 from orbitsplit.scenario.opened_files import list_opened_files, read_input_digests
 
 SETTINGS = 'training.algorithm_factory = "algorithm.py:Algorithm"\n'
@@ -92,3 +102,34 @@ def test_file_that_is_edited_before_a_worker_asks_for_it_stops_the_job(
     write_files(study, {"algorithm.py": source.replace("else 1", f"else {edit}")})
     assert cluster.start_command("sweep", "sweep.toml", "--processes=1", "--output=out").wait() == 1
     assert "optional.txt" in load_run(study / "out/jobs/seed-1").summary["reason"]
+
+
+def test_only_a_new_request_needs_the_session(tmp_path):
+    (directory := tmp_path / "requests").mkdir()
+    request = FileRequest("listing", str(tmp_path), ["/study"], [])
+    with ThreadPoolExecutor() as threads:
+        reply = threads.submit(wait_for_reply, request, str(directory))
+        wait_until(lambda: list(directory.glob("*.pending")))
+        store_reply(next(directory.glob("*.pending")), [])
+        reply.result()
+    shutil.rmtree(directory)
+    wait_for_reply(request, str(directory))
+    with pytest.raises(JobError, match=r"/study/gain\.txt"):
+        wait_for_reply(FileRequest("file", str(tmp_path), ["/study/gain.txt"], []), str(directory))
+
+
+def test_code_writes_into_a_directory_that_only_the_launcher_has(tmp_path):
+    (tmp_path / f"mirror{tmp_path}/home/logs").mkdir(parents=True)
+    (tmp_path / f"mirror{tmp_path}/home/data").mkdir()
+    mirror = Mirror("mirror", str(tmp_path), [], {}, [])
+    (tmp_path / ".mirror.json").write_bytes(msgspec.json.encode(mirror))
+    program = f"""if True:
+        import os, pathlib
+        from orbitsplit.scenario.mirror import enter_mirror
+        enter_mirror(pathlib.Path("{tmp_path}"))
+        os.makedirs("{tmp_path}/home/data/cache")
+        assert os.path.isdir("{tmp_path}/home/logs")
+        open("{tmp_path}/home/logs/calls.log", "a").close()
+        """
+    subprocess.run([sys.executable, "-c", program], check=True)
+    assert (tmp_path / "home/data/cache").is_dir() and (tmp_path / "home/logs/calls.log").exists()

@@ -4,6 +4,7 @@ It writes a `FileRequest` into its session's directory of requests, and waits. T
 the request, stores the launcher's reply in the mirror, and renames the request.
 """
 
+import contextlib
 import hashlib
 import os
 import time
@@ -24,6 +25,7 @@ PLACEHOLDER_TIME_NS = 1 * 10**9  # It is empty, because its directory has only b
 UNCHANGED_TIME_NS = 2 * 10**9
 CHANGED_TIME_NS = 3 * 10**9  # on the launcher's machine, since the command's start
 
+_answered_stems: set[str] = set()
 _read_status = os.stat  # A mirror replaces that function by one which calls this module.
 
 RequestKind = Literal["file", "listing", "module", "record"]
@@ -49,16 +51,20 @@ def wait_for_reply(request: FileRequest, directory: str) -> None:
     """All processes of a machine share one reply. Raise JobError if the launcher sends none."""
     content = msgspec.msgpack.encode(request)
     stem = f"{directory}/{hashlib.sha256(content).hexdigest()}"
+    if stem in _answered_stems:  # A spread job outlives its session if the Dask scheduler is lost.
+        return
     deadline_s = time.monotonic() + REPLY_TIMEOUT_S
     if not os.access(stem + ANSWERED_SUFFIX, os.F_OK):
-        write_atomically(Path(stem + PENDING_SUFFIX), content)
+        with contextlib.suppress(FileNotFoundError):
+            write_atomically(Path(stem + PENDING_SUFFIX), content)
     while not os.access(stem + ANSWERED_SUFFIX, os.F_OK):
-        if time.monotonic() > deadline_s:
+        if time.monotonic() > deadline_s or not os.access(directory, os.F_OK):
             raise JobError(
-                f"the launcher has not answered a request for {', '.join(request.paths)} "
-                f"within {REPLY_TIMEOUT_S:g} s"
+                f"a worker cannot reach the launcher to ask for {', '.join(request.paths)}; "
+                "resume the job when the Dask scheduler answers"
             )
         time.sleep(POLL_INTERVAL_S)
+    _answered_stems.add(stem)
 
 
 def store_reply(request_path: Path, entries: list[MirrorEntry]) -> None:

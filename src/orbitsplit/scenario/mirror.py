@@ -40,6 +40,7 @@ class Mirror(msgspec.Struct):
 _root = ""  # of this process's mirror, if it has one
 _mirror = Mirror("", "", [], {}, [])
 _start_ns = 0
+_list_names = os.listdir  # `enter_mirror` replaces that function.
 
 
 def enter_mirror(directory: Path) -> None:
@@ -92,6 +93,14 @@ def fetch_module(name: str, directories: Iterable[str]) -> bool:
     return bool(_root)
 
 
+def create_parent(path: object) -> None:
+    """Precede a write. The code has not created a directory that it found on the launcher's machine."""
+    parent = os.path.dirname(_decode_path(path))
+    if _root and not os.access(parent, os.F_OK) and redirect_path(parent) != parent:
+        with contextlib.suppress(FileExistsError):
+            os.mkdir(parent)  # Its audit event creates the ancestors.
+
+
 def report_opened_file(file: OpenedFile) -> None:
     """The launcher records it for the job, since the log of a pool or an agent does not return."""
     if _root:
@@ -110,8 +119,13 @@ def _find_launcher_path(path: str) -> str | None:
     path = os.path.abspath(path)
     if path.startswith(f"{_root}/"):
         return restore_path(path)
-    is_own = is_library_file(Path(path), None) or is_changed_since(Path(path), _start_ns)
-    return None if is_own else path
+    is_own_file = _is_modified_here(path) and not os.access(f"{path}/", os.F_OK)  # no directory
+    return None if is_own_file or is_library_file(Path(path), None) else path
+
+
+def _is_modified_here(path: str) -> bool:
+    """Return whether the worker's own disk has `path`, and it has changed since the task's start."""
+    return os.access(path, os.F_OK) and is_changed_since(Path(path), _start_ns)
 
 
 def is_user_call(frame: FrameType | None) -> bool:
@@ -135,9 +149,8 @@ def _locate_opened_file(file: Any, is_read: bool) -> Any:
     if not (path := _decode_path(file)):
         return file
     copy = fetch_file(path) if is_read else redirect_path(path)
-    if copy == path and not (is_read or os.access(parent := os.path.dirname(path), os.F_OK)):
-        # The code has found that directory, because the launcher has it.
-        copy = _root + path if redirect_path(parent) != parent else path
+    if copy == path and not is_read:
+        create_parent(path)
     return file if copy == path else copy
 
 
@@ -166,11 +179,18 @@ def _inspect_path(function: Callable[..., Any], /, path: Any, **keywords: Any) -
 def _list_directory(function: Callable[..., Any], /, path: Any = ".") -> Any:
     if (text := _decode_path(path)) and (launcher_path := _find_launcher_path(text)):
         _send_request("listing", [launcher_path])
-        path = path if (copy := redirect_path(text)) == text else copy
+        if (copy := redirect_path(text)) != text and not _has_only_gained_files(text, copy):
+            path = copy
     return function(path)
 
 
+def _has_only_gained_files(directory: str, copy: str) -> bool:
+    """Return whether the worker's own `directory` is the newer one, as on a shared disk."""
+    return _is_modified_here(directory) and set(_list_names(directory)) >= set(_list_names(copy))
+
+
 def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
-    """Cover the callers that have bound the original functions, as `pathlib` has in Python 3.13."""
-    if event == "os.scandir" and isinstance(arguments[0], str | os.PathLike):
-        _list_directory(str, arguments[0])
+    if event in ("os.mkdir", "os.rename"):
+        create_parent(arguments[event == "os.rename"])
+    elif event == "os.scandir" and isinstance(arguments[0], str | os.PathLike):
+        _list_directory(str, arguments[0])  # In Python 3.13, `pathlib` has the original function.

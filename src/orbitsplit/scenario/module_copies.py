@@ -255,7 +255,9 @@ class ModuleCopies:
         self._take_added_directories()
         top_name = name.removeprefix(self._prefix).partition(".")[0]
         if top_name not in SHARED_NAMES and top_name not in self.sources.requested_names:
-            if fetch_module(top_name, self._get_search_path()):
+            location = self._locate(top_name)[0]
+            is_installed = location and not location.is_user_module()
+            if not is_installed and fetch_module(top_name, self._get_search_path()):
                 self.sources.forget_absence(top_name)
             self.sources.requested_names.add(top_name)
 

@@ -13,7 +13,7 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
 
-from orbitsplit.scenario.mirror import fetch_file
+from orbitsplit.scenario.mirror import create_parent, fetch_file
 
 OPEN_EVENT = "orbitsplit.open"  # with the path, and whether the file is opened for writing
 ARGUMENT_EVENT = "orbitsplit.argument"  # with a word of a command, which may be a path
@@ -86,6 +86,8 @@ def _execute_module(execute: Callable[[ModuleType], None], module: ModuleType) -
 
 
 def _wrap_module(module: ModuleType) -> None:
+    if module.__name__ == "torch":
+        vars(module)["save"] = _wrap_torch_save(module.save)
     for name, parameter_name in _READERS.get(module.__name__, {}).items():
         reader: Any = getattr(module, name, None)
         wrap = functools.partial(_wrap_reader, module.__name__, parameter_name)
@@ -93,6 +95,15 @@ def _wrap_module(module: ModuleType) -> None:
             reader.__init__ = wrap(reader.__init__, 1)  # type: ignore[misc]
         elif reader:
             setattr(module, name, wrap(reader, 0))
+
+
+def _wrap_torch_save(save: Callable[..., None]) -> Callable[..., None]:
+    @functools.wraps(save)
+    def save_in_directory(obj: object, f: object, *values: Any, **keywords: Any) -> None:
+        create_parent(f)
+        save(obj, f, *values, **keywords)
+
+    return save_in_directory
 
 
 def _wrap_reader(
@@ -111,6 +122,7 @@ def _wrap_reader(
                 arguments[key] = f"{name[:index]}{prefix}/{name[index:].lstrip('/')}"
             mode = arguments.get(path_index + 1, keywords.get("mode")) or "r"
             is_written = module_name in _MODULES_WITH_MODES and str(mode)[0] in "wx"
+            create_parent(copy)  # It may be about to create the file.
             if module_name != "sqlite3":  # It raises an event of its own.
                 sys.audit(OPEN_EVENT, copy, is_written)
         values = tuple(arguments.pop(index) for index in range(len(values)))
