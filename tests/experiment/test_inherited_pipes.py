@@ -2,12 +2,9 @@
 
 import os
 
-import pytest
-
 from orbitsplit.backends.forking import fork_child, kill_child
 
 
-@pytest.mark.xfail(strict=True, reason="the child has closed the descriptor, and reuses its number")
 def test_closing_an_inherited_pipe_closes_no_file_of_the_child():
     descriptors = os.pipe()
 

@@ -224,10 +224,16 @@ def _close_descriptors(kept_descriptor: int) -> None:
     """Close the inherited sockets and pollers, whose owners a child never finalises.
 
     Regular files stay open: a cache may drop a memory map, which then closes its own descriptor.
+    A pipe's number stays in use, because `subprocess` finalises the user's former pipes later.
     """
     gc.freeze()
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):  # the listing's own descriptor is closed by now
-            is_file = os.readlink(f"/proc/self/fd/{descriptor}").startswith("/")
-            if descriptor > 2 and descriptor != kept_descriptor and not is_file:
+            target = os.readlink(f"/proc/self/fd/{descriptor}")
+            if descriptor <= 2 or descriptor == kept_descriptor or target.startswith("/"):
+                continue
+            if target.startswith("pipe:"):
+                with open(os.devnull, "r+b") as substitute:
+                    os.dup2(substitute.fileno(), descriptor, inheritable=False)
+            else:
                 os.close(descriptor)
