@@ -53,6 +53,7 @@ from orbitsplit.records.machine import record_machine
 from orbitsplit.scenario import Scenario, load_scenario
 from orbitsplit.scenario.job_guard import complete_trace, guard_task
 from orbitsplit.scenario.mirror import enter_mirror
+from orbitsplit.scenario.native_readers import wrap_native_readers
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World, build_world
 
@@ -157,6 +158,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         case "verify":
             gc.disable()  # The rows live until the end, and scanning them takes a fifth of the time.
             enter_mirror(directory)
+            wrap_native_readers()
             save_verdict(directory)
         case "pool":
             _serve_pool_task(task, machine)
