@@ -18,7 +18,8 @@ When the user's code opens, tests, lists or imports a path that the mirror lacks
 what is read. The launcher marks a file that has changed since the command's start, and opening it ends the job. Each newly opened file is reported to the launcher, which logs it for a single job.
 
 Guessing the files from the source's strings was rejected, since names are computed. So was a restart for each missing file, which never ends for temporary names.
-The first version recursed, because the mirror looked for its copy with the `os.stat` that it had replaced.
+The first version recursed, because the mirror looked for its copy with the `os.stat` that it had replaced. Workers that could not see the launcher's disk showed three more
+mistakes: a mirror's directory was taken for the worker's own, a write into it failed, and a worker's `verify` did not redirect native readers.
 
 The cost is one round trip through the scheduler for each new path and machine. A spread job that has lost its Dask scheduler fails at a new path, and can be resumed.
 

@@ -8,14 +8,17 @@ from pathlib import Path
 import pytest
 from tests.experiment.studies import (
     MODEL_SETTINGS,
+    STRATEGY_SETTINGS,
     format_model,
     format_strategy,
+    get_merge_result,
     run_study,
     write_files,
     write_study,
 )
 
-from orbitsplit import InputError, run_sweep
+from orbitsplit import InputError, load_run, run_sweep
+from orbitsplit.verify import verify_run
 
 # The recipe of the documentation of `importlib`
 REGISTRATION = """
@@ -99,6 +102,14 @@ def test_equal_factories_that_find_different_files_are_different_jobs(tmp_path, 
         result = run_sweep(tmp_path / "sweep.toml", tmp_path / "out", process_limit=1, report=False)
         first, second = (job.summary["final_digest"] for job in result.jobs)
         assert first != second
+
+
+def test_moved_file_that_a_strategy_names_by_its_former_path_gives_no_violation(tmp_path):
+    source = format_strategy(gain=f"float(open('{tmp_path}/old/gain.txt').read())")
+    files = {"strategy.py": source, "gain.txt": "2"}
+    run_study(study := write_study(tmp_path / "old", STRATEGY_SETTINGS, files))
+    study = study.rename(tmp_path / "new")
+    assert get_merge_result(verify_run(load_run(study / "run"))) == "partial"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a file's content is recorded")

@@ -127,6 +127,12 @@ class InputGuard(FileObserver):
                 self._check_watched_files(call_paths)
         self.raise_failure()
 
+    def check_absent_file(self, opened_path: str) -> None:
+        """Raise InputError if it is an input. A moved study's code may still name its former path."""
+        for file in self._opened_files:
+            if file.digest != WRITTEN and file.path == os.path.normpath(opened_path):
+                self._fail(format_change(file.factory_key, Path(file.path)))
+
     def raise_failure(self) -> None:
         if self.failure:
             raise InputError(self.failure)
@@ -312,6 +318,10 @@ def watch_call(guard: InputGuard | None = None) -> Iterator[None]:
         guard.start_call()
     try:
         yield
+    except FileNotFoundError as error:
+        if guard:
+            guard.check_absent_file(str(error.filename))
+        raise
     finally:
         if guard:
             guard.finish_call()
