@@ -1,5 +1,10 @@
 """A training that really takes long gives no false violation."""
 
+import itertools
+
+import pytest
+from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
+from tests.seeded.contact_plans import write_contact_plan
 from tests.verify.test_inclusion_waits import list_late_waits, starved  # noqa: F401
 
 from orbitsplit.records import events
@@ -29,3 +34,19 @@ def test_relay_whose_first_step_outlasts_the_staleness_limit_has_no_bound(starve
 def test_attempt_that_no_transfer_explains_does_not_prolong_the_bound(starved):  # noqa: F811
     add_slow_attempt(starved, 40)
     assert list_late_waits(starved)
+
+
+@pytest.mark.xfail(strict=True, reason="every relay's cycle has the fleet's median training")
+def test_cycle_is_no_faster_than_the_relays_own_fastest_sensor(tmp_path):
+    """From 240 s to 1,200 s, only the slow half of the relays has contact."""
+    region = {"latitude_deg": 0, "longitude_deg": 0, "relay_count": 1}
+    regions = [
+        region | {"name": "fast", "sensors_per_relay": 3},
+        region | {"name": "slow", "sensors_per_relay": 1, "sensor_kbit_s": 0.001},
+    ]
+    scenario = create_ring_scenario(tmp_path, relay_count=2, overrides={"fleet.regions": regions})
+    rows = [row.split(",") for row in (tmp_path / "plan.csv").read_text().splitlines()[1:]]
+    rows = [row for row in rows if "relay-0" not in row or not 240 <= int(row[2]) < 1200]
+    write_contact_plan(tmp_path / "plan.csv", map(",".join, rows))
+    times_us = [version.time_us for version in run_job(scenario, 1500).versions]
+    assert max(b - a for a, b in itertools.pairwise(times_us)) > 3 * WINDOW_S * SECOND_US
