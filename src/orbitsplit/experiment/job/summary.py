@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib.metadata
+import itertools
 import platform
 from typing import Any
 
@@ -20,7 +21,8 @@ from orbitsplit.experiment.training_period import (
     list_depletions,
     summarize_depletions,
 )
-from orbitsplit.protocol.timing import describe_round_limit
+from orbitsplit.protocol.context import Environment
+from orbitsplit.protocol.timing import compute_step_durations, describe_round_limit
 from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
@@ -88,6 +90,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "training_duration_s": to_seconds(
             max(phase.timing.training_us for phase in (world, *world.phases))
         ),
+        "relay_min_training_durations_s": _list_min_training_durations_s(world),
         "step_message_byte_counts": [
             measure_round_messages(StepTag(0, version, 0, 0), world)._asdict()
             for version in versions
@@ -99,6 +102,26 @@ def describe_run(world: World) -> dict[str, Any]:
         "version_byte_count": learner.version_byte_count,
         "provenance": describe_provenance(world),
     }
+
+
+def _list_min_training_durations_s(world: World) -> list[float]:
+    """Return by relay the training's time at the best rate and step time of its initial sensors."""
+
+    def compute_duration_us(phase: Environment, sensors: slice) -> int:
+        kbit_s, step_us = phase.sensors.kbit_s[sensors].max(), phase.sensors.step_us[sensors].min()
+        durations = compute_step_durations(
+            phase.scenario, phase.learner, float(kbit_s), int(step_us)
+        )
+        return sum(durations.list_durations(phase.scenario.training.steps_per_round))
+
+    edges = [0, *itertools.accumulate(world.relays.sensor_count.tolist())]
+    phases = (world, *world.phases)
+    return [
+        to_seconds(max(compute_duration_us(phase, slice(first, end)) for phase in phases))
+        if first < end
+        else 0.0
+        for first, end in itertools.pairwise(edges)
+    ]
 
 
 def _list_duty_cycles_us(world: World) -> list[tuple[int, ...]]:
