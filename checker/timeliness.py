@@ -340,7 +340,14 @@ class Coverage:
 
     def finish_cycle(self, relay, time_s, closures=(), has_allowances=True):
         time_s = fetched_s = self.finish_fetch(relay, time_s, closures, has_allowances)
-        training_s = self.run.info["training_duration_s"]
+        floors_s = dict(
+            zip(
+                self.run.relays,
+                self.run.info.get("relay_min_training_durations_s", ()),
+                strict=False,
+            )
+        )
+        training_s = max(self.run.info["training_duration_s"], floors_s.get(relay, 0))
         for start_s, end_s in self.silent_spans.get(relay, ()):
             if start_s < time_s + training_s and time_s < end_s + self.round_trip_s:
                 time_s = end_s + self.round_trip_s  # The relay must ask to learn of their return.

@@ -16,6 +16,9 @@ The bound used the fleet's planned training or the relay's longest completed one
 
 Every attempt counts, also one that ends without a step or in a crash. The simulator logs how long its timeouts and transfers explain, so idling gains a relay nothing.
 
+P4's cycle had the same mistake: a job violated rule 2 while only a region with slow sensors had contact. The cycle is now no faster than the relay's fastest sensor allows.
+A run that began without that time in `run.json` is still judged by the fleet's.
+
 ## Test
 
 `tests/verify/test_slow_trainings.py`

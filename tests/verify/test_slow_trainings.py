@@ -2,7 +2,6 @@
 
 import itertools
 
-import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
 from tests.seeded.contact_plans import write_contact_plan
 from tests.verify.test_inclusion_waits import list_late_waits, starved  # noqa: F401
@@ -36,7 +35,6 @@ def test_attempt_that_no_transfer_explains_does_not_prolong_the_bound(starved): 
     assert list_late_waits(starved)
 
 
-@pytest.mark.xfail(strict=True, reason="every relay's cycle has the fleet's median training")
 def test_cycle_is_no_faster_than_the_relays_own_fastest_sensor(tmp_path):
     """From 240 s to 1,200 s, only the slow half of the relays has contact."""
     region = {"latitude_deg": 0, "longitude_deg": 0, "relay_count": 1}

@@ -50,6 +50,7 @@ class RunFacts(msgspec.Struct):
     update_byte_count: int
     version_byte_count: int
     round_duration_s: float | None = None  # None in early formats
+    relay_min_training_durations_s: list[float] = []  # with its fastest sensor; from format 4
     frozen_names: list[str] = []
     wide_buffer_names: list[str] = []
     parameter_aliases: dict[str, str] = {}

@@ -80,7 +80,10 @@ def _limit_period(records: RunRecords, relay: int, period: Interval, base_versio
 
 
 def list_training_durations_us(records: RunRecords) -> list[int]:
-    """Return by relay the planned duration, or less if each of its whole trainings took less."""
+    """Return by relay the planned duration, or less if each of its whole trainings took less.
+
+    It is more if the relay's fastest sensor needs more, unless one that moved there has been faster.
+    """
     scenario, table = records.scenario, records.get_table(GradientsSent)
     step_counts = [phase.training.steps_per_round for phase in scenario.list_phases()]
     last_steps_us: defaultdict[int, list[int]] = defaultdict(list)  # by relay
@@ -90,16 +93,21 @@ def list_training_durations_us(records: RunRecords) -> list[int]:
             last_steps_us[row.relay].append(row.time_us)
     for times_us in last_steps_us.values():
         times_us.sort()
+    floors_us = dict(enumerate(map(to_microseconds, records.facts.relay_min_training_durations_s)))
     longest_us: dict[tuple[int, int], int] = {}  # by relay and phase
     for relay, (start_us, end_us), base_version in iterate_completed_trainings(records):
         if has_time_in_range(last_steps_us[relay], start_us + 1, end_us):
             key = relay, scenario.find_phase_index(base_version)
             longest_us[key] = max(longest_us.get(key, 0), end_us - start_us)
-    planned_us = to_microseconds(records.facts.training_duration_s)
-    return [
-        min(
-            planned_us,
-            max(longest_us.get((relay, phase), planned_us) for phase in range(len(step_counts))),
+            if not scenario.before_fork:  # A fork's floor is that of its slowest phase.
+                floors_us[relay] = min(floors_us.get(relay, 0), end_us - start_us)
+    durations_us = []
+    for relay in range(records.names.relay_count):
+        planned_us = max(
+            to_microseconds(records.facts.training_duration_s), floors_us.get(relay, 0)
         )
-        for relay in range(records.names.relay_count)
-    ]
+        phases_us = [
+            longest_us.get((relay, phase), planned_us) for phase in range(len(step_counts))
+        ]
+        durations_us.append(min(planned_us, max(phases_us)))
+    return durations_us
