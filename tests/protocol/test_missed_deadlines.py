@@ -1,4 +1,4 @@
-"""Open misses of P4 on the default constellation and model, with slow satellites."""
+"""The deadlines of P4 on the default constellation and model, with slow satellites."""
 
 from pathlib import Path
 
@@ -11,14 +11,18 @@ class MissedDeadlineError(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=MissedDeadlineError, reason="a slow satellite delays P4")
+OPEN_MISS = pytest.mark.xfail(
+    strict=True, raises=MissedDeadlineError, reason="a slow satellite delays P4"
+)
+
+
 @pytest.mark.parametrize(
     "name",
     [
         "two_slow_satellites",
         "two_losses_and_slow_replica",
-        "slow_gateway_delays_delivery",
-        "aggregator_fault_after_gap",
+        pytest.param("slow_gateway_delays_delivery", marks=OPEN_MISS),
+        pytest.param("aggregator_fault_after_gap", marks=OPEN_MISS),
     ],
 )
 def test_job_meets_its_deadlines(name, tmp_path):

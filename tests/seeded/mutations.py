@@ -40,8 +40,8 @@ MUTATIONS = {
     ),
     "replica_ignores_its_promise": (
         "protocol/consensus/replica.py",
-        " or not self.accept_term(record.term):",
-        " or self.accept_term(record.term) is None:",
+        " and self.accept_term(record.term)",
+        " and self.accept_term(record.term) is not None",
     ),
     "unconfirmed_version_is_served": (
         "protocol/aggregation/aggregator.py",
@@ -50,7 +50,7 @@ MUTATIONS = {
     ),
     "joint_record_needs_one_quorum": (
         "protocol/consensus/record.py",
-        "for members in (self.members, self.old_members)",
+        "for members in (self.members, self.old_members)\n            if members",
         "for members in (self.members,)",
     ),
     "no_write_back": (
@@ -67,6 +67,16 @@ MUTATIONS = {
         "protocol/aggregation/aggregator.py",
         "self._commit_round(record.old_members)",
         "self._commit_round()",
+    ),
+    "candidate_ignores_witness": (
+        "protocol/consensus/election.py",
+        "campaign.witnessed = vote.witnessed",
+        "pass",
+    ),
+    "witness_replaces_every_copy": (
+        "protocol/consensus/replication.py",
+        "if self.record.has_single_quorum(self._list_current()):",
+        "if True:",
     ),
     "restarted_replica_counts": (
         "protocol/consensus/record.py",

@@ -25,7 +25,7 @@ from orbitsplit.protocol.stored import StoredVersion
 Mechanism = Literal["handoff", "rotation"]
 TrafficKind = Literal[
     "control", Mechanism, "handoff_state", "rotation_state", "record", "version", "upload", "archive",
-    "slow_record", "new_archive",
+    "slow_record", "new_archive", "urgent",
 ]  # fmt: skip
 # The blobs for a successor are logged under their mechanism, but must not delay a quorum's.
 STATE_KINDS: dict[Mechanism, TrafficKind] = {
@@ -37,12 +37,15 @@ LOGGED_KINDS: dict[TrafficKind, TrafficKind] = {kind: name for name, kind in STA
 LOGGED_KINDS["slow_record"] = "record"
 # A new version's copies share a link with uploads, which would otherwise keep it in the record.
 LOGGED_KINDS["new_archive"] = "archive"
+# A quorum may need a slow replica, on whose links one queued record can take minutes.
+LOGGED_KINDS["urgent"] = "control"
 TRAFFIC_PRIORITIES: dict[TrafficKind, int] = {
-    "control": 0, "handoff": 1, "rotation": 1, "record": 2, "handoff_state": 2, "rotation_state": 2,
+    "urgent": -1, "control": 0, "handoff": 1, "rotation": 1,
+    "record": 2, "handoff_state": 2, "rotation_state": 2,
     "version": 3, "upload": 4, "new_archive": 4, "archive": 5, "slow_record": 5
 }  # fmt: skip
 # The other kinds are small and overtake these, so no queue delays them.
-BULK_KINDS = frozenset(TRAFFIC_PRIORITIES) - {"control", "handoff", "rotation"}
+BULK_KINDS = frozenset(TRAFFIC_PRIORITIES) - {"urgent", "control", "handoff", "rotation"}
 
 
 class Message(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=True):
@@ -244,22 +247,37 @@ class ReplicaStatus(Message, frozen=True):
     missing: MissingBlobs
 
 
+class WitnessRequest(Message, frozen=True):
+    """A quorum of one replica set has stored the joint `record`, which is stripped of its state."""
+
+    record: Record
+
+
+class WitnessReply(Message, frozen=True):
+    """The sender's votes elect no candidate with a record below `position`."""
+
+    incarnation: int
+    position: Position
+
+
 class Probe(Message, frozen=True):
     pass
 
 
-class LinkTest(Message, frozen=True):
+class LinkTest(Message, frozen=True, omit_defaults=True):
     """Bulk traffic without content, which shows whether the sender's links still carry any."""
 
     padding: bytes
+    repeat_count: int = 0
 
 
-class LinkTestReply(Message, frozen=True):
+class LinkTestReply(Message, frozen=True, omit_defaults=True):
     incarnation: int
+    repeat_count: int = 0  # of its test
 
 
 class Resignation(Message, frozen=True):
-    """The aggregator of `term` has stalled, as had `stall_count` - 1 of its predecessors."""
+    """The aggregator or candidate of `term` has stalled, as had `stall_count` - 1 of its predecessors."""
 
     term: Term
     stall_count: int
@@ -278,13 +296,14 @@ class Prepare(Message, frozen=True):
     position: Position = NO_POSITION  # of the highest record that the candidate has
 
 
-class Vote(Message, frozen=True):
+class Vote(Message, frozen=True, omit_defaults=True):
     term: Term
     is_pre_vote: bool
     is_granted: bool
     incarnation: int
     current_term: Term
     record: Record | None  # whole only if the candidate may adopt it; see `Record.strip_state`
+    witnessed: Record | None = None  # stripped, and only if it is higher than `record`
 
 
 class BlobQuery(Message, frozen=True):
@@ -362,6 +381,7 @@ SatelliteMessage = (
     UploadPart | Submission | BootQuery | Replies | VersionQuery | VersionReply | VersionOrder
     | Announcement | AggregatorQuery | SlowSatellites
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
+    | WitnessRequest | WitnessReply
     | BlobPart | BlobQuery | LinkTest | LinkTestReply | Resignation | Handoff
     | HolderMessage | ArchiveStatus | ManifestReply
 )  # fmt: skip

@@ -45,7 +45,7 @@ class Network:
         self._here = Branch(context.node, is_destination=False, children=())
         self.loopback: deque[SatelliteMessage] = deque()
         self._backoff: Backoff[int] = Backoff(context, context.timing.tick_us)  # of the neighbors
-        # By satellite that an aggregator has found slow, until when bulk is routed around it.
+        # By satellite that has been found slow, until when bulk is routed around it.
         self.slow_until_us: dict[int, int] = {}
         self._planned_drain_us: dict[int, int] = {}  # of all packets sent to each neighbor
         # A route is cached for a range of sizes, whose transmissions differ by at most one slot.
@@ -145,6 +145,14 @@ class Network:
         )
         return remote.difference(routes)
 
+    def list_slow_satellites(self) -> tuple[int, ...]:
+        now_us = self._context.now_us
+        return tuple(node for node, end_us in self.slow_until_us.items() if now_us < end_us)
+
+    def record_slow_satellite(self, satellite: int) -> None:
+        context = self._context
+        self.slow_until_us[satellite] = context.now_us + 3 * context.timing.pass_window_us
+
     def has_slow_link(self) -> bool:
         """Return whether the queue to some neighbor drains far more slowly than planned."""
         return self._count_slow_links() > 0
@@ -234,15 +242,14 @@ class Network:
         context = self._context
         now_us = context.now_us
         size_class = packet.byte_count // self._size_step_bytes + 1
-        slow: tuple[int, ...] = ()
-        if self.slow_until_us and packet.kind in BULK_KINDS:
-            slow = tuple(node for node, end_us in self.slow_until_us.items() if now_us < end_us)
+        is_bulk = packet.kind in BULK_KINDS
+        slow = self.list_slow_satellites() if self.slow_until_us and is_bulk else ()
         key = (destinations, size_class, packet.avoided, slow)
         # A queue matters once it is long enough for another route to be faster.
         busy_until_us = {
             neighbor: time_us
             for neighbor, time_us in context.device.get_link_backlog().items()
-            if packet.kind in BULK_KINDS
+            if is_bulk
             and time_us > now_us + 2 * context.timing.link_timeout_us
             and not self._is_slow(neighbor)  # then all its links may be, so it is bypassed whole
         }

@@ -9,7 +9,6 @@ from orbitsplit.protocol.aggregation.aggregator import Aggregator
 from orbitsplit.protocol.aggregation.version_sender import send_version
 from orbitsplit.protocol.archive.holder import ArchiveHolder
 from orbitsplit.protocol.consensus.election import Campaign, Election
-from orbitsplit.protocol.consensus.record import Member
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.consensus.succession import get_mechanism
 from orbitsplit.protocol.consensus.transfer import split_blobs
@@ -59,6 +58,8 @@ class Satellite:
             self._network.handle_delayed(message)
             if self._aggregator:
                 self._aggregator.handle_delayed_packet()
+            else:
+                self._election.handle_delayed_packet()
         elif isinstance(message, m.Packet):
             self._network.handle_undelivered(message)
         elif isinstance(message, m.GatewayMessage):
@@ -98,12 +99,14 @@ class Satellite:
                 aggregator.handle_boot_query(source, message)
             case m.ReplicaStatus() if aggregator:
                 aggregator.handle_replica_status(source, message)
+            case m.WitnessReply() if aggregator:
+                aggregator.handle_witness_reply(source, message)
             case m.ArchiveStatus() if aggregator:
                 aggregator.handle_archive_status(source, message)
             case m.ManifestReply() if aggregator:
                 aggregator.handle_manifest_reply(source, message)
             case m.LinkTestReply() if aggregator:
-                aggregator.stall_detector.record_test_reply(Member(source, message.incarnation))
+                aggregator.stall_detector.record_test_reply(source, message)
             case m.AggregatorQuery() if aggregator:
                 # A gateway searches for the aggregator when its requests go unanswered.
                 aggregator.stall_detector.start_link_test()
@@ -132,8 +135,13 @@ class Satellite:
             case m.Write():
                 network.send(source, replica.handle_write(message))
                 self._follow_term(message.record.term == replica.current_term)
+            case m.WitnessRequest():
+                network.send(source, replica.handle_witness_request(message), "urgent")
+                self._follow_term(message.record.term == replica.current_term)
             case m.BlobPart():
+                position = replica.get_position()
                 network.send(source, replica.handle_part(message))
+                self._follow_term(replica.get_position() > position)  # It may be a member only now.
                 self._election.handle_part()
             case m.Heartbeat():
                 is_accepted = replica.accept_term(message.term)
@@ -142,13 +150,16 @@ class Satellite:
             case m.Probe():
                 network.send(source, replica.get_status())
             case m.LinkTest():
-                network.send(source, m.LinkTestReply(replica.member.incarnation))
+                network.send(
+                    source, m.LinkTestReply(replica.member.incarnation, message.repeat_count)
+                )
             case m.Resignation():
+                network.record_slow_satellite(source)
                 self._follow_term(replica.handle_resignation(message))
             case m.Prepare():
                 vote = replica.handle_prepare(message, self._aggregator is not None)
                 mechanism = get_mechanism(self._context.environment, replica.record)
-                network.send(source, vote, mechanism if message.is_handoff else "control")
+                network.send(source, vote, mechanism if message.is_handoff else "urgent")
                 self._follow_term(vote.is_granted and not message.is_pre_vote)
             case m.Vote():
                 self._election.handle_vote(source, message)

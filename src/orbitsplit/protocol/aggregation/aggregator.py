@@ -1,6 +1,6 @@
 """The aggregator role: it merges contributions and writes the record, one write at a time.
 
-Only a commit can supersede a write that is in progress.
+Only a commit, or a change of the replicas that block it, can supersede a write that is in progress.
 Nothing leaves it before a quorum has stored the record that implies it. `responder.py` holds
 the replies until then.
 """
@@ -17,7 +17,7 @@ from orbitsplit.protocol.aggregation.responder import Responder
 from orbitsplit.protocol.aggregation.version_sender import VersionSender
 from orbitsplit.protocol.archive.index import ArchiveIndex
 from orbitsplit.protocol.consensus.election import Campaign
-from orbitsplit.protocol.consensus.membership import propose_members
+from orbitsplit.protocol.consensus.membership import propose_members, replace_failed_members
 from orbitsplit.protocol.consensus.peers import PeerMonitor
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, Member, Record
 from orbitsplit.protocol.consensus.replication import Replicator
@@ -37,6 +37,7 @@ from orbitsplit.protocol.messages import (
     Retire,
     Submission,
     UploadPart,
+    WitnessReply,
 )
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.observations import CommitStarted, WriteObserved
@@ -75,6 +76,7 @@ class Aggregator:
             self._monitor.inherit_suspects(campaign.handoff.suspects)
         elif campaign.cause == "takeover":  # The predecessor was silent for a failure timeout.
             self._monitor.suspect_satellite(adopted.term.satellite)
+            self._monitor.inherit_slow_satellites()
         predecessor = campaign.handoff or resignation
         self.stall_detector = StallDetector(
             context,
@@ -106,7 +108,9 @@ class Aggregator:
         )
 
     def cancel_timers(self) -> None:
-        self._context.cancel_timers(self._handle_tick, self._advance_round)
+        self._context.cancel_timers(
+            self._handle_tick, self._advance_round, self._handle_overdue_write
+        )
 
     def handle_upload_part(self, gateway: int, part: UploadPart) -> None:
         header = part.header
@@ -185,14 +189,22 @@ class Aggregator:
             self._context.count_branch("stale_aggregator_rejected")
             self._step_down()
             return
+        self._monitor.record_reply(source, status.incarnation)
+        self._replicator.handle_status(source, status)
+        self._continue_write()
+
+    def handle_witness_reply(self, source: int, reply: WitnessReply) -> None:
+        self._monitor.record_reply(source, reply.incarnation)
+        self._replicator.handle_witness_reply(source, reply)
+        self._continue_write()
+
+    def _continue_write(self) -> None:
         context = self._context
         silence_us = context.now_us - self._last_tick_us
         if self.responder.confirmed is None and silence_us > context.timing.failure_timeout_us:
             # After a pause, old replies must not announce a term that has been replaced since.
             self._step_down()
             return
-        self._monitor.record_reply(source, status.incarnation)
-        self._replicator.handle_status(source, status)
         if self._is_writing and self._replicator.has_quorum():
             self._confirm_write()
         self._advance_round()
@@ -240,6 +252,24 @@ class Aggregator:
             context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
             self._advance_round()
 
+    def _handle_overdue_write(self) -> None:
+        """With two replicas lost, a slow third one blocks the write, and so their replacement.
+
+        A joint record with the same state then supersedes it, for which a witness suffices.
+        """
+        context, replicator, record = self._context, self._replicator, self._replicator.record
+        if record.old_members:
+            replicator.request_witnesses()
+        elif members := replace_failed_members(
+            context.node, record.members, replicator.list_lagging(), self._monitor
+        ):
+            context.count_branch("replica_change_supersedes_write")
+            self._is_writing = False
+            joint_record = replace(record, members=members, old_members=record.members)
+            self._write_record(replace(joint_record, sequence=record.sequence + 1))
+        retry_us = context.now_us + context.timing.control_round_trip_us
+        context.set_timer(self._handle_overdue_write, retry_us)
+
     def _announce_term(self, confirmed: Record) -> None:
         """Tell each satellite once. One in a planned partition is told when it has a route."""
         if satellites := self._uninformed_satellites:
@@ -264,6 +294,7 @@ class Aggregator:
         self._network.multicast(
             (member.satellite for member in self._replicator.record.list_voters()),
             Resignation(self.term, self.stall_detector.stall_count + 1),
+            "urgent",
         )
         self._step_down()
 
@@ -502,6 +533,8 @@ class Aggregator:
         )
         self._is_writing, self._write_started_us = True, context.now_us
         self._replicator.start_write(record, self._ledger.retain_blobs(record.list_blob_digests()))
+        sent_us = max(context.now_us, self._replicator.queue_end_us)
+        context.set_timer(self._handle_overdue_write, sent_us + context.timing.part_round_trip_us)
         self._report_write(record)
         # Commit rules and boot queries can cause a write within every tick, and repairs need ticks.
         is_recent = context.now_us <= self._last_tick_us + context.timing.tick_us
@@ -514,6 +547,7 @@ class Aggregator:
         previous, responder.confirmed = responder.confirmed, record
         responder.confirmed_blobs = self._replicator.blobs
         self._is_writing = False
+        context.cancel_timers(self._handle_overdue_write)
         # Group commit: sums take at most half of the links' time, however large they are.
         self._next_write_us = 2 * context.now_us - self._write_started_us
         if previous:
@@ -536,7 +570,7 @@ class Aggregator:
             self._announce_term(record)
         elif previous.old_members:
             context.emit_observation(ReplicasChanged(context.now_us, list(replicas)))
-            retired = {member.satellite for member in previous.old_members}.difference(replicas)
+            retired = dict(previous.old_members).keys() - dict(record.list_voters()).keys()
             self._network.multicast(retired, Retire(record.get_position()))
         if previous is None or previous.round.versions[-1] != record.round.versions[-1]:
             version = responder.publish_version(record)

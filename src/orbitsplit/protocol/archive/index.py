@@ -179,8 +179,8 @@ class ArchiveIndex:
                 polled.update(self._rank_candidates(partners, satellites)[:CANDIDATE_COUNT])
             for silent in sorted(self._silent.intersection(satellites)):
                 candidates = self._rank_candidates(live, excluded=[*satellites, *live])
-                if self._monitor.is_slow(silent):  # Two slow ones would replace each other in turn.
-                    candidates = list(filterfalse(self._monitor.is_slow, candidates))
+                if self._monitor.is_impaired(silent):  # Two would replace each other in turn.
+                    candidates = list(filterfalse(self._monitor.is_impaired, candidates))
                 candidates = candidates[:CANDIDATE_COUNT]
                 for candidate in candidates:
                     if self._heard_us.get(candidate, heard_since_us) > heard_since_us:

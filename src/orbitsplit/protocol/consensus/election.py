@@ -5,6 +5,9 @@ record names other replicas, it needs their quorum too. Any record that a quorum
 contained in the adopted one, because the two quorums share a member.
 
 The election is control traffic alone. Blobs move only if the winner lacks some of that record's.
+
+A slow satellite wins it as easily as any other, so a candidate tests its own links meanwhile, and
+withdraws if they are slow. Satellites that are known to be slow campaign last, and do not withdraw.
 """
 
 from collections.abc import Callable
@@ -15,6 +18,7 @@ from msgspec.structs import replace
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Member, Position, Record, Term
 from orbitsplit.protocol.consensus.replica import Replica
+from orbitsplit.protocol.consensus.stall import create_link_test
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
@@ -23,12 +27,15 @@ from orbitsplit.protocol.messages import (
     Heartbeat,
     MissingBlobs,
     Prepare,
+    Resignation,
+    SlowSatellites,
     TrafficKind,
     Vote,
 )
-from orbitsplit.protocol.network import Network
+from orbitsplit.protocol.network import MAX_FAULTY_COUNT, Network
 
 MAX_PREPARE_REPEAT_COUNT = 2
+TESTED_LINK_COUNT = 2 * MAX_FAULTY_COUNT + 1  # Some neighbors may be down.
 
 
 @dataclass
@@ -42,6 +49,7 @@ class Campaign:
     asked: set[int] = field(default_factory=set)
     voters: set[Member] = field(default_factory=set)
     blobs: dict[bytes, bytes] = field(default_factory=dict)
+    witnessed: Record | None = None  # the highest; the adopted record must be at least as high
     repeat_count: int = 0
     is_elected: bool = False
     # Of the fetch of missing blobs.
@@ -51,8 +59,12 @@ class Campaign:
 
     def get_traffic_kind(self) -> TrafficKind:
         if self.handoff is None:
-            return "control"
+            return "urgent"
         return "rotation" if self.cause == "rotation" else "handoff"
+
+    def get_highest_record(self) -> Record:
+        witnessed = self.witnessed or self.record
+        return max(self.record, witnessed, key=Record.get_position)
 
 
 class Election:
@@ -70,6 +82,7 @@ class Election:
         self._campaign: Campaign | None = None
         self._highest_term = replica.current_term
         self._retired_at: Position | None = None
+        self._next_test_us = 0
         # Votes that cross a slow satellite arrive late, until a campaign changes the record.
         self._backoff: Backoff[Position] = Backoff(context, 0)
 
@@ -145,6 +158,10 @@ class Election:
                 self._context.count_branch("takeover_follows_new_replica_set")
             campaign.record, campaign.holders = record, [source]
             campaign.prepare = replace(prepare, position=record.get_position())
+        highest = campaign.get_highest_record().get_position()
+        if vote.witnessed and vote.witnessed.get_position() > highest:
+            self._context.count_branch("takeover_follows_witness")
+            campaign.witnessed = vote.witnessed
         self._continue_campaign(campaign)
 
     def handle_part(self) -> None:
@@ -154,13 +171,42 @@ class Election:
             campaign.progress_us = self._context.now_us
             self._finish_if_complete(campaign)
 
+    def handle_delayed_packet(self) -> None:
+        """Withdraw from the campaign if this satellite has just turned out to be slow."""
+        context, network, campaign = self._context, self._network, self._campaign
+        if (
+            campaign is None
+            or context.node in network.list_slow_satellites()
+            or not network.are_all_links_slow()
+        ):
+            return
+        context.count_branch("slow_candidate_withdraws")
+        network.record_slow_satellite(context.node)
+        announcement = SlowSatellites({context.node: network.slow_until_us[context.node]})
+        network.multicast(range(context.environment.plan.satellite_count), announcement)
+        self._abandon_campaign()
+        if not campaign.prepare.is_pre_vote:
+            previous = self._replica.resignation
+            resignation = Resignation(
+                campaign.prepare.term, previous.stall_count if previous else 0
+            )
+            network.multicast(campaign.asked, resignation, "urgent")
+
+    def _test_links(self) -> None:
+        context = self._context
+        if context.now_us >= self._next_test_us:
+            self._next_test_us = context.now_us + context.timing.stall_timeout_us
+            neighbors = context.environment.plan.list_neighbors(context.node, context.now_us)
+            test = create_link_test(context)
+            self._network.multicast(neighbors[:TESTED_LINK_COUNT], test, "slow_record")
+
     def _continue_campaign(self, campaign: Campaign) -> None:
-        record = campaign.record
+        record, highest = campaign.record, campaign.get_highest_record()
         if self._replica.member not in record.list_voters():
             self._context.count_branch("non_member_stops_campaign")
             self.retire_replica(record.get_position())
-        elif not record.has_quorum(campaign.voters):
-            unasked = {member.satellite for member in record.list_voters()} - campaign.asked
+        elif highest is not record or not record.has_quorum(campaign.voters):
+            unasked = {member.satellite for member in highest.list_voters()} - campaign.asked
             if unasked:
                 campaign.asked |= unasked
                 self._network.multicast(unasked, campaign.prepare, campaign.get_traffic_kind())
@@ -241,12 +287,15 @@ class Election:
         # The silent aggregator and the last candidate go last, because either may be dead.
         silent = (record.term.satellite, self._replica.current_term.satellite)
         others = [member for member in record.list_voters() if member.satellite not in silent]
-        member = self._replica.member
+        member, slow = self._replica.member, self._network.list_slow_satellites()
         rank = others.index(member) if member in others else len(others)
+        rank -= sum(other.satellite in slow for other in others[:rank])
         if record.term.satellite == member.satellite:
             rank = (
                 2 * REPLICA_COUNT
             )  # also after the voters of a joint record that it did not store
+        elif member.satellite in slow:
+            rank += len(others)
         self._context.set_timer(
             self._handle_timeout, time_us + rank * self._context.timing.rank_delay_us
         )
@@ -255,6 +304,7 @@ class Election:
         campaign = self._campaign
         if campaign is None:
             self.start_campaign("takeover", is_pre_vote=True)
+            self._test_links()
         elif campaign.is_elected:
             self._continue_fetch(campaign)
         elif campaign.repeat_count < MAX_PREPARE_REPEAT_COUNT:

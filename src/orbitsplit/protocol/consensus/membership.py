@@ -35,3 +35,17 @@ def propose_members(
         return None
     answered += [member for member in members if member.satellite not in chosen]
     return tuple(sorted(answered[:REPLICA_COUNT]))
+
+
+def replace_failed_members(
+    aggregator: int, members: tuple[Member, ...], lagging: Sequence[Member], monitor: PeerMonitor
+) -> tuple[Member, ...] | None:
+    """Return a different replica set if one of `lagging` has failed, else None. Probe the others."""
+    has_failed_member = False
+    for member in lagging:
+        if monitor.is_suspected(member.satellite) or monitor.has_restarted(member):
+            has_failed_member = True
+        else:
+            monitor.probe_member(member.satellite)
+    proposed = propose_members(aggregator, None, members, monitor) if has_failed_member else None
+    return None if proposed == members else proposed

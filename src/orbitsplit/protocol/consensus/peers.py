@@ -5,7 +5,7 @@ from collections.abc import Collection
 from orbitsplit.protocol.consensus.record import Member, get_domain
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import Probe, SlowSatellites, Suspect
-from orbitsplit.protocol.network import Network
+from orbitsplit.protocol.network import MAX_FAULTY_COUNT, Network
 from orbitsplit.units import NEVER_US
 
 MAX_PROBE_COUNT = 3
@@ -24,18 +24,30 @@ class PeerMonitor:
         self._suspected_until_us: dict[int, int] = {}
         self._slow_until_us: dict[int, int] = {}  # a reply does not clear this
         self._unannounced_slow_us: dict[int, int] = {}
+        self._restarted_us: dict[int, int] = {}  # when the last restart was noticed
+        self._unstable_until_us: dict[int, int] = {}  # after two restarts in quick succession
         self._by_distance: list[int] = []
 
     def record_request(self, satellite: int) -> None:
         self._asked_us.setdefault(satellite, self._context.now_us)
 
     def record_reply(self, satellite: int, incarnation: int) -> None:
+        if incarnation > self._incarnations.get(satellite, incarnation):
+            self._record_restart(satellite)
         if incarnation >= self._incarnations.get(satellite, -1):
             self._incarnations[satellite] = incarnation
             self._heard_us[satellite] = self._context.now_us
             self._asked_us.pop(satellite, None)
             self._probes.pop(satellite, None)
             self._suspected_until_us.pop(satellite, None)
+
+    def _record_restart(self, satellite: int) -> None:
+        """The readmissions of a satellite in a restart loop would leave no time for other writes."""
+        now_us, suspicion_us = self._context.now_us, self._context.timing.suspicion_us
+        if now_us - self._restarted_us.get(satellite, -NEVER_US) < suspicion_us:
+            self._context.count_branch("repeated_restart")
+            self._unstable_until_us[satellite] = now_us + suspicion_us
+        self._restarted_us[satellite] = now_us
 
     def suspect_satellite(self, satellite: int) -> None:
         self._asked_us.pop(satellite, None)
@@ -59,6 +71,11 @@ class PeerMonitor:
     def is_slow(self, satellite: int) -> bool:
         return self._context.now_us < self._slow_until_us.get(satellite, 0)
 
+    def is_impaired(self, satellite: int) -> bool:
+        """Return whether `satellite` is suspected even if it answers."""
+        is_unstable = self._context.now_us < self._unstable_until_us.get(satellite, 0)
+        return is_unstable or self.is_slow(satellite)
+
     def list_suspects(self) -> tuple[Suspect, ...]:
         return tuple(
             Suspect(satellite, until_us, is_slow)
@@ -71,6 +88,14 @@ class PeerMonitor:
         for satellite, until_us, is_slow in suspects:
             (self._slow_until_us if is_slow else self._suspected_until_us)[satellite] = until_us
 
+    def inherit_slow_satellites(self) -> None:
+        """Adopt the latest announcements. Older ones may be wrong, and could leave no successor."""
+        ends_us = self._network.slow_until_us
+        for satellite in sorted(ends_us, key=lambda node: (ends_us[node], node))[
+            -MAX_FAULTY_COUNT:
+        ]:
+            self._slow_until_us[satellite] = ends_us[satellite]
+
     def is_suspected(self, satellite: int) -> bool:
         context = self._context
         if satellite == context.node:
@@ -80,9 +105,12 @@ class PeerMonitor:
             >= context.timing.failure_timeout_us
         ):
             self.suspect_satellite(satellite)
-        return context.now_us < max(
-            self._suspected_until_us.get(satellite, 0), self._slow_until_us.get(satellite, 0)
-        )
+        is_silent = context.now_us < self._suspected_until_us.get(satellite, 0)
+        return is_silent or self.is_impaired(satellite)
+
+    def is_unusable(self, satellite: int) -> bool:
+        """Return whether `satellite` is suspected, or was and has not replied since."""
+        return self.is_suspected(satellite) or satellite in self._suspected_until_us
 
     def is_overdue(self, satellite: int) -> bool:
         """Return whether `satellite` has left a request unanswered for a round trip."""

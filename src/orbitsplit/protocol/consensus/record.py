@@ -144,6 +144,13 @@ class Record(Value, frozen=True):
             if members
         )
 
+    def has_single_quorum(self, voters: Collection[Member]) -> bool:
+        """Return whether `voters` hold a quorum of at least one of the replica sets."""
+        return any(
+            len(set(members).intersection(voters)) >= QUORUM_SIZE
+            for members in (self.members, self.old_members)
+        )
+
     def list_blob_digests(self) -> list[bytes]:
         state = self.round
         digests = [state.state_digest, state.merged_sum_digest, state.open_sum_digest]

@@ -2,7 +2,7 @@
 
 Votes live in memory only. That is safe because a restarted satellite is a different member,
 which counts in no quorum until a membership change readmits it. The disk matters for a cold
-start and for `recover`.
+start and for `recover`. The same holds for a record that this replica has only witnessed.
 """
 
 from collections.abc import Container, Iterable
@@ -28,6 +28,8 @@ from orbitsplit.protocol.messages import (
     ReplicaStatus,
     Resignation,
     Vote,
+    WitnessReply,
+    WitnessRequest,
     Write,
 )
 from orbitsplit.protocol.observations import CorruptionDetected
@@ -46,7 +48,8 @@ class Replica:
         self.current_term = self._disk_record.term if self._disk_record else NO_TERM
         self.last_contact_us = context.now_us  # with an aggregator or a candidate
         self.silence_timeout_us = context.timing.failure_timeout_us  # counted from that contact
-        self.resignation: Resignation | None = None  # since the last stored record
+        self.resignation: Resignation | None = None  # since the last stored record's term began
+        self._witnessed: Record | None = None  # the highest
         self.assembler = BlobAssembler()
         self._pending: Record | None = None  # of the current term, while it lacks blobs
         self._absent_digests: list[bytes] = []  # those of `_pending` that the disk lacks
@@ -107,8 +110,10 @@ class Replica:
         if term > self.current_term:
             self._pending = None  # a vote reports the record, so no older one may follow it
         self.current_term = term
-        self.last_contact_us = self._context.now_us
-        self.silence_timeout_us = self._context.timing.failure_timeout_us
+        # A resignation overtakes the earlier messages of its term.
+        if not (self.resignation and self.resignation.term == term):
+            self.last_contact_us = self._context.now_us
+            self.silence_timeout_us = self._context.timing.failure_timeout_us
         return True
 
     def handle_prepare(self, prepare: Prepare, is_aggregator: bool) -> Vote:
@@ -129,6 +134,7 @@ class Replica:
             prepare.is_pre_vote or not is_granted or record.get_position() <= prepare.position
         ):
             record = record.strip_state()
+        witnessed = self._witnessed
         return Vote(
             prepare.term,
             prepare.is_pre_vote,
@@ -136,11 +142,20 @@ class Replica:
             self.member.incarnation,
             self.current_term,
             record,
+            witnessed if witnessed and witnessed.get_position() > self.get_position() else None,
         )
+
+    def handle_witness_request(self, request: WitnessRequest) -> WitnessReply | ReplicaStatus:
+        record = request.record
+        if not self._accept_record(record):
+            return self.get_status()
+        if self._witnessed is None or record.get_position() > self._witnessed.get_position():
+            self._witnessed = record
+        return WitnessReply(self.member.incarnation, record.get_position())
 
     def handle_write(self, write: Write) -> ReplicaStatus:
         record = write.record
-        if self.member not in record.list_voters() or not self.accept_term(record.term):
+        if not self._accept_record(record):
             return self.get_status()
         if self._disk_record and record.get_position() <= self._disk_record.get_position():
             return self.get_status()
@@ -166,6 +181,9 @@ class Replica:
         self.resignation = resignation
         self.last_contact_us, self.silence_timeout_us = self._context.now_us, 0
         return True
+
+    def _accept_record(self, record: Record) -> bool:
+        return self.member in record.list_voters() and self.accept_term(record.term)
 
     def _store_repaired_blobs(self) -> None:
         for digest in list(self._corrupt_digests):
@@ -194,7 +212,9 @@ class Replica:
         self._delete_unused_blobs(record)
         context.store_value(RECORD_KEY, prefix_digest(encode(record)))
         self.record = self._disk_record = record
-        self._pending = self.resignation = None
+        self._pending = None
+        if self.resignation and self.resignation.term < record.term:
+            self.resignation = None
         self._corrupt_digests = []
         self.assembler.retain_blobs(())
 

@@ -2,6 +2,10 @@
 
 A record is control traffic, and only the blobs that a replica lacks are bulk. A replica has one
 bulk transfer outstanding, so one that lags skips the sums that were superseded meanwhile.
+
+A joint record needs a quorum of both replica sets, and a slow replica may be unable to receive it.
+Once a quorum of one set has stored it, a replica may count as a *witness* instead: it only keeps the
+record's position and sets, and its votes then make a candidate wait for that quorum's record.
 """
 
 from collections.abc import Collection
@@ -19,6 +23,8 @@ from orbitsplit.protocol.messages import (
     MissingBlobs,
     ReplicaStatus,
     TrafficKind,
+    WitnessReply,
+    WitnessRequest,
     Write,
 )
 from orbitsplit.protocol.network import Network
@@ -63,6 +69,7 @@ class Replicator:
             for member in record.list_voters()
             if member != self._own_member
         }
+        self._witnesses: set[Member] = set()  # of `record`
         self.successor: int | None = None
         self.queue_end_us = 0  # when one crosslink would have carried everything sent so far
 
@@ -82,7 +89,7 @@ class Replicator:
             f"write {record.get_position()} drops old_members = {self.record.old_members} "
             "before both replica sets have stored the joint record",
         )
-        self.record, self.blobs = record, blobs
+        self.record, self.blobs, self._witnesses = record, blobs, set()
         self._replicas = {
             member: self._replicas.get(member) or ReplicaProgress(frozenset())
             for member in record.list_voters()
@@ -90,7 +97,23 @@ class Replicator:
         self._send_heartbeat(set(self._replicas) - self._update_replicas())
 
     def has_quorum(self) -> bool:
-        return self.record.has_quorum(self._list_current())
+        return self.record.has_quorum(self._witnesses.union(self._list_current()))
+
+    def list_lagging(self) -> list[Member]:
+        """Return the other replicas that have not stored the record."""
+        current = [self._own_member, *self._list_current()]
+        return [member for member in self._replicas if member not in current]
+
+    def request_witnesses(self) -> None:
+        """Ask the lagging replicas, unless a takeover could find no quorum that has the record."""
+        if self.record.has_single_quorum(self._list_current()):
+            self._context.count_branch("witnesses_requested")
+            satellites = {item.satellite for item in set(self.list_lagging()) - self._witnesses}
+            self._network.multicast(satellites, WitnessRequest(self.record.strip_state()), "urgent")
+
+    def handle_witness_reply(self, source: int, reply: WitnessReply) -> None:
+        if reply.position == self.record.get_position():
+            self._witnesses.add(Member(source, reply.incarnation))
 
     def is_stored_by(self, satellite: int) -> bool:
         return any(
@@ -169,7 +192,7 @@ class Replicator:
                 continue
             # This satellite stores last. Otherwise a takeover could adopt a record whose blobs
             # are only here, behind the very links that stalled the write.
-            if member == self._own_member and not self.record.has_quorum(
+            if member == self._own_member and not self.record.has_single_quorum(
                 [member, *self._list_current()]
             ):
                 continue

@@ -7,16 +7,24 @@ The timeout doubles with each resignation and halves with each quick transfer, s
 constellation whose links are all slow still finishes its writes.
 
 An archive holder that lags gets the link test too. Its copies have the lowest priority, so only
-that test shows whether it is slow or the links are busy.
+that test shows whether it is slow or the links are busy. One test or its reply may be lost, so the
+holder must fail three.
 """
 
-from orbitsplit.protocol.consensus.peers import PeerMonitor
+from orbitsplit.protocol.consensus.peers import MAX_PROBE_COUNT, PeerMonitor
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, Member
 from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.messages import LinkTest
+from orbitsplit.protocol.messages import LinkTest, LinkTestReply
 from orbitsplit.protocol.network import MAX_FAULTY_COUNT, Network
 from orbitsplit.units import NEVER_US
+
+MAX_TEST_REPEAT_COUNT = 2
+
+
+def create_link_test(context: NodeContext, repeat_count: int = 0) -> LinkTest:
+    update_byte_count = context.environment.learner.update_byte_count
+    return LinkTest(bytes(min(context.timing.part_byte_count, update_byte_count)), repeat_count)
 
 
 class StallDetector:
@@ -40,6 +48,7 @@ class StallDetector:
         self._lagging_holders: set[Member] = set()
         self._tested_holders: set[Member] = set()  # until their reply
         self._holder_deadline_us = NEVER_US  # counted from the quorum's replies
+        self._repeat_count = 0  # of the holders' test
 
     def start_link_test(self) -> None:
         """Test the links after a sign of delay, unless a test began within the timeout."""
@@ -50,21 +59,20 @@ class StallDetector:
         start_us = max(context.now_us, replicator.queue_end_us)
         self._next_test_us = self._test_deadline_us = start_us + self._get_timeout_us()
         self._test_receivers = set()
-        byte_count = min(
-            context.timing.part_byte_count, context.environment.learner.update_byte_count
-        )
         if not self._tested_holders:
             self._tested_holders, self._holder_deadline_us = set(self._lagging_holders), NEVER_US
+            self._repeat_count = 0
         receivers = (*replicator.record.list_voters(), *self._tested_holders)
         satellites = [member.satellite for member in receivers]
-        slow, test = set(filter(self._monitor.is_slow, satellites)), LinkTest(bytes(byte_count))
+        slow, test = set(filter(self._monitor.is_slow, satellites)), create_link_test(context)
         self._network.multicast(set(satellites) - slow, test, "record")
         self._network.multicast(slow, test, "slow_record")
 
-    def record_test_reply(self, member: Member) -> None:
+    def record_test_reply(self, source: int, reply: LinkTestReply) -> None:
         now_us, timing = self._context.now_us, self._context.timing
+        member = Member(source, reply.incarnation)
         self._test_receivers.add(member)
-        if now_us <= self._holder_deadline_us:
+        if now_us <= self._holder_deadline_us and reply.repeat_count == self._repeat_count:
             self._tested_holders.discard(member)
         if self._replicator.record.has_quorum(self._test_receivers):
             self._test_deadline_us = NEVER_US
@@ -77,17 +85,29 @@ class StallDetector:
         self._tested_holders &= lagging_holders
         self._lagging_holders = lagging_holders
         if self._tested_holders and self._context.now_us > self._holder_deadline_us:
-            satellites = range(self._context.environment.plan.satellite_count)
-            for member in sorted(self._tested_holders):
-                # One late reply fails the test, and a handoff needs a successor that is not slow.
-                if len(satellites) - sum(map(self._monitor.is_slow, satellites)) <= QUORUM_SIZE:
-                    break
-                self._context.count_branch("slow_archive_holder")
-                self._monitor.suspect_slow(member.satellite)
-            self._lagging_holders = lagging_holders - self._tested_holders
-            self._tested_holders = set()
+            if self._repeat_count < MAX_TEST_REPEAT_COUNT:
+                self._repeat_holder_test()
+            else:
+                self._suspect_tested_holders()
         if self._lagging_holders and not self._tested_holders:
             self.start_link_test()
+
+    def _repeat_holder_test(self) -> None:
+        context, satellites = self._context, dict(self._tested_holders)
+        self._repeat_count += 1
+        self._holder_deadline_us = context.now_us + 2 * context.timing.part_round_trip_us
+        self._network.multicast(satellites, create_link_test(context, self._repeat_count), "record")
+
+    def _suspect_tested_holders(self) -> None:
+        monitor, satellites = self._monitor, range(self._context.environment.plan.satellite_count)
+        for member in sorted(self._tested_holders):
+            # A handoff needs a successor that is neither slow nor lost.
+            if len(satellites) - sum(map(monitor.is_unusable, satellites)) <= QUORUM_SIZE:
+                break
+            self._context.count_branch("slow_archive_holder")
+            monitor.suspect_slow(member.satellite)
+        self._lagging_holders = self._lagging_holders - self._tested_holders
+        self._tested_holders = set()
 
     def record_transfer(self, duration_us: int) -> None:
         """Note that a quorum stored new blobs within `duration_us`."""
@@ -97,17 +117,9 @@ class StallDetector:
 
     def detect_stall(self) -> bool:
         """Return whether this aggregator has stalled. Suspect the replicas that alone have."""
-        record, stalled = (
-            self._replicator.record,
-            self._replicator.list_stalled(self._get_timeout_us()),
-        )
-        if self._context.now_us > self._test_deadline_us:
+        if self._context.now_us > self._test_deadline_us or self._is_write_stalled():
             return True
-        if not self._replicator.has_quorum() and not record.has_quorum(
-            set(record.list_voters()).difference(stalled)
-        ):
-            return True
-        for member in stalled:
+        for member in self._replicator.list_stalled(self._get_timeout_us()):
             if not (
                 self._monitor.has_restarted(member) or self._monitor.is_suspected(member.satellite)
             ):
@@ -124,6 +136,19 @@ class StallDetector:
         if self._network.has_slow_link():
             self.start_link_test()
         return self.stall_count < MAX_FAULTY_COUNT and self._network.are_all_links_slow()
+
+    def _is_write_stalled(self) -> bool:
+        """Silent replicas are replaced instead, once they and their replacements have been probed."""
+        replicator, record = self._replicator, self._replicator.record
+        if replicator.has_quorum():
+            return False
+        timeout_us, voters = self._get_timeout_us(), set(record.list_voters())
+        if not record.old_members and any(
+            self._monitor.is_overdue(satellite) or self._monitor.is_unusable(satellite)
+            for satellite, _ in record.members
+        ):
+            timeout_us += (MAX_PROBE_COUNT + 2) * self._context.timing.control_round_trip_us
+        return not record.has_single_quorum(voters.difference(replicator.list_stalled(timeout_us)))
 
     def _get_timeout_us(self) -> int:
         return self._context.timing.stall_timeout_us << self.stall_count
