@@ -26,6 +26,8 @@ from orbitsplit.simulation.round_schedule import ScheduledExchanges
 SEED_COUNT = int(os.environ.get("ROUND_SCHEDULE_SEED_COUNT", "40"))
 SLOW_PROFILES = ("long_job", "long_routes", "orbits")
 SEEDS = [seed for seed in range(SEED_COUNT) if get_profile(seed) not in SLOW_PROFILES]
+# Fault-free seeds in which a schedule of two stages is refused. Few seeds have that case.
+SEEDS += [seed for seed in (105, 367) if seed >= SEED_COUNT]
 
 
 def change_sections(specification, **changes):
