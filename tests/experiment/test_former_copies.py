@@ -2,11 +2,12 @@
 
 import shutil
 
+import pytest
 from tests.experiment.interruptions import read_versions
 from tests.experiment.releases import resume_run, unpack_directory
 from tests.experiment.test_received_records import send_checkpoint
 
-from orbitsplit import load_run
+from orbitsplit import load_run, verify_run
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
 
 
@@ -24,3 +25,16 @@ def test_copy_of_an_earlier_release_is_superseded(tmp_path):
     assert read_versions(kept.path).items() <= read_versions(worker).items()
     assert kept.settings == load_run(worker).settings
     assert not (directory / "checkpoints/copy").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="verify counts the copies on disks that were never unpacked")
+def test_superseded_copy_has_no_violation(tmp_path):
+    worker = unpack_directory(3, "interrupted", tmp_path / "worker")
+    directory = shutil.copytree(worker, tmp_path / "run")
+    send_checkpoint(worker, directory)
+    resume_run(directory)
+    verdict = verify_run(directory / "superseded/1")
+    assert verdict.passed
+    assert [check.omissions for check in verdict.checks if check.promise == "P3"] != [[]]
+    shutil.rmtree(worker / "nodes")
+    assert not verify_run(worker).passed

@@ -1,0 +1,63 @@
+"""What a worker reports of a running job neither contradicts the launcher's records nor hides an error."""
+
+import json
+import resource
+import signal
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+pytest.importorskip("distributed")
+
+from tests.experiment.interruptions import run_until_killed
+
+from orbitsplit import load_run, read_status
+from orbitsplit.backends.cluster.remote_pools import RemotePools, _PoolNetwork
+from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
+from orbitsplit.experiment.measures import get_end_time_s
+
+PROGRESS_FILES = {
+    "metrics.csv": b"version,time_s,is_drain\n30,90000,0\n",
+    "status.json": json.dumps({"version": 30, "time_s": 90000}).encode(),
+}
+
+
+def save_progress(directory):
+    job = RemoteJob(SimpleNamespace(task=SimpleNamespace(directory=directory)), None, {}, None)
+    attempt = Attempt("worker")
+    attempt.progress.files = dict(PROGRESS_FILES)
+    assert job._save_progress(attempt)
+
+
+def test_job_without_records_gets_the_workers_metrics(tmp_path):
+    save_progress(tmp_path)
+    assert (tmp_path / "metrics.csv").read_bytes() == PROGRESS_FILES["metrics.csv"]
+
+
+@pytest.mark.xfail(strict=True, reason="the worker's progress is taken for the stored records'")
+def test_stored_records_keep_their_metrics_and_their_end(tmp_path):
+    run_until_killed(directory := tmp_path / "run", 1500)
+    run = load_run(directory)
+    final_version = run.final_version
+    save_progress(directory)
+    assert read_status(directory)["version"] == 30
+    assert run.final_version == final_version
+    assert get_end_time_s(run) <= 1500
+
+
+@pytest.mark.xfail(strict=True, reason="a truncated report of the pools raises DecodeError")
+def test_failed_write_of_the_pools_report_leaves_no_part(tmp_path):
+    pools = SimpleNamespace(
+        report_path=tmp_path / "report.json", identity={"CPU": "cpu"}, cached_round_count=0
+    )
+    network = _PoolNetwork(pools, Mock(count_workers=lambda: 1), None)
+    handler = signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (10, limits[1]))
+    try:
+        network.close()
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        signal.signal(signal.SIGXFSZ, handler)
+    assert RemotePools.summarize_machines(pools)["cpu_types"] == ["cpu"]
