@@ -6,6 +6,7 @@ import shutil
 import pytest
 from tests.experiment.interruptions import run_until_killed
 from tests.experiment.releases import read_file_states, resume_run, unpack_directory
+from tests.experiment.test_received_records import resume_job
 
 from orbitsplit.experiment.output_directory import is_locked, lock_directory
 from orbitsplit.scenario.opened_files import OpenedFile, log_opened_file
@@ -20,7 +21,6 @@ def list_changed_files(directory, former_states):
     return [name for name, state in former_states.items() if states.get(name) != state]
 
 
-@pytest.mark.xfail(strict=True, reason="files are changed in place")
 @pytest.mark.parametrize("name", ["finished", "interrupted"])
 def test_cold_start_leaves_a_linked_copy_unchanged(tmp_path, name):
     directory = unpack_directory(2, name, tmp_path / "run")
@@ -30,18 +30,16 @@ def test_cold_start_leaves_a_linked_copy_unchanged(tmp_path, name):
     assert list_changed_files(backup, states) == []
 
 
-@pytest.mark.xfail(strict=True, reason="files are changed in place")
 def test_replay_leaves_a_linked_copy_unchanged(tmp_path):
     run_until_killed(directory := tmp_path / "run", 100)
     (directory / "metrics.csv").write_text("version,time_s\n")
-    log_opened_file(directory, OpenedFile("model.factory", "first", "0"))
+    (directory / "opened-files.jsonl").touch()
     states = read_file_states(backup := create_linked_copy(directory))
-    run_until_killed(directory, 1500)
-    log_opened_file(directory, OpenedFile("model.factory", "second", "0"))
+    resume_job(directory, [])
+    log_opened_file(directory, OpenedFile("model.factory", "labels.txt", "0"))
     assert list_changed_files(backup, states) == []
 
 
-@pytest.mark.xfail(strict=True, reason="the lock file is shared")
 def test_lock_does_not_extend_to_a_linked_copy(tmp_path):
     (directory := tmp_path / "run").mkdir()
     (directory / ".orbitsplit-lock").touch()

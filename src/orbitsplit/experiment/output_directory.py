@@ -68,14 +68,22 @@ class OutputDirectory:
 @contextlib.contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     """Hold the launcher's lock on `directory`. Raise InputError if another launcher holds it."""
-    with (directory / LOCK_FILE).open("ab") as stream:
-        try:
-            fcntl.fcntl(stream, fcntl.F_OFD_SETLK, _WRITE_LOCK)
-        except OSError as error:
-            if error.errno in (errno.EAGAIN, errno.EACCES):
-                raise InputError(f"{directory} is in use by another launcher") from error
-            raise
-        yield
+    path = directory / LOCK_FILE
+    while True:
+        with path.open("ab") as stream:
+            try:
+                fcntl.fcntl(stream, fcntl.F_OFD_SETLK, _WRITE_LOCK)
+            except OSError as error:
+                if error.errno in (errno.EAGAIN, errno.EACCES):
+                    raise InputError(f"{directory} is in use by another launcher") from error
+                raise
+            status = os.fstat(stream.fileno())
+            if not os.path.samestat(status, path.stat()):  # Its last holder has replaced it.
+                continue
+            if status.st_nlink <= 1:
+                yield
+                return
+            write_atomically(path, b"")  # A copy from `cp -al` must not share the lock.
 
 
 def is_locked(directory: Path) -> bool:

@@ -5,7 +5,8 @@ import ctypes
 import fcntl
 import hashlib
 import os
-from collections.abc import Collection, Iterator, Sequence
+import stat
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from orbitsplit.errors import InputError
@@ -59,6 +60,18 @@ def write_atomically(path: Path, data: bytes | memoryview, sync: bool = False) -
         raise
     if sync:
         sync_directory(path.parent)
+
+
+def unshare_files(paths: Iterable[Path]) -> None:
+    """Replace each file in the trees `paths` that has another hard link, as after `cp -al`, by a copy.
+
+    Call it before a file that an earlier command wrote is changed in place.
+    """
+    for root in filter(Path.exists, paths):
+        for path in [root, *root.rglob("*")]:
+            status = path.lstat()
+            if stat.S_ISREG(status.st_mode) and status.st_nlink > 1:
+                write_atomically(path, path.read_bytes(), sync=True)
 
 
 def rename_exclusively(source: Path, target: Path) -> None:

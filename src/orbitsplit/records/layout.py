@@ -61,6 +61,7 @@ DRAIN_DIRECTORY = "drain"  # in the backup: the files of the versions that a rew
 # The backup of a replay that discarded versions, until the job has replaced them all.
 REWOUND_DIRECTORY = "before-rewind"
 SUPERSEDED_DIRECTORY = "superseded"  # the records of attempts that the job could not continue
+UNPACKED_COPY_FILE = "unpacked-checkpoint.json"  # marks such records that never had disks
 REPLAYED_ENTRIES = (
     NODE_DIRECTORY,
     SNAPSHOT_DIRECTORY,

@@ -31,9 +31,15 @@ from orbitsplit.experiment.job.durability import mark_logs_synced, replace_log
 from orbitsplit.experiment.job.summary import is_unplanned_fault
 from orbitsplit.records import events, layout
 from orbitsplit.records.events import Row
-from orbitsplit.records.files import format_version_stem, sync_directory, write_atomically
+from orbitsplit.records.files import (
+    format_version_stem,
+    sync_directory,
+    unshare_files,
+    write_atomically,
+)
 from orbitsplit.records.log import encode_frame, read_rows
 from orbitsplit.records.names import format_contribution_id
+from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import Run
 from orbitsplit.units import NEVER_US
 
@@ -147,6 +153,11 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
     reserved_us = _read_reserved_us(run_directory)
     mark_logs_synced(run_directory, reserved_us)
     if divergence:
+        unshare_files(  # A replay writes new files, but a cold start continues these.
+            run_directory / name
+            for name in list_entries(run_directory).own
+            if name.partition("/")[0] in layout.REPLAYED_ENTRIES
+        )
         if read_rewind(run_directory):
             _cancel_stop(run_directory, store)
         return StartPoint(cold_start_us=reserved_us, divergence=divergence)

@@ -24,6 +24,7 @@ from orbitsplit.records.files import (
     format_version_stem,
     sync_directory,
     sync_tree,
+    unshare_files,
     write_atomically,
 )
 from orbitsplit.records.ownership import list_entries, remove_entries
@@ -49,6 +50,7 @@ def apply_continuation(
     remove_report(directory)
     if continuation.is_replayed:
         _supersede_former_copy(directory)
+        unshare_files([directory / layout.OPENED_FILE_LOG])
         lower_watermark(directory)
         _keep_replay_failure(directory)
         for name in _END_FILES:
@@ -110,6 +112,7 @@ def _supersede_former_copy(directory: Path) -> None:
 
     if staging := stage_former_copy(directory):
         _copy_settings(directory, staging)
+        write_json(staging / layout.UNPACKED_COPY_FILE, {"format_version": FORMAT_VERSION})
         sync_tree(staging)
         (target := _choose_superseded_path(directory)).parent.mkdir(exist_ok=True)
         shutil.move(staging, target)

@@ -17,7 +17,8 @@ class MetricsFile:
         self._former_row_count = min(line_count - 1, kept_version_count)
         if self._former_row_count > 0:
             self._written_path = run_directory / f".{METRICS_FILE}.tmp"
-        self._written_path.write_bytes(b"")
+        self._written_path.unlink(missing_ok=True)  # It may have another hard link.
+        self._written_path.touch()
 
     def append_row(self, number: int, row: Mapping[str, object]) -> None:
         with self._written_path.open("a", newline="") as stream:
