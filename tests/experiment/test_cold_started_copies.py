@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
 from tests.experiment.test_received_records import resume_job, send_checkpoint
 
@@ -22,7 +21,6 @@ def test_checkpoint_after_a_fault_that_a_replay_undoes_is_not_sent(tmp_path):
     assert pack_checkpoint(tmp_path / "worker", {}) is None
 
 
-@pytest.mark.xfail(strict=True, reason="no checkpoint is sent after a cold start")
 def test_job_continues_from_the_copy_of_a_checkpoint_after_a_cold_start(tmp_path):
     launcher, worker = tmp_path / "launcher", tmp_path / "worker"
     run_until_killed(launcher, 700)
@@ -36,7 +34,6 @@ def test_job_continues_from_the_copy_of_a_checkpoint_after_a_cold_start(tmp_path
     assert_same_record(launcher, worker)
 
 
-@pytest.mark.xfail(strict=True, reason="the copy lacks machine.json")
 def test_copy_keeps_the_record_of_the_first_machine(tmp_path):
     scenario, identity = load_scenario(SCENARIO_PATH), MachineIdentity("cpu", "build", "digest")
     for name in ("launcher", "worker"):

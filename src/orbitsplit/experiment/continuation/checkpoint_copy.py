@@ -19,15 +19,18 @@ from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.errors import InputError, JobError, RestartError
 from orbitsplit.experiment.continuation.installation import create_staging_directory
 from orbitsplit.experiment.continuation.received_records import accept_staged_records
+from orbitsplit.experiment.continuation.replay import has_resumed_cold
 from orbitsplit.experiment.continuation.stored_job import find_last_checkpoint
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.records import layout
 from orbitsplit.records.files import FORMAT_VERSION, sync_directory, write_atomically
+from orbitsplit.records.log import decode_rows
 from orbitsplit.records.ownership import list_entries, remove_entries
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.state_files import CHECKSUM_BYTE_COUNT, read_checked
 
 _DAMAGE_ERRORS = (msgspec.DecodeError, zlib.error, FileNotFoundError)
+_OPTIONAL_NAMES = (layout.MACHINE_FILE, layout.REPLAY_FAILURE_FILE)
 
 
 class CheckpointUpdate(msgspec.Struct):
@@ -51,7 +54,7 @@ def pack_checkpoint(directory: Path, byte_counts: Mapping[str, int]) -> Checkpoi
     manifest = f"{layout.CHECKPOINT_DIRECTORY}/{name}/{layout.CHECKPOINT_MANIFEST_FILE}"
     try:
         checkpoint: Checkpoint = read_checked(LogFiles(directory, 0), manifest, Checkpoint)
-        if checkpoint.is_stopped or checkpoint.has_unplanned_faults:
+        if checkpoint.is_stopped or _is_undone(directory, checkpoint):
             return None
         increment = {
             path: compress_content(_read_range(directory / path, byte_counts.get(path, 0), size))
@@ -68,7 +71,7 @@ def pack_checkpoint(directory: Path, byte_counts: Mapping[str, int]) -> Checkpoi
             for path in checkpoint.list_paths()
             if path not in sizes
         }
-    except (JobError, OSError):
+    except (InputError, JobError, OSError):
         return None
     return CheckpointUpdate(name, sizes, *map(msgspec.msgpack.encode, (increment, state)))
 
@@ -154,6 +157,14 @@ def stage_former_copy(run_directory: Path) -> Path | None:
     return None
 
 
+def _is_undone(directory: Path, checkpoint: Checkpoint) -> bool:
+    """Return whether a continuation returns to the time before a fault that `checkpoint` follows."""
+    if not checkpoint.has_unplanned_faults:
+        return False
+    path, byte_count = directory / layout.EVENT_LOG, checkpoint.log_byte_counts[layout.EVENT_LOG]
+    return not has_resumed_cold(decode_rows(path, _read_range(path, 0, byte_count)))
+
+
 def _find_state_path(run_directory: Path) -> Path | None:
     pattern = f"{layout.CHECKPOINT_COPY_DIRECTORY}/*{layout.CHECKPOINT_COPY_SUFFIX}"
     return max(run_directory.glob(pattern), default=None)
@@ -186,6 +197,7 @@ def _list_whole_files(directory: Path, version_count: int) -> list[str]:
     version_paths = [*list_files(layout.VERSION_DIRECTORY), *list_files(layout.AUDIT_DIRECTORY)]
     return [
         layout.RUN_FILE,
+        *(name for name in _OPTIONAL_NAMES if (directory / name).exists()),
         *map(str, list_files(layout.PAYLOAD_DIRECTORY)),
         *(str(path) for path in version_paths if int(path.stem) < version_count),
     ]
