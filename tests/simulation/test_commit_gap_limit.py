@@ -2,8 +2,6 @@
 
 from types import SimpleNamespace
 
-import pytest
-
 from orbitsplit.scenario.sections.control import Stop
 from orbitsplit.simulation.liveness import LivenessMonitor
 
@@ -16,7 +14,6 @@ def compute_timeout_us(limit_s):
     return LivenessMonitor(world, SimpleNamespace(version=0), None).compute_timeout_us(0, False)
 
 
-@pytest.mark.xfail(strict=True, reason="only the default is raised to two rounds")
 def test_timeout_grows_with_its_limit_when_rounds_are_long():
     timeouts_us = list(map(compute_timeout_us, [100, 21599, 21600, 21601, 30000, 10**5]))
     assert timeouts_us == sorted(timeouts_us)

@@ -25,7 +25,8 @@ class LivenessMonitor:
         start_us = max(progress.commit_us if progress.version > 0 else 0, since_us)
         limit_s = self._world.scenario.stop.max_commit_gap_s
         limit_us = to_microseconds(limit_s)
-        if limit_s == _DEFAULT_LIMIT_S:  # A default must not end a job because its rounds are long.
+        # The default must not end a job because its rounds are long, so nor must a higher limit.
+        if limit_s >= _DEFAULT_LIMIT_S:
             limit_us = max(limit_us, 2 * timing.round_us)
         return round_up(start_us + limit_us + timing.round_us * is_stopped + 1, timing.slot_us)
 
