@@ -35,7 +35,6 @@ def test_job_without_records_gets_the_workers_metrics(tmp_path):
     assert (tmp_path / "metrics.csv").read_bytes() == PROGRESS_FILES["metrics.csv"]
 
 
-@pytest.mark.xfail(strict=True, reason="the worker's progress is taken for the stored records'")
 def test_stored_records_keep_their_metrics_and_their_end(tmp_path):
     run_until_killed(directory := tmp_path / "run", 1500)
     run = load_run(directory)
@@ -46,7 +45,6 @@ def test_stored_records_keep_their_metrics_and_their_end(tmp_path):
     assert get_end_time_s(run) <= 1500
 
 
-@pytest.mark.xfail(strict=True, reason="a truncated report of the pools raises DecodeError")
 def test_failed_write_of_the_pools_report_leaves_no_part(tmp_path):
     pools = SimpleNamespace(
         report_path=tmp_path / "report.json", identity={"CPU": "cpu"}, cached_round_count=0

@@ -17,6 +17,7 @@ from orbitsplit.experiment.inputs import (
 from orbitsplit.experiment.scheduler import ScheduledJob
 from orbitsplit.records.files import sync_directory, sync_tree
 from orbitsplit.records.layout import JOB_DIRECTORY
+from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import list_job_directories
 from orbitsplit.scenario.opened_files import KEY_PREFIX
 
@@ -71,8 +72,14 @@ def copy_job(original: ScheduledJob, duplicate: ScheduledJob, staging_directory:
     if _identify_job(original.inputs, ()) != _identify_job(duplicate.inputs, ()):
         return
     staged = staging_directory / f"copy-{duplicate.name}"
+
+    def list_user_links(parent: str, names: list[str]) -> list[str]:
+        return [name for name in names if Path(parent, name) in user_links]
+
     try:
-        shutil.copytree(original.directory, staged)
+        paths = (original.directory / name for name in list_entries(original.directory).foreign)
+        user_links = set(filter(Path.is_symlink, paths))
+        shutil.copytree(original.directory, staged, ignore=list_user_links)
         sync_tree(staged)
         staged.rename(duplicate.directory)
     except OSError as error:

@@ -16,6 +16,7 @@ from orbitsplit.records import events
 from orbitsplit.records.names import parse_contribution_id
 from orbitsplit.records.row_tables import RowStore
 from orbitsplit.records.run import Run
+from orbitsplit.records.snapshot import apply_to_snapshot
 from orbitsplit.scenario.forks import list_forks
 from orbitsplit.units import WATT_HOUR_J, to_microseconds, to_seconds
 from orbitsplit.verify.energy import (
@@ -43,6 +44,10 @@ def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict
     the drain. `verdict` is the run's `Verdict.to_dict()`; without it, the saved one is used if
     current, or else the run is verified.
     """
+    return apply_to_snapshot(run, lambda snapshot: _measure_run(snapshot, verdict))
+
+
+def _measure_run(run: Run, verdict: Mapping[str, Any] | None) -> dict[str, Any]:
     summary, metrics = run.summary or {}, run.metrics
     measures: dict[str, Any] = {
         key: summary.get(key) for key in ("target_version", "target_time_s")
@@ -51,7 +56,7 @@ def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict
         measures["forks"] = forks
     if run.settings["training"]["scheme"] == "central":
         return measures
-    checks = (verdict or load_or_compute_verdict(run.path))["checks"]
+    checks = (verdict or load_or_compute_verdict(run))["checks"]
     checked = defaultdict(dict, {check["promise"]: check["measures"] for check in checks})
     rows = RowStore(run.read_history())
     stop_s = run.read_stop_time_s() or get_end_time_s(run)
@@ -75,7 +80,9 @@ def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict
 
 def get_end_time_s(run: Run) -> float:
     """Return the job's last simulated time, also if it is live or was interrupted."""
-    times_s = [(run.summary or {}).get("simulated_time_s"), (run.status or {}).get("time_s")]
+    times_s, status = [(run.summary or {}).get("simulated_time_s")], run.status or {}
+    if not status.get("is_ahead_of_records"):
+        times_s.append(status.get("time_s"))
     times_s += run.read_commit_times_s().values()
     return float(max(time_s or 0 for time_s in times_s))
 

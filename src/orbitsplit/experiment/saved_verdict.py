@@ -12,15 +12,17 @@ from orbitsplit.experiment.output_directory import (
     write_json,
 )
 from orbitsplit.records.layout import (
+    BACKUP_DIRECTORY,
     CHECKPOINT_DIRECTORY,
     FIGURE_DIRECTORY,
-    INPUTS_FILE,
     MEASURES_FILE,
     REPORT_FILE,
+    REWOUND_DIRECTORY,
     SCENARIO_FILE,
-    SUPERSEDED_DIRECTORY,
+    TRASH_DIRECTORY,
     VERDICT_FILE,
 )
+from orbitsplit.records.ownership import list_entries
 
 DIGEST_KEY = "evidence_sha256"
 
@@ -30,11 +32,10 @@ _IGNORED_NAMES = frozenset(
     (
         FIGURE_DIRECTORY,
         CHECKPOINT_DIRECTORY,
-        SUPERSEDED_DIRECTORY,
-        "inputs",
+        REWOUND_DIRECTORY,
+        TRASH_DIRECTORY,
         MEASURES_FILE,
         REPORT_FILE,
-        INPUTS_FILE,
         VERDICT_FILE,
     )
 )
@@ -69,11 +70,11 @@ def load_saved_verdict(run_directory: Path) -> dict[str, Any] | None:
     return verdict if is_current else None
 
 
-def load_or_compute_verdict(run_directory: Path) -> dict[str, Any]:
+def load_or_compute_verdict(run: os.PathLike[str]) -> dict[str, Any]:
     """Return the saved verdict if it is current, or else one that executes none of the run's code."""
     from orbitsplit.verify import verify_run
 
-    return load_saved_verdict(run_directory) or verify_run(run_directory, runs_code=False).to_dict()
+    return load_saved_verdict(Path(run)) or verify_run(run, runs_code=False).to_dict()
 
 
 def compute_evidence_digest(run_directory: Path) -> str:
@@ -91,13 +92,16 @@ def compute_evidence_digest(run_directory: Path) -> str:
     return digest.hexdigest()
 
 
-def _list_record_names(directory: Path, prefix: str = "") -> list[str]:
-    names = []
-    for entry in list(os.scandir(directory)):
-        if entry.name.startswith(".") or prefix + entry.name in _IGNORED_NAMES:
-            continue
-        if entry.is_dir():
-            names += _list_record_names(Path(entry.path), f"{prefix}{entry.name}/")
-        elif entry.is_file():
-            names.append(prefix + entry.name)
-    return names
+def _list_record_names(directory: Path) -> list[str]:
+    """Return the scenario and the job's own files that the checker may read, but none of the user's."""
+    names = [SCENARIO_FILE]
+    for name in list_entries(directory).own:
+        if name == BACKUP_DIRECTORY:
+            names += (f"{name}/{nested}" for nested in _list_record_names(directory / name))
+        elif name.partition("/")[0] not in _IGNORED_NAMES:
+            is_disk = (directory / name).is_dir()
+            names += (
+                [f"{name}/{file}" for file in os.listdir(directory / name)] if is_disk else [name]
+            )
+    paths = {name: directory / name for name in names}
+    return [name for name, path in paths.items() if path.is_file() and path.name[0] != "."]

@@ -15,6 +15,7 @@ from orbitsplit.records.layout import EVENT_LOG, HISTORY_LOG_PATTERN, LINK_LOG_P
 from orbitsplit.records.names import format_contribution_id, parse_contribution_id
 from orbitsplit.records.row_order import sort_history, sort_transmissions
 from orbitsplit.records.run import Run
+from orbitsplit.records.snapshot import apply_to_snapshot
 from orbitsplit.records.watermark import find_short_logs
 from orbitsplit.units import NEVER_US, SECOND_US, to_microseconds, to_seconds
 
@@ -73,6 +74,13 @@ def write_history(
     """
     if links + fleet + (contribution is not None) > 1:
         raise InputError("--links, --fleet and --contribution cannot be combined")
+    entries = apply_to_snapshot(run, lambda run: _read_entries(run, links, contribution, fleet))
+    encoder = msgspec.json.Encoder()
+    while batch := list(itertools.islice(entries, _LINES_PER_WRITE)):
+        stream.write(encoder.encode_lines(batch).decode())
+
+
+def _read_entries(run: Run, links: bool, contribution: str | None, fleet: bool) -> Iterator[Entry]:
     if links or fleet:
         patterns = [LINK_LOG_PATTERN, *([EVENT_LOG] if fleet else [])]
     else:
@@ -95,9 +103,8 @@ def write_history(
         entries = iter(_trace_contribution(run, contribution))
     else:
         entries = map(_RowFormatter(run).format_row, sort_history(run.read_history()))
-    encoder = msgspec.json.Encoder()
-    while batch := list(itertools.islice(entries, _LINES_PER_WRITE)):
-        stream.write(encoder.encode_lines(batch).decode())
+    first_entries = list(itertools.islice(entries, 1))  # Sorting reads every row before the first.
+    return itertools.chain(first_entries, entries)
 
 
 def _export_transmissions(run: Run) -> Iterator[Entry]:

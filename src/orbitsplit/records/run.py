@@ -8,8 +8,8 @@ import json
 import numbers
 import os
 import tomllib
-from collections.abc import Iterator, Mapping
-from functools import cached_property
+from collections.abc import Callable, Iterator, Mapping
+from functools import cache, cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -27,6 +27,7 @@ from orbitsplit.records.events import (
     Transmission,
 )
 from orbitsplit.records.files import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, format_version_stem
+from orbitsplit.records.generation import Generation, read_consistently
 from orbitsplit.records.layout import (
     EVENT_LOG,
     HISTORY_LOG_PATTERN,
@@ -40,6 +41,7 @@ from orbitsplit.records.layout import (
     SCENARIO_FILE,
     STATUS_FILE,
     SUMMARY_FILE,
+    SWEEP_FILE,
     VERSION_DIRECTORY,
     WATERMARK_FILE,
     find_record_root,
@@ -262,18 +264,34 @@ class Run:
         return load_preprocessing(self)
 
     def _read_logs(self, pattern: str) -> Iterator[Row]:
+        """A replay may move the logs while the caller iterates, so each is found when it is read."""
+
+        @cache
+        def list_readers(generation: Generation) -> dict[str, Callable[[], Iterator[Row]]]:
+            return self._list_log_readers(pattern)
+
+        def read_log(name: str) -> Iterator[Row]:
+            return read_consistently(
+                self.path, lambda generation: list_readers(generation).get(name, lambda: iter(()))()
+            )
+
+        names = sorted(read_consistently(self.path, list_readers))
+        return itertools.chain.from_iterable(map(read_log, names))
+
+    def _list_log_readers(self, pattern: str) -> dict[str, Callable[[], Iterator[Row]]]:
         root, watermark = find_record_root(self.path, pattern), self.read_watermark()
         has_ended = (self.path / SUMMARY_FILE).exists()
         recorded = watermark or read_final_watermark(self.path)
         byte_counts = recorded.byte_counts if recorded else {}
 
-        def read_log(path: Path) -> Iterator[Row]:
-            byte_count = byte_counts.get(str(path.relative_to(root)), 0)
+        def read_log(name: str) -> Iterator[Row]:
+            path, byte_count = root / name, byte_counts.get(name, 0)
             if watermark is None:
                 return read_synced_rows(path, byte_count) if has_ended else read_rows(path)
             return read_rows(path, byte_count, watermark.has_frame_ends())
 
-        return itertools.chain.from_iterable(map(read_log, sorted(root.glob(pattern), key=str)))
+        names = (str(path.relative_to(root)) for path in root.glob(pattern))
+        return {name: partial(read_log, name) for name in names}
 
 
 def is_drain_version(
@@ -336,6 +354,15 @@ def is_sweep_directory(path: Path) -> bool:
 
 def list_job_directories(sweep_directory: Path) -> list[Path]:
     return sorted(path for path in (sweep_directory / JOB_DIRECTORY).iterdir() if path.is_dir())
+
+
+def list_defined_job_directories(sweep_directory: Path) -> list[Path]:
+    """Return the directories, present or not, of the jobs in `sweep.json`, or all without that file."""
+    if not (path := sweep_directory / SWEEP_FILE).exists():
+        return list_job_directories(sweep_directory)
+    if not isinstance(jobs := _read_json(path).get("jobs"), dict):
+        raise InputError(f"{path}: jobs must be an object, not {jobs!r}")
+    return [sweep_directory / JOB_DIRECTORY / name for name in sorted(jobs)]
 
 
 def _read_json(path: Path) -> dict[str, Any]:

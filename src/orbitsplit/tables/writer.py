@@ -13,12 +13,16 @@ from orbitsplit.records.files import write_atomically
 
 def write_table(path: Path | str, rows: Sequence[Mapping[str, Any]]) -> None:
     """Write `rows` atomically, under the union of their keys. No text cell becomes a formula."""
+    write_atomically(Path(path), encode_table(rows))
+
+
+def encode_table(rows: Sequence[Mapping[str, Any]]) -> bytes:
     columns = list(dict.fromkeys(itertools.chain.from_iterable(rows)))
     stream = io.StringIO()
     writer = csv.writer(stream)
     writer.writerow(map(format_cell, columns))
     writer.writerows([format_cell(row.get(column)) for column in columns] for row in rows)
-    write_atomically(Path(path), stream.getvalue().encode())
+    return stream.getvalue().encode()
 
 
 def format_cell(value: object) -> object:

@@ -27,6 +27,7 @@ from orbitsplit.backends.speculation.speculator import CACHED_VERSION_COUNT, can
 from orbitsplit.backends.transport import Buffer, Connection, Poller, RequestStream
 from orbitsplit.backends.workers.dispatcher import Dispatcher, PendingRound
 from orbitsplit.backends.workers.frames import RoundResult, VersionRequest
+from orbitsplit.records.files import write_atomically
 from orbitsplit.records.packing import unpack_words
 from orbitsplit.records.shared_blobs import create_blob
 from orbitsplit.simulation.world import World
@@ -141,7 +142,8 @@ class _PoolNetwork:
             "excluded_machines": self._pool_list.failures
             | {name: reason for name, reason in reasons.items() if reason},
         }
-        self._settings.report_path.write_bytes(msgspec.json.encode(report))
+        with contextlib.suppress(OSError):  # A full disk fails the job with its own error.
+            write_atomically(self._settings.report_path, msgspec.json.encode(report))
 
     def _read_pool_list(self) -> None:
         with contextlib.suppress(FileNotFoundError):

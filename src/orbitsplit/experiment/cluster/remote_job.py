@@ -18,7 +18,7 @@ from orbitsplit.experiment.cluster.calls import WorkerCalls
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.executor import TaskOutcome, TaskResult
 from orbitsplit.records.files import write_volatile
-from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY
+from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY, METRICS_FILE, RUN_FILE, STATUS_FILE
 from orbitsplit.records.machine import MachineIdentity
 from orbitsplit.records.ownership import list_entries
 
@@ -186,6 +186,8 @@ class RemoteJob:
             if attempt.is_ended or self.result:
                 return False
             with _report_storage_error("the job's progress cannot be stored"):
+                if (self._directory / RUN_FILE).exists():
+                    files = _separate_from_records(files)
                 for name in files.keys() & tasks.PROGRESS_FILE_NAMES:
                     write_volatile(self._directory / name, files[name])
         attempt.has_inputs = True
@@ -234,6 +236,15 @@ class RemoteJob:
 
     def _create_failure(self, outcome: TaskOutcome, reason: str) -> TaskResult:
         return TaskResult(task=self.task, outcome=outcome, reason=reason)
+
+
+def _separate_from_records(files: dict[str, bytes]) -> dict[str, bytes]:
+    """Return the progress of a job whose earlier records are here, which the worker has overtaken."""
+    files = {name: content for name, content in files.items() if name != METRICS_FILE}
+    with contextlib.suppress(KeyError, msgspec.DecodeError):  # A power loss may have emptied it.
+        status = msgspec.json.decode(files[STATUS_FILE])
+        files[STATUS_FILE] = msgspec.json.encode(status | {"is_ahead_of_records": True})
+    return files
 
 
 def _write_part(directory: Path, content: memoryview) -> None:

@@ -15,7 +15,8 @@ from orbitsplit.experiment.report.sweep_page import build_sweep_page, save_sweep
 from orbitsplit.experiment.report.verdicts import obtain_verdict
 from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import SWEEP_FILE
-from orbitsplit.records.run import load_run
+from orbitsplit.records.run import Run
+from orbitsplit.records.snapshot import apply_to_snapshot
 
 __all__ = ["save_sweep_figures", "write_report"]
 
@@ -43,11 +44,13 @@ def write_report(
     check_directory_format(directory)
     try:
         with use_report_style():
-            if (directory / SWEEP_FILE).is_file():
-                charts = read_json(figure_list_path, list[SavedChart]) if figure_list_path else None
-                page = build_sweep_page(directory, has_current_verdicts, charts)
-            else:
-                page = build_job_page(load_run(directory), obtain_verdict(directory))
-        return write_page(page, directory)
+            if not (directory / SWEEP_FILE).is_file():
+                return apply_to_snapshot(directory, _write_job_report)
+            charts = read_json(figure_list_path, list[SavedChart]) if figure_list_path else None
+            return write_page(build_sweep_page(directory, has_current_verdicts, charts), directory)
     except OSError as error:
         raise InputError(f"cannot write the report of {directory}: {error}") from error
+
+
+def _write_job_report(run: Run) -> Path:
+    return write_page(build_job_page(run, obtain_verdict(run)), run.path)

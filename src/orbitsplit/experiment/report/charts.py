@@ -23,7 +23,7 @@ from matplotlib.typing import LineStyleType
 from orbitsplit.experiment.report.parallel import map_in_processes
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import FIGURE_DIRECTORY, FIGURE_FORMATS
-from orbitsplit.tables.writer import write_table
+from orbitsplit.tables.writer import encode_table
 
 WIDTH_INCHES = 7.0  # the text width of a two-column paper
 HOUR_S = 3600.0
@@ -111,28 +111,21 @@ def save_charts(charts: list[Chart], output_directory: Path) -> list[SavedChart]
     directory = output_directory / FIGURE_DIRECTORY
     directory.mkdir(exist_ok=True)
     importlib.import_module("matplotlib.backends.backend_pdf")  # once, instead of in each child
-    map_in_processes(functools.partial(_save_chart, directory=directory), charts)
-    return [
-        SavedChart(chart.name, chart.title, chart.caption, _embed_files(directory, chart.name))
-        for chart in charts
-    ]
+    return map_in_processes(functools.partial(_save_chart, directory=directory), charts)
 
 
-def _embed_files(directory: Path, stem: str) -> dict[str, str]:
-    files = {}
-    for suffix in FIGURE_FORMATS:
-        data = (directory / f"{stem}.{suffix}").read_bytes()
-        is_compressed = suffix == "csv" and len(data) > MAX_PLAIN_CSV_BYTE_COUNT
-        data = gzip.compress(data, compresslevel=3, mtime=0) if is_compressed else data
-        files[suffix + ".gz" * is_compressed] = base64.b64encode(data).decode("ascii")
-    return files
-
-
-def _save_chart(chart: Chart, directory: Path) -> None:
+def _save_chart(chart: Chart, directory: Path) -> SavedChart:
+    """The page does not read the files back, since a resume or another report may replace them."""
     png, pdf = _render_figure(chart.figure)
-    write_atomically(directory / f"{chart.name}.png", png)
-    write_atomically(directory / f"{chart.name}.pdf", pdf)
-    write_table(directory / f"{chart.name}.csv", chart.rows)
+    contents, files = {"png": png, "pdf": pdf, "csv": encode_table(chart.rows)}, {}
+    for suffix, data in contents.items():
+        write_atomically(directory / f"{chart.name}.{suffix}", data)
+    for suffix in FIGURE_FORMATS:
+        data = contents[suffix]
+        is_compressed = suffix == "csv" and len(data) > MAX_PLAIN_CSV_BYTE_COUNT
+        embedded = gzip.compress(data, compresslevel=3, mtime=0) if is_compressed else data
+        files[suffix + ".gz" * is_compressed] = base64.b64encode(embedded).decode("ascii")
+    return SavedChart(chart.name, chart.title, chart.caption, files)
 
 
 def _render_figure(figure: Figure) -> tuple[bytes, bytes]:

@@ -1,5 +1,6 @@
 """The verdict on each promise, for one job or for all jobs of a sweep."""
 
+import os
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,10 +19,10 @@ MAX_THREAD_COUNT = 4
 Verdict = Mapping[str, Any]  # the result of `Verdict.to_dict`
 
 
-def obtain_verdict(run_directory: Path) -> Verdict:
+def obtain_verdict(run: os.PathLike[str]) -> Verdict:
     """Return the verdict that the launcher saved if it is still current, or else verify the run."""
     try:
-        return load_or_compute_verdict(run_directory)
+        return load_or_compute_verdict(run)
     except InputError as error:
         return {"passed": False, "checks": [], "error": str(error)}
 
