@@ -2,14 +2,12 @@
 
 import shutil
 
-import pytest
 from tests.experiment.releases import resume_run, resume_sweep
 
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.verify import verify_path
 
 
-@pytest.mark.xfail(strict=True, reason="the user's files count as records")
 def test_saved_verdict_depends_only_on_the_records(tmp_path):
     resume_run(directory := tmp_path / "run")
     (directory / "study").symlink_to("..")
@@ -24,7 +22,6 @@ def test_saved_verdict_depends_only_on_the_records(tmp_path):
         (directory / name).write_bytes(content)
 
 
-@pytest.mark.xfail(strict=True, reason="the copy follows the user's link")
 def test_equal_job_is_copied_without_the_users_links(tmp_path):
     directory, tables = tmp_path / "sweep", "[variants.first]\n"
     resume_sweep(directory, tables=tables)
@@ -33,7 +30,6 @@ def test_equal_job_is_copied_without_the_users_links(tmp_path):
     assert not (directory / "jobs/second/study").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="every directory counts as a job")
 def test_verify_judges_the_jobs_that_the_sweep_defines(tmp_path):
     resume_sweep(directory := tmp_path / "sweep", tables="[grid]\nseed = [1, 2]\n")
     (directory / "jobs/.ipynb_checkpoints").mkdir()

@@ -16,8 +16,6 @@ from orbitsplit.records import run as run_module
 from orbitsplit.records.export import write_history
 from orbitsplit.verify import checker
 
-pytestmark = pytest.mark.xfail(strict=True, reason="readers mix two states of a run")
-
 
 @pytest.fixture(scope="module")
 def source_directory(tmp_path_factory):

@@ -9,7 +9,8 @@ from pathlib import Path
 from orbitsplit.errors import InputError
 from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import RUN_FILE, VERSION_DIRECTORY
-from orbitsplit.records.run import is_sweep_directory, list_job_directories, load_run
+from orbitsplit.records.run import Run, is_sweep_directory, list_defined_job_directories
+from orbitsplit.records.snapshot import apply_to_snapshot
 from orbitsplit.system_limits import count_workers, read_memory_allowance
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.budgets import check_budgets
@@ -57,7 +58,11 @@ def verify_run(
     With `exact`, large matrices are recomputed too, which takes as long as it did in the job.
     Without `runs_code`, no file that the run names is executed, and P2 omits what needs one.
     """
-    records = RunRecords(load_run(path))
+    return apply_to_snapshot(path, lambda run: _judge_run(run, os.fspath(path), exact, runs_code))
+
+
+def _judge_run(run: Run, path: str, exact: bool, runs_code: bool) -> Verdict:
+    records = RunRecords(run)
     checks = {promise: Check(promise, title) for promise, title in TITLES.items()}
     check_versions(records, checks["P1"])
     quantities = {}
@@ -78,7 +83,7 @@ def verify_run(
         steps.check_gradients(checks["F3"])
         quantities = compute_quantities(records)
     _report_log_gaps(records, list(checks.values()))
-    return Verdict(str(path), records.state, list(checks.values()), quantities)
+    return Verdict(path, records.state, list(checks.values()), quantities)
 
 
 def _report_log_gaps(records: RunRecords, checks: list[Check]) -> None:
@@ -110,7 +115,7 @@ def verify_sweep(
     if not is_sweep_directory(Path(path)):
         raise InputError(f"{path} is not a sweep directory: it has no jobs/")
     check_directory_format(Path(path))
-    directories = list_job_directories(Path(path))
+    directories = list_defined_job_directories(Path(path))
     started = [directory for directory in directories if _has_records(directory)]
     if not started:
         raise InputError(f"{path}: no job in jobs/ has started, so there is nothing to verify")

@@ -11,6 +11,7 @@ from orbitsplit.records.layout import (
     FROZEN_PART_FILE,
     NODE_DIRECTORY,
     REWIND_FILE,
+    UNPACKED_COPY_FILE,
 )
 from orbitsplit.records.partial_versions import complete_version, is_partial_version
 from orbitsplit.verify.disk_contents import VersionEntry, create_entries, read_disk_content
@@ -24,6 +25,11 @@ def check_copies(records: RunRecords, check: Check) -> None:
     if _is_replaying_source(records):
         check.omissions.append(
             "the copies, because the fork has no disks until its replay reaches its source's version"
+        )
+        return
+    if _is_unpacked_checkpoint(records):
+        check.omissions.append(
+            "the copies, because the disks are inside an earlier release's checkpoint"
         )
         return
     end_us, repair_us = records.end_us, 3 * records.pass_window_us
@@ -97,6 +103,13 @@ def _is_replaying_source(records: RunRecords) -> bool:
     except (OSError, ValueError):
         return False
     return not records.is_finished and bool(rewind.get("fork_source"))
+
+
+def _is_unpacked_checkpoint(records: RunRecords) -> bool:
+    """Return whether the records are those of a checkpoint's copy, from which no job has continued."""
+    has_disks = records.run.find_record_path(NODE_DIRECTORY).exists()
+    is_marked = (records.run.path / UNPACKED_COPY_FILE).exists()
+    return is_marked and records.state == "unfinished" and not has_disks
 
 
 def _find_holders(
