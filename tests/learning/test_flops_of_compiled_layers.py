@@ -5,7 +5,6 @@ import pytest
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.world import build_world
 
-XFAIL = pytest.mark.xfail(strict=True, reason="the FLOP counter mishandles the operator")
 PRODUCT_COUNT = 2 * 12 * 12 * 12  # of one clip with a 12 x 12 matrix
 MODELS = """
 import torch
@@ -48,13 +47,11 @@ def count_front_products(repository_directory, tmp_path):
     return count_products
 
 
-@XFAIL
 @pytest.mark.filterwarnings("ignore")  # of TorchDynamo
 def test_branch_of_a_higher_order_operator_is_counted(count_front_products):
     """The backward pass of `torch.cond` repeats the product, for the weight's gradient."""
     assert count_front_products("Branch") == 3 * PRODUCT_COUNT
 
 
-@XFAIL
 def test_product_under_inference_mode_is_counted(count_front_products):
     assert count_front_products("Backbone") == PRODUCT_COUNT

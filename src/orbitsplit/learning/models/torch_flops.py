@@ -4,6 +4,7 @@ docs/learning.md lists the formulas. `architecture.count_builtin_flops` applies 
 """
 
 import contextlib
+import functools
 import math
 import re
 from collections.abc import Iterator, Sequence
@@ -11,12 +12,13 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch._ops import HigherOrderOperator
 from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.utils._pytree import tree_leaves
 from torch.utils.flop_counter import conv_flop_count
 
 from orbitsplit.learning.models.flops import FlopCount
-from orbitsplit.learning.models.torch_dispatch import EagerDispatchMode
+from orbitsplit.learning.models.torch_dispatch import EagerDispatchMode, set_compiler_stance
 
 NORMALIZATION_FLOPS_PER_VALUE = 5
 # The operators that only create, convert, copy or select values. Views are known by their schema.
@@ -30,10 +32,18 @@ _COPYING_NAMES = re.compile(
 )
 _NORMALIZATION_NAMES = re.compile(r".*((batch|layer|group|rms)_norm|softmax).*")
 _POOLING_NAMES = re.compile(r"(?:max|avg)_pool(\d)d(?:_with_indices)?")
+_COMPOSITE_KEY = torch.DispatchKey.CompositeImplicitAutograd
 _BIASED_PRODUCT_NAMES = ("addmm", "baddbmm", "addbmm", "addmv")  # The bias is the first argument.
 
 
 class FlopCounter(EagerDispatchMode):  # type: ignore[no-untyped-call]
+    supports_higher_order_operators = True
+
+    @classmethod
+    def ignore_compile_internals(cls) -> bool:
+        """Let TorchDynamo trace, as `torch.cond` requires. Only its graph's calls are counted."""
+        return True
+
     def __init__(self) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._product_count = self._other_count = 0
@@ -45,13 +55,13 @@ class FlopCounter(EagerDispatchMode):  # type: ignore[no-untyped-call]
 
     @contextlib.contextmanager
     def count_flops(self) -> Iterator[None]:
-        """Attention and recurrent layers run unfused meanwhile, so that their products show."""
+        """Attention, recurrent layers and compiled functions run unfused, so their operators show."""
         has_fast_path = torch.backends.mha.get_fastpath_enabled()
         has_mkldnn = torch._C._get_mkldnn_enabled()
         torch.backends.mha.set_fastpath_enabled(False)
         torch._C._set_mkldnn_enabled(False)
         try:
-            with sdpa_kernel(SDPBackend.MATH), self:
+            with sdpa_kernel(SDPBackend.MATH), set_compiler_stance(force_backend="eager"), self:
                 yield
         finally:
             torch.backends.mha.set_fastpath_enabled(has_fast_path)
@@ -60,7 +70,13 @@ class FlopCounter(EagerDispatchMode):  # type: ignore[no-untyped-call]
     def __torch_dispatch__(
         self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
     ) -> Any:
-        output = function(*arguments, **(keywords or {}))
+        keywords = keywords or {}
+        if isinstance(function, HigherOrderOperator):  # such as `torch.cond`
+            return function(*map(self._observe_callable, arguments), **keywords)
+        if not types and _is_composite(function):
+            with self:  # `torch.inference_mode` skips the decomposition of `conv2d` or `linear`.
+                return function._op_dk(_COMPOSITE_KEY, *arguments, **keywords)
+        output = function(*arguments, **keywords)
         name = function.overloadpacket.__name__.removesuffix("_")
         if function.is_view or torch.Tag.inplace_view in function.tags:
             return output
@@ -70,6 +86,21 @@ class FlopCounter(EagerDispatchMode):  # type: ignore[no-untyped-call]
         elif not _COPYING_NAMES.fullmatch(name):
             self._other_count += _count_other_flops(name, arguments, keywords, output)
         return output
+
+    def _observe_callable(self, argument: Any) -> Any:
+        """PyTorch calls a higher-order operator's branches and loop bodies outside this mode."""
+
+        def call_function(*operands: Any) -> Any:
+            with self:
+                return argument(*operands)
+
+        return call_function if callable(argument) else argument
+
+
+def _is_composite(operator: Any) -> bool:
+    """Return whether `operator` only calls other operators."""
+    has_kernel = functools.partial(torch._C._dispatch_has_kernel_for_dispatch_key, operator.name())
+    return has_kernel(_COMPOSITE_KEY) and not has_kernel(torch.DispatchKey.CPU)
 
 
 @contextlib.contextmanager

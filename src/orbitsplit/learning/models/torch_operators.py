@@ -27,7 +27,7 @@ from orbitsplit.learning.models.layer_stages import (
     Shape,
     Statistics,
 )
-from orbitsplit.learning.models.torch_dispatch import EagerDispatchMode
+from orbitsplit.learning.models.torch_dispatch import EagerDispatchMode, set_compiler_stance
 from orbitsplit.learning.models.torch_layers import (
     Layer,
     convert_to_pair,
@@ -112,7 +112,13 @@ class KernelMode(TorchFunctionMode):
 
     @contextlib.contextmanager
     def intercept_calls(self) -> Iterator[None]:
-        with saved_tensors_hooks(self._pack_tensor, Tensor.detach), self._opaque_call_mode, self:
+        with (
+            # TorchDynamo never again traces a function that it has met under a dispatch mode.
+            set_compiler_stance(stance="force_eager"),
+            saved_tensors_hooks(self._pack_tensor, Tensor.detach),
+            self._opaque_call_mode,
+            self,
+        ):
             yield
 
     def __torch_function__(
