@@ -3,14 +3,12 @@
 import json
 import tomllib
 
-import pytest
 import tomli_w
 from tests.experiment.releases import resume_run, unpack_directory
 
 TARGET = 0.5 + 1e-15  # Each stored version's recall of 0.5 misses it, as if by rounding.
 
 
-@pytest.mark.xfail(strict=True, reason="the tolerance applies to the stored versions")
 def test_stored_version_that_missed_the_target_by_rounding_is_not_final(tmp_path):
     directory = unpack_directory(1, "finished", tmp_path / "run")
     settings = tomllib.loads((directory / "scenario.toml").read_text())

@@ -65,7 +65,12 @@ class Results:
         # A run that began before the validation split was read continues on the test split.
         uses_validation = Run(run_directory).info.get("stop_split") == "validation"
         stop = world.scenario.stop
-        self._stop_rule = StopRule(stop, find_exempt_labels(stop, world.dataset), uses_validation)
+        self._stop_rule = StopRule(
+            stop,
+            find_exempt_labels(stop, world.dataset),
+            uses_validation,
+            has_former_format=world.scenario.former_format_version is not None,
+        )
         self.evaluator = Evaluator(
             world, run_directory / VERSION_DIRECTORY, self._write_metrics, evaluator_count
         )

@@ -14,16 +14,23 @@ ROUNDING_FACTOR = 1 - 1e-12
 class StopRule:
     """With `uses_validation`, no metric of the test split affects a decision."""
 
-    def __init__(self, stop: Stop, exempt_labels: Sequence[int], uses_validation: bool) -> None:
+    def __init__(
+        self,
+        stop: Stop,
+        exempt_labels: Sequence[int],
+        uses_validation: bool,
+        has_former_format: bool = False,
+    ) -> None:
         self._stop = stop
         self._exempt_labels = exempt_labels
         self._uses_validation = uses_validation
         self._metric, self._value = stop.get_target()
+        # Earlier releases compared exactly, and their jobs have trained past such a version.
+        self._factor = 1.0 if has_former_format else ROUNDING_FACTOR
 
     def has_target_value(self, evaluation: Evaluation) -> bool:
         return (
-            self._select_split(evaluation).get_columns()[self._metric]
-            >= self._value * ROUNDING_FACTOR
+            self._select_split(evaluation).get_columns()[self._metric] >= self._value * self._factor
         )
 
     def is_met(self, evaluations: Sequence[Evaluation]) -> bool:
@@ -38,7 +45,7 @@ class StopRule:
         recalls = np.mean([evaluation.recalls for evaluation in recent], axis=0)
         # The recall of a species without clips is NaN, which satisfies no floor above 0.
         recalls = np.nan_to_num(np.delete(recalls, list(self._exempt_labels)))
-        return bool((recalls >= self._stop.min_class_recall * ROUNDING_FACTOR).all())
+        return bool((recalls >= self._stop.min_class_recall * self._factor).all())
 
     def _select_split(self, evaluation: Evaluation) -> Evaluation:
         return (evaluation.validation if self._uses_validation else None) or evaluation
