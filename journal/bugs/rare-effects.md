@@ -25,6 +25,8 @@ valid counters of one round. The count is a lower bound, that of one relay. Mult
 Still open: a clock or generator inside an installed library that a layer calls is found only by the sample. Repeating every pass of every model that uses a library would double its time.
 
 Cost: two passes for such layers, a third call for plug-ins that read the clock, and at most one replay for each version, process and witness.
+CPU time of one round of the tests' tiny scenario, in three alternating runs before and after on a loaded machine: a layer that reads the clock 2.9, 3.2, 2.4 ms and 6.1, 6.6, 10.7 ms;
+SCAFFOLD 3.7, 4.8, 4.9 and 4.0, 3.3, 5.0; SCAFFOLD with a clock 4.2, 3.8, 3.1 and 7.0, 5.0, 7.3.
 
 ## Test
 
