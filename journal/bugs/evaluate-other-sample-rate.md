@@ -14,8 +14,11 @@ The fix in predict-other-sample-rate.md reached only `predict`. The import's set
 
 ## Fix
 
-`evaluate` refuses such a data set, as it does other spectrogram settings. It cannot leave those frequencies out as `predict` does: a stored clip is already summed into bands and scaled. It compares the rates that the two data sets store, which are those of their training splits; a data set that stores none is not checked.
+`evaluate` refuses such a data set, as it does other spectrogram settings. It cannot leave those frequencies out as `predict` does: a stored clip is already summed into bands and scaled. A data set that stores no rates is not checked.
+
+The first fix compared the other data set's training split, whichever split it scored. The independent review of the fixes found that it accepted a test split at 48 kHz, and refused one at
+the model's 8 kHz. `import-audio` now stores each split's rates.
 
 ## Test
 
-`tests/inference/test_evaluation_arguments.py`.
+`tests/inference/test_evaluation_arguments.py` and `tests/inference/test_split_sample_rates.py`.

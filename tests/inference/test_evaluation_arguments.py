@@ -10,7 +10,8 @@ from orbitsplit import InputError, evaluate_run, run_job
 
 
 def replace_rates(arrays, rates_hz):  # noqa: F811
-    origin = json.loads(str(arrays["spectrogram_settings"])) | {"sample_rates_hz": rates_hz}
+    origin = json.loads(str(arrays["spectrogram_settings"]))
+    origin |= {"sample_rates_hz": rates_hz, "test_sample_rates_hz": rates_hz}
     return arrays | {"spectrogram_settings": np.array(json.dumps(origin))}
 
 

@@ -7,8 +7,6 @@ from tests.inference.test_other_conditions import train_model  # noqa: F401
 
 from orbitsplit import InputError, evaluate_run, import_audio
 
-XFAIL = pytest.mark.xfail(strict=True, reason="the rates of the training split are compared")
-
 
 @pytest.fixture
 def import_survey(tmp_path):
@@ -27,7 +25,6 @@ def import_survey(tmp_path):
     return import_with_rates
 
 
-@XFAIL
 def test_rates_of_the_evaluated_split_are_compared(import_survey, train_model):  # noqa: F811
     run = train_model(dict(np.load(import_survey(8000, 8000))))
     other_test_path, other_train_path = import_survey(8000, 48000), import_survey(48000, 8000)

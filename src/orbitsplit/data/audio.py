@@ -136,9 +136,11 @@ def import_audio(
     multilabel_count = sum(int((arrays[name].sum(axis=1) > 1).sum()) for name in label_names)
     if not multilabel_count:
         arrays |= {name: arrays[name].argmax(axis=1) for name in label_names}
-    rates_hz = [decoded.sample_rate_hz for decoded in splits["train"]]
+    rates_hz = {split: _find_rate_range_hz(members) for split, members in splits.items()}
     no_call_name = origin.no_call_class if origin.no_call_class in class_names else None
-    origin = ClipOrigin(settings, no_call_name, (min(rates_hz), max(rates_hz)))
+    origin = ClipOrigin(
+        settings, no_call_name, rates_hz["train"], rates_hz.get("test"), rates_hz.get("validation")
+    )
     arrays[ORIGIN_ARRAY] = np.array(msgspec.json.encode(origin).decode())
     _write_outputs(output, arrays, partition_path, sensors["train"])
     return ImportReport(
@@ -263,6 +265,11 @@ def _bind_to_parent() -> None:
         os._exit(1)
 
     threading.Thread(target=exit_after_parent, daemon=True).start()
+
+
+def _find_rate_range_hz(members: list[Decoded]) -> tuple[int, int]:
+    rates_hz = [decoded.sample_rate_hz for decoded in members]
+    return min(rates_hz), max(rates_hz)
 
 
 def _collect_arrays(

@@ -44,4 +44,14 @@ class ClipOrigin:
     settings: ClipSettings
     no_call_class: str | None = None
     sample_rates_hz: tuple[int, int] | None = None  # the training recordings' lowest and highest
+    test_sample_rates_hz: tuple[int, int] | None = None
+    validation_sample_rates_hz: tuple[int, int] | None = None
     format_version: Literal[1] = 1
+
+    def get_sample_rates_hz(self, split: str) -> tuple[int, int] | None:
+        """Return those of `split`, or those of the training split if it has none stored."""
+        rates_hz = {
+            "test": self.test_sample_rates_hz,
+            "validation": self.validation_sample_rates_hz,
+        }
+        return rates_hz.get(split) or self.sample_rates_hz

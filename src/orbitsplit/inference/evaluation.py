@@ -86,23 +86,25 @@ def _check_clips(
                     f"it was imported with {key} = {getattr(origin.settings, key):g}, but the "
                     f"run's data set with {expected:g}; import it with the same settings"
                 )
-        _check_sample_rates(origin, preprocessing.spectrogram)
+        _check_sample_rates(origin.get_sample_rates_hz(split), preprocessing.spectrogram, split)
     elif moments := preprocessing.get_training_moments():
         check_scale(split, images, *moments)
 
 
-def _check_sample_rates(origin: ClipOrigin, trained: ClipOrigin) -> None:
+def _check_sample_rates(rates_hz: tuple[int, int] | None, trained: ClipOrigin, split: str) -> None:
     """Unlike `predict`, this has no recordings from which to leave out the untrained frequencies."""
-    if not (origin.sample_rates_hz and trained.sample_rates_hz):
+    if not (rates_hz and trained.sample_rates_hz):
+        return
+    if rates_hz == trained.get_sample_rates_hz(split):  # The job's own metrics have such clips.
         return
     full_rate_hz = 2 * trained.settings.max_frequency_hz
     lowest_hz, highest_hz = (min(rate_hz, full_rate_hz) for rate_hz in trained.sample_rates_hz)
-    for rate_hz in origin.sample_rates_hz:
+    for rate_hz in rates_hz:
         if not lowest_hz <= min(rate_hz, full_rate_hz) <= highest_hz:
             trained_text = " to ".join(map(str, dict.fromkeys(trained.sample_rates_hz)))
-            common_hz = min(*origin.sample_rates_hz, lowest_hz) / 2
+            common_hz = min(*rates_hz, lowest_hz) / 2
             raise InputError(
-                f"it has recordings with a sample rate of {rate_hz} Hz, whose bands differ from "
+                f"its {split} split has a sample rate of {rate_hz} Hz, whose bands differ from "
                 f"those of the training recordings ({trained_text} Hz); "
                 f"import both with --max-frequency-hz {common_hz:g} and train again, or resample "
                 "the recordings that have the higher rate"
