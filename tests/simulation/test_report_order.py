@@ -3,7 +3,6 @@
 import random
 from types import SimpleNamespace
 
-import pytest
 from tests.protocol.harness import create_ring_scenario
 from tests.seeded.fakes import MemoryFiles
 from tests.seeded.scenarios import COMMON_SETTINGS
@@ -90,7 +89,6 @@ class HostedBackend:
         return []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the report comes first")
 def test_version_has_three_synced_and_logged_copies_at_its_report(tmp_path):
     """Two replicas are neighbors of the aggregator, so its own copy completes each quorum."""
     overrides = COMMON_SETTINGS | {
@@ -115,7 +113,6 @@ def test_version_has_three_synced_and_logged_copies_at_its_report(tmp_path):
     assert min(map(min, backend.copy_counts)) >= 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the report comes first")
 def test_remote_host_waits_until_the_root_has_logged_a_copy(tmp_path, monkeypatch):
     sent_frames, acknowledged_frames = [], []
 

@@ -66,6 +66,7 @@ class HostedJob:
         self.requests: deque[frames.Grant | frames.CommandBatch] = deque()
         self._received_tokens: set[int] = set()
         self._has_begun = False  # the first of `requests`
+        self._report: frames.Report | None = None  # of that request's slot, until it is sent
         self._has_reported = False  # that request's slot, whose sends wait for a sync
         self._is_saving = False  # a checkpoint, whose next commands may ask for packets' bodies
         self.cpu_time_s = 0.0
@@ -135,13 +136,17 @@ class HostedJob:
             runner.begin_slot(grant.time_us, grant.horizon_us)
             self._has_begun = True
         if not self._has_reported:
-            if not runner.is_ready():
+            if self._report is None:
+                if not runner.is_ready():
+                    return False
+                self._report = runner.run_slot()
+            if not runner.flush_reported_stores():
                 return False
-            self._coordinator.send_frame(runner.run_slot())
+            self._coordinator.send_frame(self._report)
             # A committed version must reach the observer before anything that follows from it.
             if self._coordinator.backlog:
                 self._coordinator.flush_backlog()
-            self._has_reported = True
+            self._report, self._has_reported = None, True
         if not runner.flush_slot():
             return False
         self._has_reported = False

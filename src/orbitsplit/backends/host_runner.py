@@ -12,6 +12,7 @@ from orbitsplit.learning.memory import (
     HeapLimit,
     release_free_memory,
 )
+from orbitsplit.protocol.context import Effects
 from orbitsplit.simulation.control import (
     AnyEnvelope,
     Command,
@@ -20,7 +21,7 @@ from orbitsplit.simulation.control import (
     SaveBodies,
     SettleHost,
 )
-from orbitsplit.simulation.drivers import RelayDriver
+from orbitsplit.simulation.drivers import Driver, RelayDriver, SatelliteDriver
 from orbitsplit.simulation.host import Host, SlotResult
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.state_files import format_body_name, write_checked
@@ -60,7 +61,8 @@ class HostRunner:
             HeapLimit(byte_count // 2 + MIN_LARGE_VERSION_BYTE_COUNT) if is_large else None
         )
         self._slot = SlotResult([], [], [])
-        self._is_written = False  # `_slot`, which then waits for its syncs
+        self._unwritten: list[tuple[Driver, Effects]] = []  # of `_slot`
+        self._syncing_drivers: list[Driver] = []  # the report waits for their syncs
         self._unsent: dict[int, list[AnyEnvelope]] = {}
         # Every satellite takes the busy roles in turn, and its process would keep that peak.
         # A process with many satellites soon needs it again.
@@ -101,7 +103,7 @@ class HostRunner:
 
     def route_envelopes(self, slot: SlotResult) -> Report:
         """Deliver the envelopes for this host, and keep the others for `flush_slot`."""
-        self._slot = slot
+        self._slot, self._unwritten = slot, slot.effects
         self._is_settling = False
         unsent = self._unsent
         arrivals_us: dict[int, int] = {}
@@ -116,21 +118,37 @@ class HostRunner:
             self.host.add_envelopes(unsent.pop(self._index))
         return Report(self.host.get_wake_us(), arrivals_us, slot.observations)
 
+    def flush_reported_stores(self) -> bool:
+        """Sync and log the stores that the slot's report implies. Return False during a sync.
+
+        An aggregator counts its own copy in the slot in which it stores it, so its observations
+        hold only after that sync. A relay's `PayloadCreated` must precede its store instead.
+        """
+        reported = [entry for entry in self._unwritten if _is_store_reported(*entry)]
+        if reported:
+            self._unwritten = [entry for entry in self._unwritten if not _is_store_reported(*entry)]
+        for driver, effects in reported:
+            driver.write_effects(effects)
+            self._syncing_drivers.append(driver)
+        if self._syncing_drivers and not self._storage.poll_syncs():
+            return False
+        while self._syncing_drivers:
+            self._syncing_drivers.pop().write_logs()
+        return True
+
     def flush_slot(self) -> bool:
         """Write the slot's history and stores, and send once every store is synced.
 
         Return False while a sync is running. No other slot may begin until a call returns True.
         """
-        if not self._is_written:
-            self._is_written = True
-            for driver, effects in self._slot.effects:
-                if effects.history or effects.stores:
-                    driver.write_effects(effects)
-                if isinstance(driver, RelayDriver) and effects.training_base:
-                    self.exchanges.schedule_cell(driver)
+        unwritten, self._unwritten = self._unwritten, []
+        for driver, effects in unwritten:
+            if effects.history or effects.stores:
+                driver.write_effects(effects)
+            if isinstance(driver, RelayDriver) and effects.training_base:
+                self.exchanges.schedule_cell(driver)
         if not self._storage.poll_syncs():
             return False
-        self._is_written = False
         for driver, _ in self._slot.effects:
             driver.write_logs()
         for host, envelopes in self._unsent.items():
@@ -174,3 +192,7 @@ class HostRunner:
         for key in command.keys:
             if isinstance(self._peers, DetachedBodies) and (body := self._peers.find_body(key)):
                 write_checked(self._storage, format_body_name(command.directory, key), body)
+
+
+def _is_store_reported(driver: Driver, effects: Effects) -> bool:
+    return bool(effects.observations and effects.stores) and isinstance(driver, SatelliteDriver)

@@ -14,7 +14,7 @@ import msgspec
 from orbitsplit.backends.cluster import frames
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.transport import Connection, Poller
-from orbitsplit.records.events import Row, Transmission
+from orbitsplit.records.events import DiskChanged, Row, Transmission
 from orbitsplit.records.layout import LINK_DIRECTORY
 from orbitsplit.records.log import encode_frame
 from orbitsplit.simulation.world import World
@@ -111,6 +111,10 @@ class RemoteFiles(RunFiles):
                 for row in rows
             )
             self._root.append_rows(self._link_log_name, rows, has_handoff)
+            # A copy's row is the evidence for P3, which both a message and a report can depend on.
+            if any(isinstance(row, DiskChanged) and row.stored_digests for row in rows):
+                self._root.flush_rows(needs_acknowledgement=True)
+                self._root.wait_for_acknowledgement()
         elif rows:
             self._root.append_rows(name, rows, needs_acknowledgement=True)
 
