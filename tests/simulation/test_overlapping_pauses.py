@@ -14,7 +14,6 @@ CRASHES = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a crash ends the pause")
 @pytest.mark.parametrize("crash", CRASHES)
 def test_relay_is_silent_until_its_pause_ends(tmp_path, crash):
     scenario = create_ring_scenario(tmp_path, overrides={"faults": [CRASHES[crash], PAUSE]})

@@ -44,10 +44,11 @@ class Supervisor:
         return node in self.down_until_us or node in self._paused_until_us
 
     def hold_nodes(self, nodes: Iterable[int], until_us: int) -> None:
-        """Mark `nodes` as not running, and start them at `until_us` at the earliest."""
+        """Mark `nodes` as not running, and start them at `until_us`, or when their last fault ends."""
         for node in nodes:
-            self.down_until_us[node] = max(until_us, self.down_until_us.get(node, 0))
-            self._paused_until_us.pop(node, None)
+            self.down_until_us[node] = max(
+                until_us, self.down_until_us.get(node, 0), self._paused_until_us.pop(node, 0)
+            )
             self._incarnations.pop(node, None)
         self._update_times()
 
@@ -56,6 +57,8 @@ class Supervisor:
         self.apply_commands(now_us, [control.StopNodes(pack_nodes(nodes), disk)])
 
     def pause_nodes(self, now_us: int, nodes: Collection[int], until_us: int) -> None:
+        """A node that is down cannot boot before `until_us`."""
+        self.hold_nodes([node for node in nodes if node in self.down_until_us], until_us)
         running = [node for node in nodes if node not in self.down_until_us]
         for node in running:
             self._paused_until_us[node] = max(until_us, self._paused_until_us.get(node, 0))
