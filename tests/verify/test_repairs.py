@@ -63,7 +63,9 @@ def test_version_committed_from_two_disks(builder):
     row.time_us += SECOND_US
     builder.assert_violation("P3", "from 400 s to 401 s, and only 0 satellites had lost it")
     builder.events.append(events.FaultFired(400_500_000, -1, "crash", [0], "empty", 401_000_000, 0))
-    builder.assert_clean()  # It died in the commit's slot, so its copy was never logged.
+    builder.assert_violation("P3", "from 400 s to 401 s, and only 0 satellites had lost it")
+    builder.facts["initial_format_version"] = 3
+    builder.assert_clean()  # A host of that format could die before it logged its copy.
 
 
 def test_copy_deleted_before_its_replacement_is_stored(builder):

@@ -18,6 +18,7 @@ from orbitsplit.records.events import (
     ReaderAdopted,
     RelayAdopted,
 )
+from orbitsplit.records.run import FORMER_FORMAT_VERSIONS
 from orbitsplit.units import compute_transmission_us, to_seconds
 from orbitsplit.verify.disk_contents import VersionEntry, create_entries
 from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
@@ -170,10 +171,12 @@ class _CopyHistory:
     def _list_unlogged_holders(self, commit_us: int) -> list[int]:
         """Return the satellites that may have died unplanned before they logged a commit's copy.
 
-        One process takes the rows of its last slot with it, and a whole machine those of longer.
+        Before format 4, one process took the rows of its last slot with it, and a whole machine
+        those of longer. Since then, a copy is logged before anything depends on it.
         """
         records, satellites = self._records, []
-        for fault in records.faults.faults:
+        is_former = records.run.initial_format_version in FORMER_FORMAT_VERSIONS
+        for fault in records.faults.faults if is_former else ():
             victims = records.faults.list_satellite_victims(fault) if fault.fault_index < 0 else []
             lag_us = records.pass_window_us if len(victims) > 1 else records.slot_us
             if abs(fault.time_us - commit_us) <= lag_us:
