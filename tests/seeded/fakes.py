@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
+from orbitsplit.backends.host_runner import is_store_reported
 from orbitsplit.backends.in_process import InProcessBackend
 from orbitsplit.simulation.control import Delivery
 
@@ -89,9 +90,17 @@ class CrashingBackend(InProcessBackend):
                     ["before_history", "before_store", "before_send", "during_send"]
                 )
                 self._world.branch_counts[f"crash_{point}"] += 1
+                is_unwritten = point in ("before_history", "before_store")
+                if is_unwritten and is_store_reported(driver, effects):
+                    # Its report follows the sync, so it dies before the report: with or without
+                    # its stores. A satellite has no history.
+                    slot.observations[:] = [
+                        entry for entry in slot.observations if entry[0] != driver.node
+                    ]
+                    is_unwritten = point == "before_store"
                 if point == "before_history":
                     effects.history.clear()
-                if point in ("before_history", "before_store"):
+                if is_unwritten:
                     effects.stores.clear()
                 survival[driver.node] = 0.5 if point == "during_send" else 0
         self.runner.flush_slot()

@@ -124,9 +124,9 @@ class HostRunner:
         An aggregator counts its own copy in the slot in which it stores it, so its observations
         hold only after that sync. A relay's `PayloadCreated` must precede its store instead.
         """
-        reported = [entry for entry in self._unwritten if _is_store_reported(*entry)]
+        reported = [entry for entry in self._unwritten if is_store_reported(*entry)]
         if reported:
-            self._unwritten = [entry for entry in self._unwritten if not _is_store_reported(*entry)]
+            self._unwritten = [entry for entry in self._unwritten if not is_store_reported(*entry)]
         for driver, effects in reported:
             driver.write_effects(effects)
             self._syncing_drivers.append(driver)
@@ -194,5 +194,5 @@ class HostRunner:
                 write_checked(self._storage, format_body_name(command.directory, key), body)
 
 
-def _is_store_reported(driver: Driver, effects: Effects) -> bool:
+def is_store_reported(driver: Driver, effects: Effects) -> bool:
     return bool(effects.observations and effects.stores) and isinstance(driver, SatelliteDriver)
