@@ -21,7 +21,7 @@ A restarted relay has its boot time as its priority until the aggregator's reply
 The boot time alone would starve a relay that restarts more often than a turn takes.
 
 Cost: once a relay has restarted, it syncs up to twice more in each round. Without a restart it stores nothing, and version 60 of the burst
-scenario keeps its digest. A relay whose disk is rolled back at each restart, and that has no outcome in between, can still gain the time that the rollback covers.
+scenario keeps its digest. A rollback without an outcome in between has [its own fix](rollback-restores-priority.md).
 
 A first test used a shared budget of 0.5 kbit/s. There the relays' repeated requests alone fill the uplink and no upload completes, so it
 measured nothing about the order. That overload is not fixed.

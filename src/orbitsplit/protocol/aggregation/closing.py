@@ -56,6 +56,7 @@ class CloseSchedule:
         self._environment = environment
         self._earliest_closes_us: dict[int, int] = {}
         self._late_closes_us: dict[int, int] = {}
+        self._latest_closes_us: dict[int, int] = {}
         self._forced_closes_us: dict[tuple[int, int], int] = {}
 
     def get_earliest_close_us(self, parent: VersionInfo) -> int:
@@ -67,6 +68,18 @@ class CloseSchedule:
 
     def get_close_us(self, parent: VersionInfo) -> int:
         return self._late_closes_us.get(parent.number) or self.get_earliest_close_us(parent)
+
+    def get_latest_close_us(self, parent: VersionInfo) -> int:
+        """Return the close of the longest round that P4 allows."""
+        if parent.number not in self._latest_closes_us:
+            environment, closed_us = self._get_phase(parent), parent.closed_us
+            deadline_us = closed_us + 3 * environment.timing.pass_window_us
+            close_us = closed_us + environment.timing.max_round_us
+            earliest_us = min(self.get_earliest_close_us(parent), close_us)
+            forecast = _forecast_closes(environment, closed_us, deadline_us)
+            close_us = choose_close(environment, forecast, earliest_us, close_us, deadline_us)
+            self._latest_closes_us = {parent.number: close_us}
+        return self._latest_closes_us[parent.number]
 
     def get_forced_close_us(self, parent: VersionInfo, now_us: int, handoff_us: int) -> int:
         """Return the close of a round that must close by `handoff_us`, without `round.handoff`."""

@@ -6,6 +6,9 @@ is not in the record: nothing in it is acknowledged, so its gateway repeats it t
 
 Under `buffer`, a round keeps a slot for each reservation that is due (`reservations.py`), and gives
 it to the queue one tick before its scheduled close.
+
+Without `round.handoff`, a rotation closes any round that holds a contribution. So under every rule,
+an empty round leaves all uploads in the queue while a reservation is due and its upload is not there.
 """
 
 from orbitsplit.errors import InputError
@@ -58,7 +61,8 @@ class CommitRule:
         reserved = self._list_reserved_relays()
         # A round opens during its parent's write, before the queue is applied to it.
         is_next = header.relay in reserved or self._find_next_header(reserved) is None
-        if is_next and not is_term_ending and not self._must_wait(header, reserved):
+        must_wait = self._must_wait(header, reserved, self._must_stay_empty())
+        if is_next and not is_term_ending and not must_wait:
             return False
         self._queue[header] = (gateway, submission)
         return True
@@ -72,12 +76,34 @@ class CommitRule:
 
     def get_release_us(self) -> int:
         """Return when the queue gets the open round's reserved slots, if it waits for them."""
+        if self._queue and self._must_stay_empty():
+            return self._get_empty_timeout_us()
         return self._get_timeout_us() if self._queue and self._list_reserved_relays() else NEVER_US
 
     def _find_next_header(self, reserved_relays: list[int]) -> ContributionHeader | None:
-        return next(
-            (item for item in self._queue if not self._must_wait(item, reserved_relays)), None
+        stays_empty = self._must_stay_empty()
+        headers = (
+            item for item in self._queue if not self._must_wait(item, reserved_relays, stays_empty)
         )
+        return next(headers, None)
+
+    def _must_stay_empty(self) -> bool:
+        """Return whether a contribution would let a rotation close a reserved round too early."""
+        context, ledger = self._context, self._ledger
+        number = ledger.get_latest().number
+        if ledger.manifest or context.environment.get_phase(number).scenario.round.handoff:
+            return False
+        due = ledger.reservations.list_due(number, context.now_us, context.timing)
+        awaited = {item.relay for item in due[: self._required_count]}
+        awaited.difference_update(header.relay for header in self._queue)
+        return bool(awaited) and context.now_us < self._get_empty_timeout_us()
+
+    def _get_empty_timeout_us(self) -> int:
+        """Leave W / 2 for a rotation before the latest close, unless the round is then below W."""
+        parent, timing = self._ledger.get_latest(), self._context.timing
+        close_us, window_us = self._schedule.get_latest_close_us(parent), timing.pass_window_us
+        timeout_us = max(close_us - window_us // 2, parent.closed_us + window_us)
+        return min(timeout_us, close_us - timing.tick_us)
 
     def _get_timeout_us(self) -> int:
         close_us = self._schedule.get_earliest_close_us(self._ledger.get_latest())
@@ -97,8 +123,10 @@ class CommitRule:
             return []
         return [item.relay for item in due[:slot_count]]
 
-    def _must_wait(self, header: ContributionHeader, reserved_relays: list[int]) -> bool:
-        if self.is_round_complete():
+    def _must_wait(
+        self, header: ContributionHeader, reserved_relays: list[int], stays_empty: bool
+    ) -> bool:
+        if self.is_round_complete() or (stays_empty and self._ledger.needs_payload(header)):
             return True
         if reserved_relays and len(reserved_relays) == self._count_free_slots():
             return header.relay not in reserved_relays and self._ledger.needs_payload(header)
