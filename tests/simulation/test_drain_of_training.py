@@ -17,7 +17,6 @@ def run_slow_training(directory, settings):
     return list(trial.read_history())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the drain discards the training")
 @pytest.mark.parametrize("has_lookahead", [True, False])
 def test_completed_steps_are_merged(tmp_path, has_lookahead):
     settings = {

@@ -1,4 +1,4 @@
-"""Open violations on links that are far too slow for the protocol's own messages."""
+"""Links that are far too slow for the protocol's own messages."""
 
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
@@ -11,11 +11,6 @@ import orbitsplit
 from orbitsplit.records.events import ContributionAcknowledged, ContributionLost
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="P5: requests and repeats take more of the uplink than the drain allows for",
-)
 def test_drain_waits_for_an_upload_at_25_bit_s(tmp_path):
     overrides = {
         "stop.max_time_s": 200,

@@ -98,8 +98,9 @@ def test_job_that_ends_during_a_round_records_the_same_history_with_any_runtime_
         run_tiny(name, overrides | runtime, process_limit)
         histories.append(sorted(map(repr, list_rows(tmp_path / name, events.Row))))
     assert histories[0] == histories[1] == histories[2]
-    [lost] = list_rows(tmp_path / "default", events.ContributionLost, "relay-0")
-    assert lost.reason == "job_ended"
+    assert 0 < len(list_rows(tmp_path / "default", events.GradientsSent, "relay-0")) < 40
+    assert list_rows(tmp_path / "default", events.ContributionAcknowledged, "relay-0")
+    assert not list_rows(tmp_path / "default", events.ContributionLost, "relay-0")
 
 
 def test_moving_sensors_complete_half_as_many_steps_as_fixed_ones(repository_directory, tmp_path):

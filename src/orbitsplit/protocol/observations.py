@@ -75,8 +75,16 @@ class CopiesMissing(Row, tag=108):
     satellite: int
 
 
+class UploadAdvanced(Row, tag=109):
+    """The aggregator has `byte_count` bytes of an incomplete upload."""
+
+    relay: int
+    base_version: int
+    byte_count: int
+
+
 Observation = (
     HandoffStarted | HandoffArrived | TermStarted | ReplicasChanged | WriteObserved
     | SuccessorChosen | CommitStarted | VersionPublished | OutcomesReleased | RelayObserved
-    | PayloadCreated | CorruptionDetected | CopiesMissing | SensorsDepleted
+    | PayloadCreated | CorruptionDetected | CopiesMissing | SensorsDepleted | UploadAdvanced
 )  # fmt: skip

@@ -79,6 +79,12 @@ class StopTraining(Frame):
     pass
 
 
+class EndTrainings(Frame):
+    """Each of these relays ends its training with the steps that it has completed."""
+
+    nodes: NodeRanges
+
+
 class ConfirmCopies(Frame):
     """These archive holders read their copies from their disks.
 
@@ -125,6 +131,7 @@ class RestoreState(Frame):
 Command = (
     ConditionCommand
     | InstallRecord
+    | EndTrainings
     | ConfirmCopies
     | EndJob
     | SettleHost

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from orbitsplit.protocol.archive.layout import compute_hop_us
 from orbitsplit.protocol.consensus.record import Member
+from orbitsplit.simulation.control import EndTrainings, pack_nodes
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.supervisor import Supervisor
 from orbitsplit.simulation.world import World
@@ -87,10 +88,27 @@ class Drain:
         timeout_us = to_microseconds(self._world.scenario.stop.max_commit_gap_s)
         if now_us <= max(since_us + timeout_us, self._extended_until_us):
             return next(self._iterate_undrained_nodes(), None) is None
-        if self._is_awaiting_pass(now_us, since_us):
+        if self._end_trainings(now_us) or self._is_awaiting_pass(now_us, since_us):
             self._extended_until_us = now_us + DRAIN_EXTENSION_US
             return False
         return True
+
+    def _end_trainings(self, now_us: int) -> bool:
+        """Have the running relays submit their completed steps. Return whether any was training.
+
+        A step on a slow link can take any time. No cell has run ahead of the drain's timeout.
+        """
+        first_relay, activities = self._world.names.satellite_count, self._progress.relay_activities
+        nodes = [
+            node
+            for node in self._iterate_undrained_nodes()
+            if activities.get(node - first_relay) == "training"
+            and not self._supervisor.is_unavailable(node)
+        ]
+        if nodes:
+            time_us = now_us + self._world.timing.slot_us
+            self._supervisor.apply_commands(time_us, [EndTrainings(pack_nodes(nodes))])
+        return bool(nodes)
 
     def _is_awaiting_pass(self, now_us: int, since_us: int) -> bool:
         """Return whether an undrained relay has had too little usable contact, and may get more."""
@@ -114,9 +132,12 @@ class Drain:
     def _count_contacts(self, node: int, since_us: int, now_us: int) -> ContactTotal:
         """Add the contacts of `node` since the last call to its total since `since_us`.
 
+        The total begins again whenever the relay's work has advanced.
         A contact in a planned partition does not count: it may not reach the aggregator.
         """
         world, total = self._world, self._contact_totals.get(node)
+        relay = node - world.names.satellite_count
+        since_us = max(since_us, self._progress.relay_progress_us.get(relay, 0))
         if total is None or total.since_us != since_us:
             byte_count = 2.0 * world.get_phase(self._progress.version).learner.update_byte_count
             total = ContactTotal(since_us, since_us, since_us, byte_count)

@@ -199,6 +199,8 @@ class Host:
             case control.StopTraining():
                 for relay in self.list_relays():
                     relay.machine.is_stopped = True
+            case control.EndTrainings():
+                self._end_trainings(time_us, command.nodes)
             case control.ConfirmCopies():
                 self._confirm_copies(time_us, command.nodes)
             case control.EndJob():
@@ -266,6 +268,12 @@ class Host:
             for driver in relays:
                 if driver.cell.cut_links(time_us, sensors):
                     self._schedule_node(driver.node, time_us)
+
+    def _end_trainings(self, time_us: int, nodes: NodeRanges) -> None:
+        for node in self._select_nodes(nodes):
+            if isinstance(driver := self.drivers.get(node), RelayDriver):
+                driver.cell.end_round(time_us)
+                self._schedule_node(node, time_us)
 
     def _confirm_copies(self, time_us: int, nodes: NodeRanges) -> None:
         for node in self._select_nodes(nodes):

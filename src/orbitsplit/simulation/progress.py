@@ -11,6 +11,9 @@ class Progress:
         # Those above `confirmed`. A candidate may adopt any of them, not only the highest.
         self.unconfirmed: list[o.WriteObserved] = []
         self.relay_activities: dict[int, str] = {}
+        # By relay: when its activity last changed, or its upload last reached a new size.
+        self.relay_progress_us: dict[int, int] = {}
+        self._upload_sizes: dict[int, tuple[int, int]] = {}  # the base version and the most bytes
         self._successors: dict[int, int] = {}
         self.version = -1
         self.commit_us = 0
@@ -20,6 +23,12 @@ class Progress:
         match observation:
             case o.RelayObserved():
                 self.relay_activities[observation.relay] = observation.activity
+                self.relay_progress_us[observation.relay] = observation.time_us
+            case o.UploadAdvanced():
+                size = (observation.base_version, observation.byte_count)
+                if size > self._upload_sizes.get(observation.relay, (-1, 0)):
+                    self._upload_sizes[observation.relay] = size
+                    self.relay_progress_us[observation.relay] = observation.time_us
             case o.WriteObserved():
                 if observation.position >= (self.started.position if self.started else NO_POSITION):
                     self.started = observation

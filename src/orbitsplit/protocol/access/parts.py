@@ -21,6 +21,9 @@ class Parts:
     def get_prefix(self) -> bytes:
         return self._runs[0][1] if self._runs and self._runs[0][0] == 0 else b""
 
+    def count_bytes(self) -> int:
+        return sum(len(run) for _, run in self._runs)
+
     def find_missing(self, start: int, end: int) -> tuple[int, int]:
         """Return the range without the bytes that are here at either of its ends."""
         for offset, run in self._runs:

@@ -12,6 +12,7 @@ from orbitsplit.protocol.messages import (
     MissingBytes,
     UploadPart,
 )
+from orbitsplit.protocol.observations import UploadAdvanced
 
 
 @dataclass
@@ -39,6 +40,10 @@ class UploadAssembler:
         assembly.parts.add_part(part.offset, part.data)
         payload = assembly.parts.get_prefix()
         if len(payload) < header.byte_count:
+            now_us, byte_count = self._context.now_us, assembly.parts.count_bytes()
+            self._context.emit_observation(
+                UploadAdvanced(now_us, header.relay, header.base_version, byte_count)
+            )
             return None
         if len(part.data) < header.byte_count:
             self._context.count_branch("upload_assembled_from_parts")
