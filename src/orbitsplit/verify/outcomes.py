@@ -167,8 +167,8 @@ class _ReasonChecker:
             return self._find_refusal_objection(key, row)
         if isinstance(row, events.ContributionLost):
             sent = self._records.sent_contributions.get(key)
-            if sent is None and row.reason == "job_ended":  # see `_check_unsent_work`
-                return None if row.time_us >= self._records.stop_us else "training had not stopped"
+            if sent is None and row.reason == "job_ended":
+                return self._find_end_objection(row)
             start_us = sent.time_us if sent and sent.time_us <= row.time_us else 0
             node = self._records.names.satellite_count + row.relay
             if not self._records.faults.has_crashed(node, start_us, row.time_us):
@@ -179,6 +179,20 @@ class _ReasonChecker:
             if index == 0 or bases[index - 1][1] <= row.base_version:
                 return "its relay had sent no contribution with a later base"
         return None
+
+    def _find_end_objection(self, row: events.ContributionLost) -> str | None:
+        """`_check_unsent_work` judges a training that had finished."""
+        records = self._records
+        if row.time_us < records.stop_us:
+            return "training had not stopped"
+        is_finished = any(
+            (item.relay, item.base_version) == (row.relay, row.base_version) and item.clip_count
+            for item in records.get_rows(events.TrainingFinished)
+        )
+        node = records.names.satellite_count + row.relay
+        if is_finished or records.faults.is_silent(node, row.time_us, row.time_us):
+            return None
+        return "its relay was running, and had not finished that training"
 
     def _find_refusal_objection(
         self, key: PayloadKey, row: events.ContributionRefused
