@@ -90,11 +90,23 @@ class RunRecords:
         return times_s
 
     def read_planned_passes_s(self):
-        """Return the durations of the relays' passes in the first day of the contact plan."""
+        """Return the durations of the passes that define W.
+
+        Those of orbits are the whole ones in the first four hours, or in the first that have any.
+        """
         with tempfile.TemporaryDirectory() as temporary:
             path = Path(temporary, "plan.csv")
             run_command("export-contacts", self.directory / "scenario.toml", "--output", path)
-            return list_passes_s(read_contacts(path))
+            contacts = read_contacts(path)
+        if self.scenario["constellation"]["kind"] != "contact_plan":
+            for hour_count in range(4, 24):
+                early = {
+                    link: [span for span in spans if 0 < span[0] < 3600 * hour_count]
+                    for link, spans in contacts.items()
+                }
+                if passes_s := list_passes_s(early):
+                    return passes_s
+        return list_passes_s(contacts)
 
     def recover_versions(self, satellite_groups):
         """Return, for each group, the versions that `recover` rebuilds from its disks alone."""

@@ -33,6 +33,7 @@ Each allowance was added for a real case, and was wider than that case needed.
 | Value | Compared with |
 |---|---|
 | W | The median pass in `contacts.csv`, or else the plan, built again. That takes 0.1 s for 200 relays. |
+| W, in the independent checker | The plan's first four hours. Its whole first day gave a false alarm in one of 149 geometries. |
 | The planned training | The relay's longest whole training |
 | A real training's duration | The planned timeouts and its transfers' times, which the simulator logs in `TrainingComputed`. A first bound, from the transmission times alone, was up to 4 s too short in 17 of 800 seeds; it now includes each transfer's rounding and reply. None of 73,416 trainings exceeds it. |
 | A payload's digest and size | The worker's result, in the same row. Requiring equal checksums for equal digests was tried, but a relay that sends an old payload has those too. |

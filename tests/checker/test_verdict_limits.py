@@ -1,11 +1,13 @@
 """`checker/` on failed jobs, absent sensors, brief intervals and starved relays."""
 
 import importlib
+import statistics
 import subprocess
 import sys
 
 import pytest
 from tests.checker.test_timeliness import END_S, add_fault, create_run
+from tests.faults.geometries import draw_overrides, run_geometry
 
 import orbitsplit
 
@@ -91,3 +93,11 @@ def test_lost_control_message_is_charged_to_one_transfer(import_module):
     run.fleet_events["transmission_lost"].append(row | {"kind": "control"})
     coverage = import_module("timeliness").Coverage(run)
     assert coverage.finish_cycle("relay-0", 0) == pytest.approx(52)
+
+
+def test_pass_window_is_compared_with_the_first_hours_of_orbits(import_module, tmp_path):
+    """The median pass of this geometry's first day is over 15% longer than W."""
+    overrides = draw_overrides(1_000_092_018) | {"record.payloads": True, "stop.max_versions": 1}
+    run_geometry(overrides, tmp_path)
+    run = import_module("check_promises").RunRecords(tmp_path / "run")
+    assert statistics.median(run.read_planned_passes_s()) == pytest.approx(run.window_s, rel=0.02)
