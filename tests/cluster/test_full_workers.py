@@ -1,0 +1,74 @@
+"""A job leaves a worker whose disk is full, as long as any other can run it."""
+
+from types import SimpleNamespace
+
+import pytest
+
+pytest.importorskip("distributed")
+
+from tests.cluster.loopback import WAIT_TIMEOUT_S, patch_environment, read_json
+
+from orbitsplit import run_job
+from orbitsplit.experiment.cluster.matching import WorkerMatcher
+from orbitsplit.records.machine import MachineIdentity, record_machine
+
+# This worker is preferred as a root, and its disk is full from version 2 on.
+FILLING_DISK = """
+import errno, os, pathlib
+from orbitsplit.experiment import capacity
+from orbitsplit.experiment.job import results
+
+measure_machine, write_version = capacity.measure_machine, results.write_version
+capacity.measure_machine = lambda: measure_machine()._replace(core_count=measure_machine().core_count + 1)
+
+def write_or_fail(directory, version, *arguments):
+    if version.info.number == 2:
+        pathlib.Path({marker_path!r}).touch()
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    write_version(directory, version, *arguments)
+
+results.write_version = write_or_fail
+"""
+
+
+@pytest.mark.parametrize(
+    "has_other_worker",
+    [pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the job fails")), False],
+)
+def test_job_leaves_a_worker_whose_disk_fills(
+    start_cluster, scenario_path, tmp_path, has_other_worker
+):
+    source = FILLING_DISK.format(marker_path=str(tmp_path / "filled"))
+    cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
+    for worker in () if has_other_worker else cluster.workers[1:]:
+        worker.terminate()
+        worker.wait()
+    (tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\ngrid.seed = [1, 2, 3]\n')
+    arguments = ["sweep", tmp_path / "sweep.toml", "--output", tmp_path / "sweep", "--processes=1"]
+    status = cluster.start_command(*arguments).wait(WAIT_TIMEOUT_S)
+    summary = read_json(tmp_path / "sweep/jobs/seed-1/summary.json")
+    if has_other_worker:
+        expected = run_job(scenario_path, tmp_path / "local", process_limit=1, report=False)
+        assert (status, summary["final_digest"]) == (0, expected.summary["final_digest"])
+    else:
+        assert status == 1 and "No space left on device" in summary["reason"]
+    assert (tmp_path / "filled").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="only a matching worker is an alternative")
+@pytest.mark.parametrize("other_cpu", ["other", "cpu"])
+def test_job_leaves_the_only_matching_worker_if_that_is_full(tmp_path, other_cpu):
+    record_machine(tmp_path, MachineIdentity("cpu", "build", "digest"))
+    profiles = {
+        worker: SimpleNamespace(machine_type=(cpu, "build"))
+        for worker, cpu in (("full", "cpu"), ("other", other_cpu))
+    }
+    workers = SimpleNamespace(machines=profiles, profiles=profiles, is_late=lambda _: False)
+    matcher, task = WorkerMatcher(workers), SimpleNamespace(directory=str(tmp_path))
+    if other_cpu == "cpu":  # Its trial step differs.
+        matcher.record_refusal(task, "other", is_mismatch=True)
+    assert matcher.match_workers(task)[0] == ["full"]
+    assert matcher.has_alternative(task, "full")
+    matcher.record_refusal(task, "full", is_mismatch=False)
+    assert matcher.match_workers(task) == (["other"], None)
+    assert not matcher.has_alternative(task, "other")
