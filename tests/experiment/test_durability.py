@@ -20,6 +20,7 @@ from pathlib import Path
 from orbitsplit import load_scenario
 from orbitsplit.experiment.job import durability
 from orbitsplit.experiment.job.coordinator import execute_job
+from orbitsplit.experiment.output_directory import write_scenario
 from orbitsplit.records.sync_queue import SyncQueue
 
 directory, synced_sizes, fsync, replace = Path(sys.argv[2]), {}, os.fsync, Path.replace
@@ -51,8 +52,9 @@ def trace_replace(source, target):
 os.fsync, Path.replace = trace_fsync, trace_replace
 SyncQueue.start_sync, SyncQueue.wait_for_syncs = trace_start, trace_wait
 durability.MIN_SYNC_INTERVAL_S = durability.SYNC_INTERVAL_FACTOR = 0
+write_scenario(directory, scenario := load_scenario(sys.argv[1], ["record.payloads=true"]))
 execute_job(
-    load_scenario(sys.argv[1], ["record.payloads=true"]), directory,
+    scenario, directory,
     choose_process_limit=lambda world: 1, resume=False, cache_directory=None,
 )
 """
