@@ -116,6 +116,8 @@ class Cluster:
                 cwd=self.directory,
                 env=self.environment | (environment or {}),
                 stderr=log,
+                # If pytest's process group is orphaned, a stopped member of it gets SIGHUP.
+                start_new_session=True,
             )
         self.processes.append(process)
         self._log_paths[process] = self.directory / log_name
