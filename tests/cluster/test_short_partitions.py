@@ -47,7 +47,6 @@ def hosts():
     poller.close()
 
 
-@pytest.mark.xfail(strict=True, reason="a failed connection attempt drops its frames")
 @pytest.mark.parametrize("error_number", [errno.EHOSTUNREACH, errno.ENETUNREACH, errno.ETIMEDOUT])
 def test_frames_wait_until_their_host_is_reachable(hosts, monkeypatch, error_number):
     peers, poller, frames = hosts
@@ -70,7 +69,6 @@ def test_frames_to_a_dead_host_are_dropped(hosts, monkeypatch, error_number):
     assert not peers.has_backlog()
 
 
-@pytest.mark.xfail(strict=True, reason="one failed connection attempt fences a machine")
 def test_root_connects_after_a_partition(monkeypatch):
     credentials = wire.Credentials(b"secret")
     with wire.create_listener("127.0.0.1") as listener, ThreadPoolExecutor(1) as pool:

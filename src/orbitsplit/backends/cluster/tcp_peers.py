@@ -1,8 +1,11 @@
 """A remote host's direct TCP connections to the other hosts."""
 
+import errno
 import hmac
+import select
 import socket
-from collections.abc import Sequence
+import time
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 import msgspec
@@ -20,13 +23,39 @@ MAX_UNADMITTED_COUNT = 1024
 
 
 class OutgoingConnection(Connection):
-    def __init__(self, stream: socket.socket, poller: Poller) -> None:
-        super().__init__(stream, poller, _reject_frame)
+    """While its peer is unreachable, it keeps its frames and connects again, until it is closed."""
+
+    def __init__(self, endpoint: Endpoint, tls: TlsSettings | None, poller: Poller) -> None:
+        self._endpoint = endpoint
+        self._tls = tls
         self._packer = FramePacker()
+        self._start_attempt(poller, [endpoint.ticket])
 
     def send_frame(self, header: object, buffers: Sequence[Buffer] = ()) -> None:
         self._packer.pack_frame(header)
         super().send_frame(header, buffers)
+
+    def _start_attempt(self, poller: Poller, backlog: Iterable[Buffer]) -> None:
+        address, port = self._endpoint.address, self._endpoint.port
+        stream = wire.configure_stream(socket.socket(wire.get_family(address)))
+        stream = wrap_stream(stream, self._tls, is_server=False)
+        stream.setblocking(False)
+        self._connect_error: int | None = stream.connect_ex((address, port))  # None once connected
+        super().__init__(stream, poller, _reject_frame)
+        self.backlog.extend(backlog)  # Nothing is written before the attempt has ended.
+        poller.epoll.modify(stream, select.EPOLLIN | select.EPOLLOUT)
+
+    def _handle_events(self, mask: int) -> None:
+        error_number, self._connect_error = self._connect_error, None
+        if error_number == errno.EINPROGRESS:
+            error_number = self._stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        if error_number in wire.UNREACHABLE_ERRORS:
+            backlog = list(self.backlog)
+            self.close()
+            time.sleep(wire.RETRY_INTERVAL_S)
+            self._start_attempt(self._poller, backlog)
+        else:
+            super()._handle_events(mask)
 
 
 def _reject_frame(header: memoryview, payload: memoryview) -> None:
@@ -72,15 +101,7 @@ class TcpPeers(Peers):
 
     def _connect_host(self, host: int) -> Connection | None:
         endpoint = self._root.endpoints.get(host)
-        if endpoint is None:
-            return None
-        stream = wire.configure_stream(socket.socket(wire.get_family(endpoint.address)))
-        stream = wrap_stream(stream, self._tls, is_server=False)
-        stream.setblocking(False)
-        stream.connect_ex((endpoint.address, endpoint.port))
-        connection = OutgoingConnection(stream, self._poller)
-        connection.send_vectors([endpoint.ticket])
-        return connection
+        return OutgoingConnection(endpoint, self._tls, self._poller) if endpoint else None
 
     def _accept_stream(self, stream: socket.socket) -> None:
         if len(self._unadmitted) >= MAX_UNADMITTED_COUNT:

@@ -1,11 +1,13 @@
 """Blocking connections from the root to the agents and the hosts, and who may open them."""
 
 import contextlib
+import errno
 import hmac
 import itertools
 import os
 import select
 import socket
+import time
 from collections.abc import Generator
 
 import msgspec
@@ -15,6 +17,11 @@ from orbitsplit.backends.transport import RequestStream, receive_exactly
 
 TOKEN_BYTES = 32
 MAX_HANDSHAKE_COUNT = 128  # Beyond this number, the oldest incomplete one is dropped.
+RETRY_INTERVAL_S = 0.01
+# A partition causes these within seconds, when a route or a neighbour's address is unknown.
+UNREACHABLE_ERRORS = frozenset(
+    (errno.EHOSTUNREACH, errno.ENETUNREACH, errno.EHOSTDOWN, errno.ENETDOWN, errno.ETIMEDOUT)
+)
 
 
 class Credentials(msgspec.Struct, frozen=True):
@@ -125,7 +132,7 @@ def connect_listener(
     address: str, port: int, credentials: Credentials, timeout_s: float
 ) -> RequestStream:
     """Connect as the root, to a listener in `iterate_roots`."""
-    stream = configure_stream(socket.create_connection((address, port), timeout_s))
+    stream = configure_stream(_connect_when_reachable(address, port, timeout_s))
     stream = wrap_stream(stream, credentials.tls, is_server=False)
     try:
         challenge = bytes(receive_exactly(stream, TOKEN_BYTES))
@@ -134,3 +141,14 @@ def connect_listener(
         stream.close()
         raise
     return RequestStream(stream)
+
+
+def _connect_when_reachable(address: str, port: int, timeout_s: float) -> socket.socket:
+    deadline_s = time.monotonic() + timeout_s
+    while True:
+        try:
+            return socket.create_connection((address, port), timeout_s)
+        except OSError as error:
+            if error.errno not in UNREACHABLE_ERRORS or time.monotonic() >= deadline_s:
+                raise
+        time.sleep(RETRY_INTERVAL_S)
