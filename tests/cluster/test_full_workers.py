@@ -31,10 +31,7 @@ results.write_version = write_or_fail
 """
 
 
-@pytest.mark.parametrize(
-    "has_other_worker",
-    [pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the job fails")), False],
-)
+@pytest.mark.parametrize("has_other_worker", [True, False])
 def test_job_leaves_a_worker_whose_disk_fills(
     start_cluster, scenario_path, tmp_path, has_other_worker
 ):
@@ -55,7 +52,6 @@ def test_job_leaves_a_worker_whose_disk_fills(
     assert (tmp_path / "filled").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="only a matching worker is an alternative")
 @pytest.mark.parametrize("other_cpu", ["other", "cpu"])
 def test_job_leaves_the_only_matching_worker_if_that_is_full(tmp_path, other_cpu):
     record_machine(tmp_path, MachineIdentity("cpu", "build", "digest"))

@@ -166,11 +166,12 @@ class ClusterExecutor:
 
     def _supervise_job(self, job: RemoteJob) -> None:
         """Keep one copy of `job` on a worker that answers, and the late ones until they are lost."""
-        for declined_worker in job.take_declined_workers():
-            self._matcher.record_refusal(job.task, declined_worker)
+        for declined in job.take_declined_attempts():
+            self._matcher.record_refusal(job.task, declined.worker, declined.is_mismatched)
             if not (job.result or job.list_attempts()):
                 self._start_attempt(job, self._wait_for_worker(job.task))
         for attempt in job.list_attempts():
+            attempt.has_alternative = self._matcher.has_alternative(job.task, attempt.worker)
             if self._calls.is_lost(attempt.worker, job.task):
                 job.handle_lost_worker(attempt, "has left, or is silent")
         attempts = job.list_attempts()

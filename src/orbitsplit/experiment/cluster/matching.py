@@ -14,27 +14,28 @@ class WorkerMatcher:
 
     def __init__(self, workers: WorkerTable) -> None:
         self._workers = workers
-        self._declined: dict[str, set[str]] = defaultdict(set)  # workers, by the job's directory
+        self._unable: dict[str, set[str]] = defaultdict(set)  # workers, by the job's directory
+        self._mismatched: dict[str, set[str]] = defaultdict(set)
         self._lost: dict[str, set[str]] = defaultdict(set)
 
-    def record_refusal(self, task: Task, worker: str) -> None:
-        self._declined[task.directory].add(worker)
+    def record_refusal(self, task: Task, worker: str, is_mismatch: bool) -> None:
+        """With `is_mismatch`, the worker can run the job, but computes differently."""
+        (self._mismatched if is_mismatch else self._unable)[task.directory].add(worker)
 
     def record_loss(self, task: Task, worker: str) -> None:
         """A worker whose disk is full can fail every call, and yet stay in the cluster."""
         self._lost[task.directory].add(worker)
 
     def has_alternative(self, task: Task, worker: str) -> bool:
-        others = set(self.match_workers(task)[0]) - self._declined[task.directory] - {worker}
-        return bool(others)
+        return bool(self._workers.machines.keys() - self._unable[task.directory] - {worker})
 
     def match_workers(self, task: Task) -> tuple[list[str], MachineIdentity | None]:
         """Return the workers that may take `task`, and the identity that they must prove."""
         workers, identity = self._workers, _read_identity(Path(task.directory))
-        willing = workers.machines.keys() - self._declined[task.directory]
+        willing = workers.machines.keys() - self._unable[task.directory]
         matching = {
             worker
-            for worker in willing
+            for worker in willing - self._mismatched[task.directory]
             if identity and workers.profiles[worker].machine_type == (identity.cpu, identity.build)
         }
         candidates = matching or willing or set(workers.machines)

@@ -36,6 +36,7 @@ class Attempt:
     is_ended: bool = False  # from then on, it writes nothing
     is_machine_lost: bool = False
     is_declined: bool = False  # its worker cannot run it, or is not the `required_machine`
+    is_mismatched: bool = False  # the latter
     requested_checkpoint_name: str = ""
     has_inputs: bool = False
     pool_list: bytes = b""  # the last one that its worker has stored
@@ -78,12 +79,12 @@ class RemoteJob:
     def list_lost_workers(self) -> set[str]:
         return {attempt.worker for attempt in self._attempts if attempt.is_machine_lost}
 
-    def take_declined_workers(self) -> list[str]:
+    def take_declined_attempts(self) -> list[Attempt]:
         """Forget the attempts that their workers have declined, which are no losses."""
         with self._lock:
             declined = [attempt for attempt in self._attempts if attempt.is_declined]
             self._attempts = [attempt for attempt in self._attempts if not attempt.is_declined]
-        return [attempt.worker for attempt in declined]
+        return declined
 
     def start_attempt(
         self, worker: str, required_machine: MachineIdentity | None, has_alternative: bool
@@ -119,6 +120,7 @@ class RemoteJob:
         else:
             is_refused = result.outcome == "invalid_input" or result.is_system_error
             if result.is_declined or (is_refused and attempt.has_alternative):
+                attempt.is_mismatched = result.is_declined
                 attempt.is_declined = True  # It lasts until the executor has replaced it.
             elif result.outcome == "lost":
                 loss = self._create_failure("lost", result.reason)

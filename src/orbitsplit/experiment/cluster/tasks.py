@@ -1,6 +1,7 @@
 """What a Dask worker runs. Inputs arrive as bytes, because no file system is shared."""
 
 import contextlib
+import errno
 import math
 import os
 import shutil
@@ -185,6 +186,8 @@ def run_remote_job(
         if result.outcome == "lost" and (directory / DIVERGENCE_FILE).exists():  # the cold start
             result = _run_task(session, task, partial(publish_progress, is_computed=False))
         publish_progress(is_computed=True)
+        if _has_filled_disk(directory, result):
+            result = msgspec.structs.replace(result, is_system_error=True)
         if result.outcome == "completed":
             _summarize_machine(directory, request.lost_machine_count)
         if result.outcome == "completed" and request.verify:
@@ -350,6 +353,13 @@ def _move_to_archive(directory: Path, names: list[str]) -> memoryview:
             os.unlink(f"{directory}/{name}")
     # The launcher's client would copy `bytes`, with the interpreter's lock held.
     return memoryview(msgspec.msgpack.encode(archive))
+
+
+def _has_filled_disk(directory: Path, result: TaskResult) -> bool:
+    """Any process of the job may have had the error, of which only the text reaches its result."""
+    summary = (Run(directory).summary or {}) if result.outcome == "completed" else {}
+    reason = str(summary.get("reason", result.reason))
+    return any(os.strerror(number) in reason for number in (errno.ENOSPC, errno.EDQUOT))
 
 
 def _summarize_machine(directory: Path, lost_machine_count: int | None) -> None:
