@@ -12,9 +12,15 @@ from tests.cluster.loopback import (
     wait_until,
 )
 
+WITHOUT_CHECKPOINT = pytest.param(
+    False, marks=pytest.mark.xfail(strict=True, reason="the copy makes a cold start without disks")
+)
 
-@pytest.mark.xfail(strict=True, reason="the copy makes a cold start without disks")
-def test_copy_continues_after_its_original(cluster, scenario_path, version_gate, tmp_path):
+
+@pytest.mark.parametrize("has_checkpoint", [True, WITHOUT_CHECKPOINT])
+def test_copy_continues_after_its_original(
+    cluster, scenario_path, version_gate, tmp_path, has_checkpoint
+):
     def start_job(name):
         options = ["--resume", "--processes=6", "--set=runtime.checkpoint_interval_s=1e6"]
         arguments = ["run", scenario_path, "--output", tmp_path / name, *options]
@@ -34,6 +40,8 @@ def test_copy_continues_after_its_original(cluster, scenario_path, version_gate,
     wait_until(lambda: not any(psutil.Process(worker.pid).children() for worker in cluster.workers))
     version_gate.allow_versions()
     shutil.copytree(tmp_path / "run", tmp_path / "copy")
+    if not has_checkpoint:  # as after an upgrade
+        shutil.rmtree(tmp_path / "copy/checkpoints")
     assert [start_job(name).wait(WAIT_TIMEOUT_S) for name in ("run", "copy")] == [0, 0]
     summaries = [read_json(tmp_path / name / "summary.json") for name in ("run", "copy")]
     assert summaries[0]["unplanned_faults"]

@@ -67,6 +67,13 @@ class MachinePlacement:
         for host in self._list_hosts(has_satellites=False):
             self.machines[host] = self._choose_for_ground(host, live)
 
+    def can_lose_machine(self) -> bool:
+        """Return whether no machine has three failure domains, and so all holders of a version."""
+        domains: dict[int, set[int]] = {}
+        for host, machine in self.machines.items():
+            domains.setdefault(machine, set()).update(self._domains[host])
+        return max(map(len, domains.values())) < 3
+
     def move_host(self, host: int, live: list[int]) -> None:
         """Give `host`, whose machine is lost, one of the `live` machines."""
         if self._domains[host]:

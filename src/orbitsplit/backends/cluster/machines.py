@@ -58,6 +58,7 @@ class ClusterSpawner:
         self.placement = place_on_machines(world, process_limit, list(core_counts.values()))
         self._machine_placement = MachinePlacement(world, self.placement, core_counts)
         self._machines = self._machine_placement.machines
+        self._tolerated_loss_count = agents.lost_count + self._machine_placement.can_lose_machine()
 
     def distribute_disks(self) -> None:
         """Move the disks from the run directory to the machines, before any host starts."""
@@ -108,6 +109,10 @@ class ClusterSpawner:
 
     def get_lost_machine_count(self) -> int:
         return self._agents.lost_count
+
+    def may_have_lost_versions(self) -> bool:
+        """Return whether the lost machines may have had every copy of a version."""
+        return self._agents.lost_count > self._tolerated_loss_count
 
     def probe_machines(self) -> None:
         self._agents.probe_machines(

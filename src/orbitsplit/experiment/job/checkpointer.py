@@ -83,6 +83,13 @@ class Checkpointer:
         self.total_time_s += cost_s
         self._schedule_checkpoint(is_soon=digests is None, cost_s=cost_s)
 
+    def save_now(self, simulation: Simulation, timeout_s: float) -> None:
+        """Save a checkpoint after an unplanned fault, and wait for it. If none can be, one stays due."""
+        self.finish_commit(timeout_s)
+        self._due_s = self._commit_due_s = 0.0
+        self.save_if_due(simulation, has_unplanned_faults=True)
+        self.finish_commit(timeout_s)
+
     def finish_commit(self, timeout_s: float) -> None:
         """Take the child's result, if it comes within `timeout_s`. A killed child has none."""
         if self._pending is None:

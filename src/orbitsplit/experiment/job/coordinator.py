@@ -167,6 +167,7 @@ class JobCoordinator:
         self._event_log = LogWriter(run_directory / EVENT_LOG)
         self._events = list(read_rows(self._event_log.path))
         self._has_unplanned_faults = any(map(is_unplanned_fault, self._events))
+        self._needs_checkpoint = False
         world.prepare_until(0)
         self._prefetcher = PlanPrefetcher(world.plan)
         # On many machines, a version can take less time than its evaluation on one core.
@@ -273,6 +274,8 @@ class JobCoordinator:
                 self._event_log.sync()
         if is_unplanned_fault(row):
             self._has_unplanned_faults = True
+            # No replay repeats the fault, and a cold start needs disks that are on other machines.
+            self._needs_checkpoint = self._cluster is not None
             is_undone = self._is_in_sweep and not has_resumed_cold(self._events)
             if is_undone and isinstance(row, FaultFired):
                 raise RestartError(f"unplanned faults: {[describe_fault(self._world, row)]}")
@@ -396,9 +399,18 @@ class JobCoordinator:
             self._frozen_repair_us = simulation.now_us + self._world.timing.pass_window_us
             self._results.repair_frozen_part(simulation.supervisor.down_until_us)
         if self._replay is None:
-            self._checkpointer.save_if_due(simulation, self._has_unplanned_faults)
+            self._save_checkpoint(simulation)
         elif self._replay.has_caught_up(simulation.now_us, len(self._results.versions)):
             self._finish_replay(simulation)
+
+    def _save_checkpoint(self, simulation: Simulation) -> None:
+        if self._cluster and self._cluster.may_have_lost_versions():
+            return  # A replay from here would discard the fenced disks that a resume collects.
+        if self._needs_checkpoint:
+            self._needs_checkpoint = False  # A fault during the save sets it again.
+            self._checkpointer.save_now(simulation, self._world.scenario.runtime.hang_timeout_s)
+        else:
+            self._checkpointer.save_if_due(simulation, self._has_unplanned_faults)
 
     def _finish_replay(self, running: Simulation | None = None) -> None:
         """Make the replay the job, unless it lacks something that a client saw."""
