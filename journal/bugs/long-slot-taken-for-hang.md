@@ -15,7 +15,7 @@ Only simulated time and evaluations counted as progress.
 ## Fix
 
 Each training step writes its time to a table in shared memory, which the watchdog reads. A count in `status.json` would not do: with one process, the coordinator is the one that trains.
-Steps on a spread job's other machines are still not seen.
+Steps on a job's other machines needed [another fix](remote-steps-not-progress.md).
 
 ## Test
 

@@ -23,7 +23,6 @@ watchdog.Watchdog.kill_hung_processes = log_progress
 """
 
 
-@pytest.mark.xfail(strict=True, reason="only the steps on the root's machine are progress")
 @pytest.mark.parametrize("placement", ["spread", "compact"])
 def test_steps_on_other_machines_are_progress(cluster, scenario_path, tmp_path, placement):
     (log_path := tmp_path / "steps.log").touch()

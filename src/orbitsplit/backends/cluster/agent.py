@@ -25,6 +25,7 @@ from orbitsplit.backends.forking import ChildTable
 from orbitsplit.backends.isolation import build_isolated_world
 from orbitsplit.backends.machine_identity import describe_machine
 from orbitsplit.backends.socket_directory import SocketDirectory, open_short_path
+from orbitsplit.backends.step_progress import StepTimes, create_table_file, get_step_time_ns
 from orbitsplit.backends.transport import Poller, RequestStream
 from orbitsplit.backends.watchdog import Watchdog
 from orbitsplit.backends.workers.pool import PoolSettings, WorkerPool
@@ -103,7 +104,8 @@ class Agent:
             case frames.AgentProbe():
                 self._pool_poller.dispatch_events(0)
                 self._watchdog.kill_hung_processes(self._world.scenario.runtime.hang_timeout_s)
-                return self._reachability.list_unreachable(request.addresses)
+                unreachable_machines = self._reachability.list_unreachable(request.addresses)
+                return frames.ProbeReply(unreachable_machines, get_step_time_ns())
             case frames.ReadDisks():
                 return self._read_disks(request.is_inherited)
             case frames.ReadSourceDisks():
@@ -166,6 +168,8 @@ def main() -> None:
     settings = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=AgentSettings)
     if settings.source_digest != SOURCE_DIGEST:
         sys.exit("this machine now has another version of orbitsplit than the launcher")
+    with open(create_table_file(), "rb") as table_file:
+        StepTimes.current = StepTimes(table_file.fileno())
     with socket.socket(fileno=settings.listener_descriptor) as listener:
         agent = Agent(settings, listener.getsockname()[0])
         listener.settimeout(ROOT_TIMEOUT_S)

@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from orbitsplit.backends.cluster import frames, wire
+from orbitsplit.backends.step_progress import RemoteSteps
 from orbitsplit.backends.transport import RequestStream
 from orbitsplit.errors import JobError
 
@@ -41,6 +42,7 @@ class AgentPool:
         self._probe_times_s: dict[int, float] = {}  # of the unanswered probes
         self._probed_s = 0.0
         self._unreachable: dict[int, list[int]] = {}  # each machine's last reply to a probe
+        self._remote_steps = RemoteSteps()
         self._last_error = ""
         self.lost_count = 0
         for machine, (address, port) in enumerate(group.addresses):
@@ -147,4 +149,6 @@ class AgentPool:
                 sent_s + self._hang_timeout_s - time.monotonic(),
             )
             agent.stream.settimeout(max(remaining_s, MIN_REPLY_TIMEOUT_S))
-            self._unreachable[machine] = agent.receive(list[int])
+            reply = agent.receive(frames.ProbeReply)
+            self._unreachable[machine] = reply.unreachable_machines
+            self._remote_steps.update_time(machine, reply.step_time_ns)

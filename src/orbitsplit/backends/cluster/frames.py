@@ -33,10 +33,7 @@ class KillHosts(Frame):
 
 
 class AgentProbe(Frame):
-    """Tests that the machine answers, and lets its watchdog run.
-
-    The reply lists the machines of `addresses` that it has not reached for the hang timeout.
-    """
+    """Tests that the machine answers, and lets its watchdog run."""
 
     addresses: dict[int, tuple[str, int]]  # of one host on each other machine
 
@@ -73,6 +70,11 @@ AgentRequest = (
     DescribeMachine | StartHosts | KillHosts | AgentProbe | PrepareWorld | ReadDisks | ReadSourceDisks
     | ReplaceDisks | RemoveFiles
 )  # fmt: skip
+
+
+class ProbeReply(Frame):
+    unreachable_machines: list[int]  # of the probe's, which it has not reached for the hang timeout
+    step_time_ns: int  # of its last training step
 
 
 class MachineDescription(Frame):

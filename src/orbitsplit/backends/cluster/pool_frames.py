@@ -21,7 +21,7 @@ class PoolDescription(Frame):
 
 
 class PoolHeartbeat(Frame):
-    pass
+    step_time_ns: int  # of its last training step
 
 
 def describe_identity(world: World) -> dict[str, str]:

@@ -21,6 +21,7 @@ from orbitsplit.backends.cluster.pool_frames import (
 )
 from orbitsplit.backends.cluster.pool_list import PoolAccess
 from orbitsplit.backends.socket_directory import SocketDirectory
+from orbitsplit.backends.step_progress import get_step_time_ns
 from orbitsplit.backends.transport import Buffer, Connection, Poller
 from orbitsplit.backends.workers.dispatcher import Dispatcher
 from orbitsplit.backends.workers.frames import RoundResult
@@ -85,7 +86,7 @@ class _PoolServer:
         if (now_s := time.monotonic()) - self._heartbeat_s >= HEARTBEAT_INTERVAL_S:
             self._heartbeat_s = now_s
             if self._root and not self._root.backlog:
-                self._root.send_frame(PoolHeartbeat())
+                self._root.send_frame(PoolHeartbeat(get_step_time_ns()))
 
     def close(self) -> None:
         """The sockets close with the process."""

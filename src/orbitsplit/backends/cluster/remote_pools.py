@@ -24,6 +24,7 @@ from orbitsplit.backends.cluster.pool_frames import (
 from orbitsplit.backends.cluster.pool_list import POOL_LIST_NAME, PoolAccess, PoolList
 from orbitsplit.backends.speculation.round_cache import RoundCache
 from orbitsplit.backends.speculation.speculator import CACHED_VERSION_COUNT, can_speculate
+from orbitsplit.backends.step_progress import RemoteSteps
 from orbitsplit.backends.transport import Buffer, Connection, Poller, RequestStream
 from orbitsplit.backends.workers.dispatcher import Dispatcher, PendingRound
 from orbitsplit.backends.workers.frames import RoundResult, VersionRequest
@@ -103,6 +104,7 @@ class _PoolNetwork:
         self._pool_list = PoolList()
         self._threads = ThreadPoolExecutor(MAX_THREAD_COUNT)
         self._polled_s = 0.0
+        self._remote_steps = RemoteSteps()
         self._cpu_time_s = 0.0  # of the rounds that other machines have returned
         self._packed_results: list[tuple[Machine, RoundResult, memoryview]] = []
 
@@ -190,6 +192,8 @@ class _PoolNetwork:
         assert connection
         if isinstance(frame, PoolDescription):
             self._admit_pool(link, connection, frame)
+        elif isinstance(frame, PoolHeartbeat):
+            self._remote_steps.update_time(link.name, frame.step_time_ns)
         elif machine and isinstance(frame, VersionRequest):
             entry = machine.copies[frame.key].future.round
             connection.send_frame(entry.request, [entry.file])
