@@ -5,21 +5,7 @@ from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
 from tests.seeded.contact_plans import format_contact, format_ring, write_contact_plan
 
 
-@pytest.mark.parametrize(
-    "set_s",
-    [
-        381,
-        382,
-        *(
-            pytest.param(
-                set_s,
-                marks=pytest.mark.xfail(strict=True, reason="a full budget or a handoff delays it"),
-            )
-            for set_s in (383, 384)
-        ),
-        385,
-    ],
-)
+@pytest.mark.parametrize("set_s", range(381, 386))
 def test_handoff_does_not_delay_an_overdue_rounds_first_upload(tmp_path, set_s):
     """The upload ends at 357.5 s, the commit is due at 360 s, and a handoff begins 27.5 s before `set_s`."""
     overrides = {"model.conv_channels": [16, 64]}

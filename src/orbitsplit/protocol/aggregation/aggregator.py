@@ -117,6 +117,7 @@ class Aggregator:
         if not self._ledger.needs_payload(header):
             self.handle_submission(gateway, Submission(header))
             return
+        self._succession.record_upload_part(gateway, part)
         is_new = self._uploads.lacks_bytes(part)
         payload = self._uploads.add_part(gateway, part)
         if is_new and self._needs_copies(gateway, is_complete=payload is not None):
@@ -344,7 +345,7 @@ class Aggregator:
         if members is not None and members != record.members:
             self._write_changes(members, old_members=record.members)
             return
-        handoff_us = succession.get_handoff_us()
+        handoff_us = self._find_offer_us()
         if context.now_us >= handoff_us and successor in dict(record.members):
             has_flushed, succession.has_flushed = succession.has_flushed, True
             # The gateways give the successor what this write would have held, if there is no time.
@@ -374,6 +375,16 @@ class Aggregator:
         if members is None:  # repeat the probe
             probe_us = context.now_us + context.timing.control_round_trip_us
             context.advance_timer(self._advance_round, probe_us)
+
+    def _find_offer_us(self) -> int:
+        """Return when the handoff begins. It waits for an overdue round's first upload to end."""
+        succession, ledger = self._succession, self._ledger
+        handoff_us, end_us = succession.get_handoff_us(), succession.upload_end_us
+        overdue_us = ledger.get_latest().closed_us + 2 * self._context.timing.pass_window_us
+        is_awaited = not ledger.manifest and end_us > overdue_us
+        if is_awaited and not self._would_delay_handoff(end_us):
+            return max(handoff_us, end_us)
+        return handoff_us
 
     def _needs_near_quorum(self) -> bool:
         """The commit after a gap in coverage has no time for a round trip to distant replicas.

@@ -6,10 +6,10 @@ from orbitsplit.contacts.plan import RegionPass
 from orbitsplit.protocol.consensus.peers import PeerMonitor
 from orbitsplit.protocol.consensus.record import Record, get_domain
 from orbitsplit.protocol.context import Environment, NodeContext
-from orbitsplit.protocol.messages import Handoff, Mechanism
+from orbitsplit.protocol.messages import Handoff, Mechanism, UploadPart
 from orbitsplit.protocol.observations import SuccessorChosen
 from orbitsplit.protocol.policies import SuccessorCandidate, rank_option
-from orbitsplit.units import NEVER_US, SECOND_US, to_seconds
+from orbitsplit.units import NEVER_US, SECOND_US, compute_transmission_us, to_seconds
 
 NO_REGION = -1
 CANDIDATE_COUNT = 3  # probed together, because two may be lost
@@ -75,6 +75,7 @@ class Succession:
         self._offered_us: int | None = None
         self.resend_us = 0  # of an offer that may have been lost
         self.has_flushed = False  # the last write for this successor has begun
+        self.upload_end_us = 0  # of the last upload that the handoff would interrupt
         if handoff:
             self.anchor_region, self.pass_end_us = handoff.anchor_region, handoff.pass_end_us
         else:
@@ -117,6 +118,17 @@ class Succession:
     def get_handoff_us(self) -> int:
         """Return when the handoff begins; NEVER_US without a successor."""
         return NEVER_US if self.successor is None else self._handoff_us
+
+    def record_upload_part(self, gateway: int, part: UploadPart) -> None:
+        """Note when the rest of that upload should arrive, if that is during the handoff."""
+        context, timing, header = self._context, self._context.timing, part.header
+        plan, links = context.environment.plan, context.environment.scenario.links
+        contact = plan.get_contact(plan.satellite_count + header.relay, gateway, context.now_us)
+        if contact and (rest_count := header.byte_count - part.offset - len(part.data)):
+            kbit_s = min(contact.kbit_s, links.satellite_uplink_kbit_s)
+            end_us = context.now_us + compute_transmission_us(rest_count, kbit_s)
+            if end_us <= self._handoff_us + timing.control_round_trip_us:
+                self.upload_end_us = max(self.upload_end_us, end_us + timing.link_timeout_us)
 
     def is_offered(self) -> bool:
         return self._offered_us is not None
