@@ -65,6 +65,8 @@ def test_contact_plan_that_ends_during_the_job_fails_without_a_violation(tmp_pat
         pytest.param(10145, id="distant_replicas_after_a_gap"),
         pytest.param(20294, id="stale_upload_delays_the_fetch"),
         pytest.param(20658, id="first_upload_during_a_change_of_replicas"),
+        pytest.param(40079, id="slow_links_that_fit_the_budget_together"),
+        pytest.param(1000100132, id="only_one_upload_fits_the_rest_of_the_pass"),
         *(pytest.param(seed, id=f"little_slack_{seed}") for seed in (45, 55, 59, 69, 81, 83, 116)),
     ],
 )

@@ -23,7 +23,6 @@ def collect_kinds(fixture, seconds):
     return [(node - FIRST_RELAY, part.version, kind) for node, part, kind in sends]
 
 
-@pytest.mark.xfail(strict=True, reason="a full budget or a handoff delays it")
 def test_slow_links_that_fit_the_budget_are_granted_together(tmp_path):
     fixture = create_gateway(tmp_path, relay_count=6, ground_kbit_s=2)
     for relay in range(6):
@@ -33,7 +32,6 @@ def test_slow_links_that_fit_the_budget_are_granted_together(tmp_path):
     assert [relay for relay, _ in fixture.collect_replies(40)] == [4, 5]
 
 
-@pytest.mark.xfail(strict=True, reason="a full budget or a handoff delays it")
 def test_new_version_preempts_one_download_of_an_earlier_one(tmp_path):
     fixture, file = create_gateway(tmp_path), bytes(70 * BYTES_PER_S)
     fixture.announce_version(1, file)
@@ -56,17 +54,7 @@ def test_new_version_that_is_on_time_waits_for_its_turn(tmp_path):
     assert collect_kinds(fixture, 10) == [(1, 2, "version")]
 
 
-@pytest.mark.parametrize(
-    ("first_s", "is_preempted"),
-    [
-        pytest.param(
-            130,
-            True,
-            marks=pytest.mark.xfail(strict=True, reason="a full budget or a handoff delays it"),
-        ),
-        (60, False),
-    ],
-)
+@pytest.mark.parametrize(("first_s", "is_preempted"), [(130, True), (60, False)])
 def test_upload_that_fits_the_pass_preempts_one_that_does_not(tmp_path, first_s, is_preempted):
     fixture = create_gateway(tmp_path)
     fixture.request_upload(0, first_s * BYTES_PER_S, last_served_s=-10)
@@ -77,7 +65,6 @@ def test_upload_that_fits_the_pass_preempts_one_that_does_not(tmp_path, first_s,
     assert grants == [(1, True)] * is_preempted
 
 
-@pytest.mark.xfail(strict=True, reason="a full budget or a handoff delays it")
 def test_upload_with_the_most_slack_gets_the_end_of_the_pass(tmp_path):
     fixture = create_gateway(tmp_path)
     advance_time(fixture.context, WINDOW_S - 20)
@@ -86,17 +73,7 @@ def test_upload_with_the_most_slack_gets_the_end_of_the_pass(tmp_path):
     assert fixture.collect_replies()[0][0] == 1
 
 
-@pytest.mark.parametrize(
-    ("last_served_s", "is_held"),
-    [
-        (-10, True),
-        pytest.param(
-            -2 * WINDOW_S,
-            False,
-            marks=pytest.mark.xfail(strict=True, reason="a full budget or a handoff delays it"),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("last_served_s", "is_held"), [(-10, True), (-2 * WINDOW_S, False)])
 def test_download_is_not_held_for_relays_that_have_overtaken_it(tmp_path, last_served_s, is_held):
     fixture = create_gateway(tmp_path, relay_count=6)
     fixture.announce_version(1)

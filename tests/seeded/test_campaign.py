@@ -27,8 +27,6 @@ BATCH_SIZES = {
 }
 MAX_SEARCH_SEED_COUNT = 1000  # Over 10% of the seeds reach each branch without a directed trial.
 
-KNOWN_DELIVERY_MISS_SEED = 2_000_000_014
-
 
 def list_seeds(profile, start, stop, first_seed=0):
     seeds = (seed for seed in itertools.count(first_seed) if get_profile(seed) == profile)
@@ -57,17 +55,7 @@ def test_seeds_keep_the_promises_under_buffer_and_all(profile):
 @pytest.mark.parametrize("profile", ["within_budget", "disks_survive", "scheduled", "fault_free"])
 def test_seeds_with_full_budgets_keep_the_promises(profile):
     for seed in list_seeds(profile, 0, 4, FIRST_CONTENTION_SEED):
-        if seed != KNOWN_DELIVERY_MISS_SEED:
-            assert run_seed(seed)[1] == {}, f"seed {seed}"
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a full downlink delays a delivery")
-def test_seed_with_a_known_miss_of_rule_4():
-    try:
-        Trial(KNOWN_DELIVERY_MISS_SEED).run()
-    except ViolationError as error:
-        assert all(text.startswith("P4: rule 4") for text in error.args)
-        raise
+        assert run_seed(seed)[1] == {}, f"seed {seed}"
 
 
 @pytest.mark.parametrize("profile", REQUIRED_BRANCHES)

@@ -41,6 +41,10 @@ SEEDS = {
     "boot_queries_postpone_every_tick": 10042746,
     "upload_is_repeated_to_a_slow_gateway": 11000138,
     "holder_tests_leave_no_successor": 15004618,
+    "downlink_is_booked_with_an_earlier_version": 2000000267,
+    "resumed_downloads_fill_the_pass": 2007100194,
+    "first_upload_after_a_gap_has_the_longest_rest": 2007100342,
+    "relays_that_prefetch_keep_the_uplink_full": 2008000375,
 }
 
 
@@ -56,15 +60,6 @@ def test_seed_has_no_violation(cause):
 )
 def test_gateway_that_restarts_late_in_its_pass_delivers_a_version():
     Trial(8089839).run()
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=ViolationError,
-    reason="a known miss of rule 4: a full downlink is booked with an earlier version",
-)
-def test_full_downlink_delivers_a_new_version():
-    Trial(2_000_000_267).run()
 
 
 @pytest.mark.xfail(

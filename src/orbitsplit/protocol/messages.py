@@ -25,7 +25,7 @@ from orbitsplit.protocol.stored import StoredVersion
 Mechanism = Literal["handoff", "rotation"]
 TrafficKind = Literal[
     "control", Mechanism, "handoff_state", "rotation_state", "record", "version", "upload", "archive",
-    "slow_record", "new_archive", "urgent",
+    "slow_record", "new_archive", "urgent", "urgent_version", "urgent_upload",
 ]  # fmt: skip
 # The blobs for a successor are logged under their mechanism, but must not delay a quorum's.
 STATE_KINDS: dict[Mechanism, TrafficKind] = {
@@ -39,9 +39,12 @@ LOGGED_KINDS["slow_record"] = "record"
 LOGGED_KINDS["new_archive"] = "archive"
 # A quorum may need a slow replica, on whose links one queued record can take minutes.
 LOGGED_KINDS["urgent"] = "control"
+# On a ground link, these preempt the other relays' transfers (`access/urgency.py`).
+LOGGED_KINDS["urgent_version"] = "version"
+LOGGED_KINDS["urgent_upload"] = "upload"
 TRAFFIC_PRIORITIES: dict[TrafficKind, int] = {
     "urgent": -1, "control": 0, "handoff": 1, "rotation": 1,
-    "record": 2, "handoff_state": 2, "rotation_state": 2,
+    "record": 2, "handoff_state": 2, "rotation_state": 2, "urgent_version": 2, "urgent_upload": 2,
     "version": 3, "upload": 4, "new_archive": 4, "archive": 5, "slow_record": 5
 }  # fmt: skip
 # The other kinds are small and overtake these, so no queue delays them.
@@ -134,6 +137,7 @@ class UploadGrant(Message, frozen=True):
     digest_prefix: bytes  # of the payload
     byte_count: int
     finish_us: int  # the gateway's estimate
+    is_urgent: bool = False
 
 
 class MissingBytes(Message, frozen=True):

@@ -84,7 +84,7 @@ class Relay:
             case m.UploadGrant() if upload and upload.header.has_prefix(message.digest_prefix):
                 contact = self._plan.get_contact(context.node, sender, context.now_us)
                 if contact and upload.has_unsent_bytes():
-                    self._upload_part(upload, contact, message.byte_count, message.finish_us)
+                    self._upload_part(upload, contact, message)
             case m.MissingBytes() if upload and upload.header.has_prefix(message.digest_prefix):
                 if sender in self._gateways and not upload.is_stale:
                     context.count_branch("missing_bytes_sent_again")
@@ -252,7 +252,7 @@ class Relay:
                 kind = "control" if upload.is_stale or not upload.start else "upload"
             elif is_uncontended and self._selector.backoff.count_timeouts(best.destination) < 2:
                 context.count_branch("upload_without_grant")
-                self._upload_part(upload, best, upload.header.byte_count, 0)
+                self._upload_part(upload, best, None)
                 return
         for satellite in self._gateways:
             context.send(satellite, request, kind)
@@ -406,12 +406,10 @@ class Relay:
             relay_state=load_relay_state(self._context)
         )
 
-    def _upload_part(
-        self, upload: Upload, contact: Contact, byte_count: int, finish_us: int
-    ) -> None:
+    def _upload_part(self, upload: Upload, contact: Contact, grant: m.UploadGrant | None) -> None:
         """Send a part, and then the next one or a query for the outcome."""
         is_whole = upload.start == 0
-        finish_us = upload.send_part(contact, byte_count, finish_us)
+        finish_us = upload.send_part(contact, grant)
         if is_whole and not upload.has_unsent_bytes():  # Only a fault can delay the outcome.
             retry_us = self._selector.choose_gateways(is_download=False).retry_us
             timeout_us = min(retry_us - self._context.now_us, contact.end_us - finish_us)

@@ -1,15 +1,17 @@
 """A gateway's shared rate in one direction, and the relays that wait for it."""
 
 import heapq
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import Generic, TypeVar
 
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
-from orbitsplit.units import compute_transmission_us
+from orbitsplit.units import NEVER_US, compute_transmission_us
 
+MIN_KBIT_S = 1e-6
 Request = TypeVar("Request", m.DownloadRequest, m.UploadRequest)
 
 
@@ -23,8 +25,19 @@ class WaitingRelay(Generic[Request]):
     rank: tuple[float, int] = (0.0, 0)
 
 
+@dataclass(slots=True)
+class Booking:
+    version: int  # of a download, or the base of an upload
+    byte_count: int  # that fit the pass
+    kbit_s: float  # with the whole budget
+    end_us: int
+    rest_us: int  # the link time of the bytes that do not fit the pass
+    pass_end_us: int
+    is_urgent: bool
+
+
 class Budget(Generic[Request]):
-    """One direction's shared rate, booked in order."""
+    """One direction's shared rate. As on the real link, a transfer gets what earlier ones leave."""
 
     def __init__(self, context: NodeContext, is_upload: bool) -> None:
         links, learner = context.environment.scenario.links, context.environment.learner
@@ -34,7 +47,8 @@ class Budget(Generic[Request]):
         )
         self.byte_count = learner.update_byte_count if is_upload else learner.version_byte_count
         self.transfer_us = compute_transmission_us(self.byte_count, self.kbit_s)
-        self.booked_until_us = 0
+        self.bookings: dict[int, Booking] = {}  # the last one of each node
+        self.booked_until_us = 0  # no rate is free before this time
         self.waiting: dict[int, WaitingRelay[Request]] = {}
 
     def is_contended(self, link_kbit_s: float) -> bool:
@@ -50,21 +64,80 @@ class Budget(Generic[Request]):
         """Return when to grant again, early enough that the link does not fall idle."""
         return self.booked_until_us - self._context.timing.tick_us // 4
 
+    def estimate_backlog_us(self) -> int:
+        """Return the time that the booked bytes still need at the budget's rate."""
+        byte_count = sum(
+            min(item.byte_count, (item.end_us - self._context.now_us) * item.kbit_s / 8000)
+            for item in self._list_running()
+        )
+        return compute_transmission_us(byte_count, self.kbit_s)
+
     def iterate_waiting(self) -> Iterator[WaitingRelay[Request]]:
         """Yield the relays by rank until the budget is full. Drop those whose pass has ended."""
         queue = [] if self.is_full() else list(self.waiting.values())
         heapq.heapify(queue)
         while queue and not self.is_full():
-            if (relay := heapq.heappop(queue)).pass_end_us > self._context.now_us:
+            if (relay := heapq.heappop(queue)).node not in self.waiting:
+                continue  # Its transfer was urgent.
+            if relay.pass_end_us > self._context.now_us:
                 yield relay
             else:
                 del self.waiting[relay.node]
 
-    def book_transfer(self, relay: WaitingRelay[Request], byte_count: int) -> tuple[int, int]:
-        """Book as much of `byte_count` as fits the pass. Return that count and when it ends."""
+    def iterate_contending(
+        self, relays: Iterable[WaitingRelay[Request]]
+    ) -> Iterator[WaitingRelay[Request]]:
+        """Yield those of `relays` whose link is open and contended."""
+        for relay in relays:
+            if relay.pass_end_us > self._context.now_us and self.is_contended(relay.kbit_s):
+                yield relay
+
+    def plan_transfer(
+        self, relay: WaitingRelay[Request], version: int, byte_count: int, is_urgent: bool
+    ) -> Booking:
+        """Return how much of `byte_count` would fit the pass, and when that would end."""
         check_invariant(byte_count > 0, "a relay requests a transfer without any byte")
-        start_us = max(self.booked_until_us, self._context.now_us)
-        kbit_s = min(relay.kbit_s, self.kbit_s)
-        byte_count = max(min(byte_count, int((relay.pass_end_us - start_us) * kbit_s / 8000)), 0)
-        self.booked_until_us = start_us + compute_transmission_us(byte_count, self.kbit_s)
-        return byte_count, start_us + compute_transmission_us(byte_count, kbit_s)
+        link_kbit_s, time_us = min(relay.kbit_s, self.kbit_s), self._context.now_us
+        running = self._list_running(relay.node)
+        # A transfer that needs no preemption gets no priority, so a better one can still preempt it.
+        is_urgent &= link_kbit_s + sum(item.kbit_s for item in running) > self.kbit_s
+        ahead = [item for item in running if item.is_urgent or not is_urgent]
+        free_kbit_s = self.kbit_s - sum(item.kbit_s for item in ahead)
+        rest_count = float(byte_count)
+        releases: list[tuple[int, float]] = [(item.end_us, item.kbit_s) for item in ahead]
+        for end_us, released_kbit_s in [*releases, (NEVER_US, 0.0)]:
+            end_us, kbit_s = min(end_us, relay.pass_end_us), min(link_kbit_s, free_kbit_s)
+            if kbit_s > MIN_KBIT_S:
+                capacity = max(end_us - time_us, 0) * kbit_s / 8000
+                if capacity >= rest_count:
+                    time_us, rest_count = time_us + compute_transmission_us(rest_count, kbit_s), 0
+                    break
+                rest_count -= capacity
+            time_us, free_kbit_s = end_us, free_kbit_s + released_kbit_s
+        rest_us = compute_transmission_us(rest_count, link_kbit_s)
+        count = int(byte_count - rest_count)
+        return Booking(version, count, link_kbit_s, time_us, rest_us, relay.pass_end_us, is_urgent)
+
+    def book_transfer(self, node: int, booking: Booking) -> None:
+        """Add `booking`, in place of any earlier one of `node`."""
+        if booking.is_urgent:
+            delay_us = compute_transmission_us(booking.byte_count, self.kbit_s)
+            for item in self._list_running(node):
+                if not item.is_urgent:
+                    item.rest_us += max(item.end_us + delay_us - item.pass_end_us, 0)
+                    item.end_us = min(item.end_us + delay_us, item.pass_end_us)
+        self.bookings[node] = booking
+        self.booked_until_us, used_kbit_s = 0, 0.0
+        for item in reversed(self._list_running()):
+            used_kbit_s += item.kbit_s
+            if used_kbit_s > self.kbit_s - MIN_KBIT_S:
+                self.booked_until_us = item.end_us
+                break
+
+    def _list_running(self, excluded_node: int = -1) -> list[Booking]:
+        """Return the bookings that have not ended, in the order of their ends."""
+        now_us, bookings = self._context.now_us, self.bookings.items()
+        running = [
+            item for node, item in bookings if item.end_us > now_us and node != excluded_node
+        ]
+        return sorted(running, key=attrgetter("end_us"))

@@ -2,10 +2,10 @@
 
 from dataclasses import dataclass
 
-from orbitsplit.protocol.access.budget import Budget, WaitingRelay
+from orbitsplit.protocol.access.budget import Booking, Budget, WaitingRelay
 from orbitsplit.protocol.access.version_cache import CachedVersion, VersionCache
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.messages import DownloadRequest, VersionPart
+from orbitsplit.protocol.messages import DownloadRequest, TrafficKind, VersionPart
 from orbitsplit.units import compute_transmission_us
 
 PART_HEADER_BYTE_COUNT = 192  # at most
@@ -22,6 +22,7 @@ class RunningDownload:
     started_us: int
     finish_us: int  # as booked; a slow or lossy link takes longer
     duration_us: int  # if the pass had no end
+    is_urgent: bool
 
 
 class DownloadServer:
@@ -33,23 +34,33 @@ class DownloadServer:
         self._downlink = downlink
         self.downloads: dict[int, RunningDownload] = {}  # by node
 
-    def start_download(self, relay: WaitingRelay[DownloadRequest]) -> RunningDownload | None:
+    def plan_download(self, relay: WaitingRelay[DownloadRequest], is_urgent: bool) -> Booking:
+        """Only a download that is not urgent may resume an earlier version than the latest."""
+        cache, request = self._cache, relay.request
+        number = request.partial_version
+        if is_urgent or number < request.minimum_version or not cache.can_complete(number):
+            number = cache.latest
+        rest_count = cache.versions[number].byte_count - _get_offset(request, number)
+        rest_count += PART_HEADER_BYTE_COUNT
+        return self._downlink.plan_transfer(relay, number, rest_count, is_urgent)
+
+    def start_download(
+        self, relay: WaitingRelay[DownloadRequest], is_urgent: bool
+    ) -> RunningDownload | None:
         """Send the version's whole rest. Return None if the pass is booked."""
-        context, cache, request = self._context, self._cache, relay.request
-        number, offset = request.partial_version, request.offset
-        if number < request.minimum_version or not cache.can_complete(number):
-            number, offset = cache.latest, 0
-        version = cache.versions[number]
-        rest_count = version.byte_count - offset + PART_HEADER_BYTE_COUNT
-        byte_count, finish_us = self._downlink.book_transfer(relay, rest_count)
-        if not byte_count:
+        context, cache, booking = self._context, self._cache, self.plan_download(relay, is_urgent)
+        if not booking.byte_count:
             return None
-        if byte_count == rest_count:
+        self._downlink.book_transfer(relay.node, booking)
+        number, version = booking.version, cache.versions[booking.version]
+        offset = _get_offset(relay.request, number)
+        duration_us = self._compute_duration_us(relay, booking.byte_count) + booking.rest_us
+        if not booking.rest_us:
             cache.delivered = max(cache.delivered, number)
         is_scheduled = number == cache.latest and not cache.is_subscribed
         self.downloads[relay.node] = download = RunningDownload(
             relay, number, version, cache.current_until_us if is_scheduled else 0,
-            offset, offset, context.now_us, finish_us, self._compute_duration_us(relay, rest_count),
+            offset, offset, context.now_us, booking.end_us, duration_us, booking.is_urgent,
         )  # fmt: skip
         self.send_available_bytes(download)
         return download
@@ -59,7 +70,8 @@ class DownloadServer:
         if self._context.now_us < relay.pass_end_us and (data := parts.get_prefix()[offset:]):
             first_info, next_us = None if offset else info, download.next_version_us
             part = VersionPart(info.number, first_info, byte_count, offset, data, next_us)
-            self._context.send(relay.node, part, "version")
+            kind: TrafficKind = "urgent_version" if download.is_urgent else "version"
+            self._context.send(relay.node, part, kind)
             download.end += len(data)
 
     def is_answered(self, node: int, request: DownloadRequest) -> bool:
@@ -113,3 +125,7 @@ class DownloadServer:
         return (
             download if is_running and (is_whole or download.number == self._cache.latest) else None
         )
+
+
+def _get_offset(request: DownloadRequest, number: int) -> int:
+    return request.offset if request.partial_version == number else 0

@@ -3,6 +3,7 @@
 Whole transfers are granted in the admission policy's order, and only a little ahead of the
 shared budget, so that a relay that asks later but has waited longer can still go first. A
 transfer that cannot finish within the pass is granted in part and resumes at the next gateway.
+A transfer that P4 needs can go ahead of that order (`urgency.py`).
 
 When the uplink is the bottleneck, downloads are held back until the upload that will follow can
 be taken. A relay that must wait then waits before it trains, and trains on a later version.
@@ -13,14 +14,21 @@ counts as such a request for the next version.
 """
 
 from collections import deque
+from functools import partial
+from itertools import chain
 from typing import Any
 
 from msgspec.structs import replace
 
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.access.budget import Budget, Request, WaitingRelay
+from orbitsplit.protocol.access.budget import Booking, Budget, Request, WaitingRelay
 from orbitsplit.protocol.access.download_server import DownloadServer
 from orbitsplit.protocol.access.submitter import Submitter
+from orbitsplit.protocol.access.urgency import (
+    choose_urgent_relay,
+    is_download_on_time,
+    is_upload_on_time,
+)
 from orbitsplit.protocol.access.version_cache import VersionCache
 from orbitsplit.protocol.consensus.record import Outcome
 from orbitsplit.protocol.context import NodeContext
@@ -85,6 +93,7 @@ class Gateway:
                 context.send(node, message)
             return
         self._cache.delivered = -1
+        self._downlink.bookings.pop(node, None)
         request = self._server.downloads.pop(node).relay.request
         if is_repeated:
             request = replace(request, partial_version=message.version, offset=message.offset)
@@ -141,6 +150,8 @@ class Gateway:
         """Free the memory of a satellite that has left its relays. It may not return for hours."""
         self._cache.evict_versions()
         self._server.downloads.clear()
+        self._uplink.bookings.clear()
+        self._downlink.bookings.clear()
         self._outcomes.clear()
         self._expected_uploads_us.clear()
 
@@ -194,21 +205,24 @@ class Gateway:
     def _serve_relays(self) -> None:
         context, cache, now_us = self._context, self._cache, self._context.now_us
         needs_version = False
+        self._serve_urgent_upload()
         for sender in self._uplink.iterate_waiting():
-            is_staleness_known = now_us < max(cache.current_until_us, sender.request.fresh_until_us)
             # On an uncontended link, a stale upload would delay no other.
-            if is_staleness_known or not self._uplink.is_contended(sender.kbit_s):
+            if self._is_staleness_known(sender) or not self._uplink.is_contended(sender.kbit_s):
                 self._grant_upload(sender)
+                self._serve_urgent_upload()
             else:
                 needs_version = True
+        self._serve_urgent_download()
         for receiver in self._downlink.iterate_waiting():
             if not cache.can_serve(receiver.request):
                 needs_version = True
-            elif self._is_uplink_oversubscribed():
+            elif self._is_uplink_oversubscribed(receiver.request):
                 context.advance_timer(self._serve_relays, now_us + context.timing.tick_us // 2)
                 break
             else:
                 self._start_download(receiver)
+                self._serve_urgent_download()
         for budget in (self._uplink, self._downlink):
             if budget.waiting and budget.is_full():
                 context.advance_timer(self._serve_relays, budget.get_refill_us())
@@ -217,6 +231,51 @@ class Gateway:
         if needs_version or (self._server.downloads and not cache.is_complete(cache.latest)):
             cache.query_version()
             context.advance_timer(self._serve_relays, cache.next_query_us)
+
+    def _is_staleness_known(self, relay: WaitingRelay[m.UploadRequest]) -> bool:
+        known_until_us = max(self._cache.current_until_us, relay.request.fresh_until_us)
+        return self._context.now_us < known_until_us
+
+    def _serve_urgent_upload(self) -> None:
+        context, cache, uplink = self._context, self._cache, self._uplink
+        closed_us = cache.get_closed_us()
+        bookings = [
+            item
+            for item in uplink.bookings.values()
+            if item.end_us > (context.now_us if item.rest_us else closed_us)
+            and not cache.is_stale(item.version)
+        ]
+        relays = (
+            relay
+            for relay in uplink.iterate_contending(uplink.waiting.values())
+            if self._is_staleness_known(relay)
+            and not cache.is_stale(relay.request.header.base_version)
+        )
+        is_on_time = partial(is_upload_on_time, context, closed_us)
+        if relay := choose_urgent_relay(
+            bookings, relays, self._plan_upload, is_on_time, context.timing
+        ):
+            self._grant_upload(relay, is_urgent=True)
+
+    def _serve_urgent_download(self) -> None:
+        context, cache, server = self._context, self._cache, self._server
+        bookings = [
+            item for item in self._downlink.bookings.values() if item.version == cache.latest
+        ]
+        waiting = chain(self._downlink.waiting.values(), self._prefetches.values())
+        # A download that outlasts the pass must not delay an earlier version that fits it.
+        relays = (
+            relay
+            for relay in self._downlink.iterate_contending(waiting)
+            if cache.can_serve(relay.request)
+            and server.find_start_us(relay) <= context.now_us
+            and not server.plan_download(relay, is_urgent=True).rest_us
+        )
+        is_on_time = partial(is_download_on_time, context, cache.get_closed_us())
+        if relay := choose_urgent_relay(
+            bookings, relays, server.plan_download, is_on_time, context.timing
+        ):
+            self._start_download(relay, is_urgent=True)
 
     def _serve_prefetches(self) -> bool:
         """Serve the fastest relays until one gets the whole version. Return whether to query."""
@@ -245,38 +304,57 @@ class Gateway:
             context.advance_timer(self._serve_relays, cache.current_until_us)
         return False
 
-    def _grant_upload(self, relay: WaitingRelay[m.UploadRequest]) -> None:
-        header, offset = relay.request.header, relay.request.offset
+    def _plan_upload(self, relay: WaitingRelay[m.UploadRequest], is_urgent: bool) -> Booking:
+        header = relay.request.header
+        rest_count = header.byte_count - relay.request.offset
+        return self._uplink.plan_transfer(relay, header.base_version, rest_count, is_urgent)
+
+    def _grant_upload(self, relay: WaitingRelay[m.UploadRequest], is_urgent: bool = False) -> None:
+        header = relay.request.header
         del self._uplink.waiting[relay.node]
         if self._cache.is_stale(header.base_version):
             # Only the aggregator refuses, but it needs no payload for that.
             self._context.count_branch("stale_before_upload")
             self._submitter.submit_request(m.Submission(header))
             return
-        count, finish_us = self._uplink.book_transfer(relay, header.byte_count - offset)
-        if count:
+        booking = self._plan_upload(relay, is_urgent)
+        if booking.byte_count:
+            self._uplink.book_transfer(relay.node, booking)
             digest_prefix = header.payload_digest[: m.DIGEST_PREFIX_BYTE_COUNT]
-            self._context.send(relay.node, m.UploadGrant(digest_prefix, count, finish_us))
+            grant = m.UploadGrant(
+                digest_prefix, booking.byte_count, booking.end_us, booking.is_urgent
+            )
+            self._context.send(relay.node, grant)
 
-    def _is_uplink_oversubscribed(self) -> bool:
+    def _is_uplink_oversubscribed(self, request: m.DownloadRequest) -> bool:
+        """Ignore the uploads of relays that were served over W after the sender of `request`.
+
+        Relays that prefetch train without a request, and could otherwise fill the uplink for ever.
+        """
         if not self._get_policies().is_just_in_time:
             return False
         now_us, timing = self._context.now_us, self._context.timing
         expected = self._expected_uploads_us
         while expected and expected[0] <= now_us:
             expected.popleft()
-        backlog_us = max(self._uplink.booked_until_us - now_us, 0)
-        backlog_us += (len(expected) + len(self._uplink.waiting)) * self._uplink.transfer_us
+        backlog_us = self._uplink.estimate_backlog_us()
+        waiting_count = sum(
+            relay.request.last_served_us <= request.last_served_us + timing.pass_window_us
+            for relay in self._uplink.waiting.values()
+        )
+        backlog_us += (len(expected) + waiting_count) * self._uplink.transfer_us
         return backlog_us > timing.training_us + 4 * timing.tick_us
 
-    def _start_download(self, relay: WaitingRelay[m.DownloadRequest]) -> None:
+    def _start_download(
+        self, relay: WaitingRelay[m.DownloadRequest], is_urgent: bool = False
+    ) -> None:
         """Move `relay` from its queue to the downlink, unless it must wait for an earlier version."""
         context, request = self._context, relay.request
         if (start_us := self._server.find_start_us(relay)) > context.now_us:
             context.advance_timer(self._serve_relays, start_us)
             return
         del self._get_queue(request)[relay.node]
-        if not (download := self._server.start_download(relay)):
+        if not (download := self._server.start_download(relay, is_urgent)):
             return
         if request.is_prefetch:
             context.count_branch("version_prefetched")

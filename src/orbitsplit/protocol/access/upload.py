@@ -62,14 +62,15 @@ class Upload:
         header = self.header
         return self._context.now_us, header.relay, header.base_version, header.payload_digest
 
-    def send_part(self, contact: Contact, max_byte_count: int, granted_us: int) -> int:
-        """Send the unsent bytes that fit `contact`. Return their end, at least `granted_us`."""
+    def send_part(self, contact: Contact, grant: m.UploadGrant | None) -> int:
+        """Send the unsent bytes that fit `contact` and `grant`. Return when they should end."""
         context, satellite = self._context, contact.destination
+        grant = grant or m.UploadGrant(b"", self.header.byte_count, 0)
         start_us = max(context.now_us, self._finish_us.get(satellite, 0))
         header_count = m.measure_message(m.UploadPart(self.header, self.start, b""))
         header_count += LENGTH_PREFIX_BYTE_COUNT
         capacity = int((contact.end_us - start_us) * contact.kbit_s / 8000) - header_count
-        offset, count = self.start, min(self._end - self.start, max_byte_count, capacity)
+        offset, count = self.start, min(self._end - self.start, grant.byte_count, capacity)
         if count <= 0:
             return contact.end_us
         self.start += count
@@ -78,7 +79,7 @@ class Upload:
             events.UploadSent(*self.get_row_key(), satellite, offset, count, is_last_part)
         )
         part = m.UploadPart(self.header, offset, self.payload[offset : self.start])
-        context.send(satellite, part, "upload")
+        context.send(satellite, part, "urgent_upload" if grant.is_urgent else "upload")
         finish_us = start_us + compute_transmission_us(header_count + count, contact.kbit_s)
-        self._finish_us[satellite] = finish_us = max(finish_us, granted_us)
+        self._finish_us[satellite] = finish_us = max(finish_us, grant.finish_us)
         return contact.end_us if count == capacity else finish_us

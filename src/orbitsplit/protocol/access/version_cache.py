@@ -54,6 +54,10 @@ class VersionCache:
                 self.is_subscribed = reply.is_subscribed
             self.next_query_us = min(self.next_query_us, self.current_until_us)
 
+    def get_closed_us(self) -> int:
+        """Return when the latest version's round closed, or 0 without a version."""
+        return self.versions[self.latest].info.closed_us if self.versions else 0
+
     def is_complete(self, number: int) -> bool:
         version = self.versions.get(number)
         return version is None or len(version.parts.get_prefix()) == version.byte_count

@@ -1,0 +1,72 @@
+"""The transfers that P4 needs first: one download of each version, and one upload in each round.
+
+P4's deadlines assume idle links. If a full budget would make each such transfer late, one of them
+is urgent: it leaves the admission order, and preempts the others. That is the first one in that
+order which is then on time, or else the one that ends first.
+"""
+
+from collections.abc import Callable, Iterable
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.access.budget import Booking, Request, WaitingRelay
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.timing import Timing
+from orbitsplit.units import compute_transmission_us
+
+MARGIN_TICK_COUNT = 2  # for the round trips and the write that follow a transfer
+
+
+def is_download_on_time(context: NodeContext, closed_us: int, booking: Booking) -> bool:
+    """Return whether it ends within W/2 of the close, and the relay's cycle then fits the pass."""
+    environment, timing = context.environment, context.timing
+    kbit_s = min(booking.kbit_s, environment.scenario.links.satellite_uplink_kbit_s)
+    upload_us = compute_transmission_us(environment.learner.update_byte_count, kbit_s)
+    cycle_us = timing.expected_training_us + upload_us + MARGIN_TICK_COUNT * timing.tick_us
+    due_us = min(closed_us + timing.pass_window_us // 2, booking.pass_end_us - cycle_us)
+    return booking.end_us <= due_us
+
+
+def is_upload_on_time(context: NodeContext, closed_us: int, booking: Booking) -> bool:
+    """Return whether it ends within 2W of the last close, and well before the end of the pass."""
+    timing = context.timing
+    margin_us = MARGIN_TICK_COUNT * timing.tick_us
+    return booking.end_us <= min(
+        closed_us + 2 * timing.pass_window_us, booking.pass_end_us - margin_us
+    )
+
+
+def choose_urgent_relay(
+    bookings: list[Booking],
+    relays: Iterable[WaitingRelay[Request]],
+    plan_transfer: Callable[[WaitingRelay[Request], bool], Booking],
+    is_on_time: Callable[[Booking], bool],
+    timing: Timing,
+) -> WaitingRelay[Request] | None:
+    """Return the one of `relays` whose transfer is urgent, given the `bookings` for the same purpose."""
+    if any(map(is_on_time, bookings)):
+        return None
+    plans = [(relay, plan_transfer(relay, True)) for relay in sorted(relays, key=_get_order)]
+    for relay, urgent in plans:
+        if is_on_time(urgent):
+            queued = plan_transfer(relay, False)
+            if queued.version != urgent.version:  # The relay first finishes an earlier version.
+                queued.end_us += compute_transmission_us(urgent.byte_count, urgent.kbit_s)
+            return None if is_on_time(queued) else relay
+    if not plans:
+        return None
+    margin_us = timing.tick_us // 2
+    relay, urgent = min(plans, key=lambda entry: _rank_booking(entry[1], margin_us))
+    rank = _rank_booking(urgent, margin_us, timing.link_timeout_us)
+    return relay if all(rank < _rank_booking(item, margin_us) for item in bookings) else None
+
+
+def _get_order(relay: WaitingRelay[Request]) -> tuple[bool, tuple[float, int]]:
+    """A relay that prefetches is busy, and so cannot train at once."""
+    return isinstance(relay.request, m.DownloadRequest) and relay.request.is_prefetch, relay.rank
+
+
+def _rank_booking(booking: Booking, margin_us: int, delay_us: int = 0) -> tuple[bool, int]:
+    """Order the transfers with `margin_us` left of their pass by their end, then the others by that."""
+    overrun_us = booking.end_us + booking.rest_us - booking.pass_end_us
+    is_tight = overrun_us > -margin_us
+    return is_tight, (overrun_us if is_tight else booking.end_us) + delay_us
