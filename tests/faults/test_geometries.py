@@ -74,6 +74,18 @@ def test_p4_holds_on_a_random_geometry(seed, tmp_path):
     assert run_geometry(draw_overrides(seed), tmp_path) == KEPT
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known miss without a fault")
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(1000100303, id="other_relays_requests_delay_the_first_upload"),
+        pytest.param(10790, id="quorum_stays_in_a_group_without_a_pass"),
+    ],
+)
+def test_geometry_with_a_known_miss_commits_in_time(seed, tmp_path):
+    assert run_geometry(draw_overrides(seed), tmp_path) == KEPT
+
+
 @pytest.mark.parametrize(("seed", "kbit_s"), [(54, 15.92), (158, 13.69)])
 def test_f1_handoff_precedes_commits_that_keep_the_crosslinks_busy(seed, kbit_s, tmp_path):
     overrides = draw_overrides(seed) | {
