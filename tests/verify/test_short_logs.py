@@ -1,0 +1,19 @@
+"""The verdict of a complete run names a log that has lost rows since the job ended."""
+
+import os
+
+import pytest
+from tests.experiment.releases import resume_run
+
+from orbitsplit.verify.checker import verify_run
+
+
+@pytest.mark.xfail(strict=True, reason="verify does not compare the logs' final lengths")
+def test_short_log_is_named_and_no_promise_is_kept(tmp_path):
+    directory = resume_run(tmp_path / "run").path
+    assert {check.result for check in verify_run(directory).checks} == {"kept"}
+    path = directory / "history/relay-0.log"
+    os.truncate(path, path.stat().st_size - 1)
+    verdict = verify_run(directory)
+    assert "kept" not in {check.result for check in verdict.checks}
+    assert "history/relay-0.log" in verdict.format_text()
