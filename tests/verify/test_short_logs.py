@@ -2,13 +2,11 @@
 
 import os
 
-import pytest
 from tests.experiment.releases import resume_run
 
 from orbitsplit.verify.checker import verify_run
 
 
-@pytest.mark.xfail(strict=True, reason="verify does not compare the logs' final lengths")
 def test_short_log_is_named_and_no_promise_is_kept(tmp_path):
     directory = resume_run(tmp_path / "run").path
     assert {check.result for check in verify_run(directory).checks} == {"kept"}

@@ -4,6 +4,7 @@ import os
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from multiprocessing import get_context
+from operator import attrgetter
 from pathlib import Path
 
 from orbitsplit.errors import InputError
@@ -11,6 +12,7 @@ from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import RUN_FILE, VERSION_DIRECTORY
 from orbitsplit.records.run import Run, is_sweep_directory, list_defined_job_directories
 from orbitsplit.records.snapshot import apply_to_snapshot
+from orbitsplit.records.watermark import find_short_logs
 from orbitsplit.system_limits import count_workers, read_memory_allowance
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.budgets import check_budgets
@@ -83,6 +85,10 @@ def _judge_run(run: Run, path: str, exact: bool, runs_code: bool) -> Verdict:
         steps.check_gradients(checks["F3"])
         quantities = compute_quantities(records)
     _report_log_gaps(records, list(checks.values()))
+    if records.is_finished and (names := find_short_logs(run.path)):
+        others = f" and {len(names) - 1:,} other logs" if names[1:] else ""
+        for check in filter(attrgetter("applies"), checks.values()):
+            check.omissions.append(f"the rows that {names[0]}{others} lost after the job's end")
     return Verdict(path, records.state, list(checks.values()), quantities)
 
 
