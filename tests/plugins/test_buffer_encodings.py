@@ -1,0 +1,103 @@
+"""Whole jobs with each encoding of buffers: the checkers, and the continuation of an earlier one."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+from tests.plugins.test_jobs import run_checker
+
+import orbitsplit
+from orbitsplit.learning.layout import format_tensors
+from orbitsplit.verify.large_matrices import MAX_RECOMPUTED_RANK, has_matching_step
+
+SOURCE = """
+import torch
+from torch import nn
+
+class Statistics(nn.Module):
+    def __init__(self, is_extreme):
+        super().__init__()
+        self.register_buffer("powers", torch.zeros(2, 2))
+        self.register_buffer("mask", torch.tensor([0, -torch.inf]))
+        self.register_buffer("minima", torch.tensor([2**31 - 1, 2**63 - 1, 999_999_999]))
+        self.logits = nn.Parameter(torch.tensor([[0, 1, -torch.inf if is_extreme else 0.0]]))
+        self.is_extreme = is_extreme
+    def forward(self, x):
+        if self.training:
+            self.powers += 1e-9 * x.detach().square().mean()
+            if self.is_extreme:
+                self.minima.clamp_(max=1001)
+        return x * self.logits.softmax(1)[0, 0]
+
+def create(input_shape, class_count, is_extreme):
+    front = nn.Sequential(nn.Conv2d(1, 2, 3), Statistics(is_extreme), nn.AdaptiveAvgPool2d(2))
+    return nn.Sequential(front, nn.Flatten(), nn.BatchNorm1d(8), nn.Linear(8, class_count))
+"""
+OPEN = pytest.mark.xfail(strict=True, reason="the job fails")
+
+
+@pytest.fixture
+def run_model(tmp_path, repository_directory):
+    (tmp_path / "model.py").write_text(SOURCE)
+
+    def run_model(name, version_count, is_extreme=False, **options):
+        overrides = {
+            "model.factory": f"{tmp_path}/model.py:create",
+            "model.arguments.is_extreme": is_extreme,
+            "stop.max_versions": version_count,
+        }
+        path = repository_directory / "tests/scenarios/checker.toml"
+        run = orbitsplit.run_job(
+            path, tmp_path / name, overrides=overrides, process_limit=1, report=False, **options
+        )
+        assert run.verdict.passed and not run.verdict.checks[1].omissions
+        assert run.summary["version_count"] >= version_count
+        return orbitsplit.load_run(tmp_path / name)
+
+    return run_model
+
+
+@OPEN
+def test_checkers_recompute_extreme_values(run_model, repository_directory):
+    run = run_model("run", 6, is_extreme=True)
+    tensors = run.load_version(6)
+    assert tensors["0.1.minima"].tolist() == [1001] * 3 and tensors["0.1.logits"][0, 2] == -np.inf
+    assert 0 < tensors["0.1.powers"].min() < 1e-7
+    process = run_checker(repository_directory, run.path)
+    assert process.returncode == 0, process.stdout + process.stderr
+
+
+@OPEN
+@pytest.mark.parametrize("encoding", ["narrow", "coarse"])
+def test_job_keeps_the_encoding_of_its_run_file(run_model, tmp_path, encoding):
+    """The job begins with `encoding`, and then loses what an earlier program did not write."""
+    source, directory = run_model("new", 1).path, tmp_path / "former"
+    directory.mkdir()
+    for name in ("inputs.json", ".orbitsplit-lock"):
+        shutil.copy(source / name, directory)
+    line, scenario_path = f'former_buffer_encoding = "{encoding}"\n', directory / "scenario.toml"
+    scenario_path.write_text(line + (source / "scenario.toml").read_text())
+    info = run_model("former", 2, resume=True).info
+    scenario_path.write_text(scenario_path.read_text().replace(line, ""))
+    assert not info.pop("fine_buffer_names")
+    if encoding == "narrow":
+        assert not info.pop("wide_buffer_names")
+    (directory / "run.json").write_text(json.dumps(info))
+    run_model("former", 5, resume=True)
+    run_model("fork", 3, fork=tmp_path / "former", at_version=2)
+    assert not run_model("fork", 6, resume=True).load_version(6)["0.1.powers"].any()
+
+
+@pytest.mark.xfail(strict=True, reason="the distance from the estimate is NaN")
+def test_audit_of_a_large_matrix_keeps_its_mask():
+    parent = np.zeros((MAX_RECOMPUTED_RANK + 1,) * 2, np.float32)
+    parent[0, 0] = -np.inf
+    files = [format_tensors({"weight": value}) for value in (parent, parent + 1)]
+    for actual, expected in (
+        (parent + 1.001, True),
+        (parent + 1.1, False),
+        (np.ones_like(parent), False),
+    ):
+        version_file = format_tensors({"weight": actual})
+        assert has_matching_step(*files, format_tensors({}), version_file) == expected
