@@ -27,23 +27,30 @@ class PayloadFormat:
         self.training = training
         self.shapes = {name: tensors[name].shape for name in names if name not in buffer_names}
         self.scales = dict.fromkeys(names, 2 ** training.get("fixed_point_bits", default_bit_count))
-        self.wide_names = []
+        self.wide_names, self.fine_names = [], sorted(run.info.get("fine_buffer_names", ()))
+        self.flag_names = []
         for name in sorted(buffer_names):
             is_float = tensors[name].dtype.kind == "f"
             self.scales[name] = 2**20 if is_float else 1
             has_one_axis = tensors[name].squeeze().ndim <= 1
-            is_wide = has_one_axis or name in run.info.get("wide_buffer_names", ())
-            if is_float and is_wide and run.scenario["strategy"].get("revision", 1) > 1:
+            is_listed = name in run.info.get("wide_buffer_names", ())
+            is_wide = is_listed or (is_float and has_one_axis)
+            if is_wide and run.scenario["strategy"].get("revision", 1) > 1:
                 self.wide_names.append(name)
+            if is_listed and find_sentinels(tensors[name]).any():
+                self.flag_names.append(FLAG_PREFIX + name)
 
     def compute_words(self, payload):
         """Return the words by (word index, tensor name), in the payload's order."""
         self.scales |= {name: 2**20 for name in sorted(payload) if name.startswith(EXTRAS_PREFIX)}
-        self.scales |= {name: 1 for name in sorted(payload) if name.startswith(FLAG_PREFIX)}
+        self.scales |= dict.fromkeys(self.flag_names, 1)
         words = {(0, name): np.rint(payload[name] * scale) for name, scale in self.scales.items()}
         for name in self.wide_names:
             words[1, name] = np.trunc(words[0, name] / 2**31)
             words[0, name] = words[0, name] - 2**31 * words[1, name]
+        for name in self.fine_names:
+            values = payload[name] * self.scales[name]
+            words[-1, name] = np.rint(2**31 * (values - np.rint(values)))
         return {key: value.astype(np.int64) for key, value in words.items()}
 
     def encode_payload(self, payload):
@@ -62,9 +69,17 @@ class PayloadFormat:
     def compute_changes(self, sums, total_weight):
         means = {key: value.astype(np.float64) / total_weight for key, value in sums.items()}
         return {
-            name: (means[0, name] + 2**31 * means.get((1, name), 0)) / scale
+            name: (
+                means[0, name] + 2**31 * means.get((1, name), 0) + means.get((-1, name), 0) / 2**31
+            )
+            / scale
             for name, scale in self.scales.items()
         }
+
+
+def find_sentinels(initial):
+    min_magnitude = 2**31 if initial.dtype.kind == "f" else 2**31 - 1
+    return ~(np.abs(initial.astype(np.float64)) < min_magnitude)
 
 
 def compute_buffer(name, versions, entries, change, optimizer, mean_flags):
@@ -74,7 +89,7 @@ def compute_buffer(name, versions, entries, change, optimizer, mean_flags):
     """
     parent, initial = versions[max(versions)][name], versions[0][name]
     is_float = parent.dtype.kind == "f"
-    has_sentinel = ~(np.abs(initial) < 2**31) & (mean_flags is not None)
+    has_sentinel = find_sentinels(initial) & (mean_flags is not None)
 
     def find_unset(value):
         is_equal = np.isclose(value.astype(np.float32), initial.astype(np.float32), 0, 0, True)
@@ -103,6 +118,7 @@ def compute_buffer(name, versions, entries, change, optimizer, mean_flags):
         shares[has_sentinel] = mean_flags
         mean = (start + mean_change) / np.where(shares > 0, shares, 1)
         value = np.where(find_unset(parent), mean, start + fraction * (mean - start))
-        value = np.where(shares > 0, value, initial).astype(parent.dtype)
+        value = np.where(has_sentinel, value if is_float else np.rint(value), 0)
+        value = np.where(shares > 0, value.astype(parent.dtype), initial)
         updated = np.where(has_sentinel, value, updated)
     return updated

@@ -102,7 +102,10 @@ def check_merge_arithmetic(run):
         }
         parent = versions[max(versions)]
         optimizer.apply_settings(run.get_strategy(number))
-        steps = optimizer.compute_steps(parent, changes, len(entries), staleness / total_weight)
+        finite_parent = {name: np.nan_to_num(parent[name], True, 0, 0, 0) for name in changes}
+        steps = optimizer.compute_steps(
+            finite_parent, changes, len(entries), staleness / total_weight
+        )
         expected = parent | compute_broadcast(
             run.get_settings(number)["training"],
             parent,
@@ -121,8 +124,11 @@ def check_merge_arithmetic(run):
         for name in sorted(expected.keys() - versions[number].keys()):
             yield f"version {number}: {name} is missing"
         for name, actual in sorted(versions[number].items()):
-            has_nan_sentinel = name in buffer_names and np.isnan(versions[0][name]).any()
-            if not np.array_equal(expected[name], actual, equal_nan=has_nan_sentinel):
+            is_kept_nan = np.isnan(versions[0][name]) & np.isnan(expected[name])
+            is_equal = actual.shape == expected[name].shape and np.all(
+                np.where(is_kept_nan, np.isnan(actual), expected[name] == actual)
+            )
+            if not is_equal:
                 error = np.abs(np.subtract(expected[name], actual, dtype=np.float64)).max()
                 yield f"version {number}: {name} differs by up to {error:.3g}"
         run.counts["recomputed versions"] += 1
