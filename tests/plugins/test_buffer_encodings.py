@@ -89,7 +89,6 @@ def test_job_keeps_the_encoding_of_its_run_file(run_model, tmp_path, encoding):
     assert not run_model("fork", 6, resume=True).load_version(6)["0.1.powers"].any()
 
 
-@pytest.mark.xfail(strict=True, reason="the distance from the estimate is NaN")
 def test_audit_of_a_large_matrix_keeps_its_mask():
     parent = np.zeros((MAX_RECOMPUTED_RANK + 1,) * 2, np.float32)
     parent[0, 0] = -np.inf

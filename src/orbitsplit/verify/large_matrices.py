@@ -95,6 +95,10 @@ def estimate_orthogonalization(matrix: Array, refinement_count: int = 0) -> Arra
 
 
 def _is_within_tolerance(parent: Array, expected: Array, actual: Array) -> bool:
+    if not (is_finite := np.isfinite(expected)).all():  # A mask in a parameter must stay exactly.
+        if expected[~is_finite].tobytes() != actual[~is_finite].tobytes():
+            return False
+        parent, expected, actual = parent[is_finite], expected[is_finite], actual[is_finite]
     step_norm, error_norm = (
         np.linalg.norm(np.subtract(tensor, expected, dtype=np.float64))
         for tensor in (parent, actual)
