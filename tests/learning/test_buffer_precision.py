@@ -9,7 +9,6 @@ from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.training.central import iterate_central_versions
 
 # ruff: noqa: F811
-OPEN = pytest.mark.xfail(strict=True, reason="the merge rounds or refuses the value")
 MASKED_LAYER = """
 class Masked(Module):
     def __init__(self):
@@ -27,7 +26,6 @@ def assert_buffer_equals_pytorch(learner, train_version, name, tolerance):
     np.testing.assert_allclose(parse_tensors(version)[name], expected, rtol=tolerance)
 
 
-@OPEN
 @pytest.mark.parametrize("cut", [1, 2])
 @pytest.mark.parametrize(
     "layer",
@@ -42,7 +40,6 @@ def test_tiny_buffer_trains_as_in_pytorch(create_layer_learner, train_version, l
     assert_buffer_equals_pytorch(learner, train_version, "1.value", 1e-4)
 
 
-@OPEN
 @pytest.mark.parametrize(
     "initial_value", ["2**31 - 1", "2**31 - 1, dtype=torch.int32", "2**63 - 1", "999_999_999"]
 )
@@ -51,7 +48,6 @@ def test_integer_minimum_is_exact(create_layer_learner, train_version, initial_v
     assert_buffer_equals_pytorch(create_layer_learner(layer), train_version, "1.value", 0)
 
 
-@OPEN
 def test_integer_mean_omits_the_nodes_that_have_no_value(create_layer_learner):
     unset, large = -(2**63), 999_999_999
     layer = f"Recording(torch.tensor([{unset}, {unset}, {large}, {large}]), lambda value, _: value)"
@@ -74,7 +70,6 @@ def test_counter_above_float32_precision_is_exact(create_layer_learner, train_ve
     assert_buffer_equals_pytorch(create_layer_learner(layer), train_version, "1.value", 0)
 
 
-@OPEN
 @pytest.mark.parametrize("optimizer", ["fedavg", "adaptive"])
 @pytest.mark.parametrize("scheme", ["merged", "central"])
 def test_infinite_parameter_stays(create_learner, write_model, train_version, optimizer, scheme):

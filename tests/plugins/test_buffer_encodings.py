@@ -34,7 +34,6 @@ def create(input_shape, class_count, is_extreme):
     front = nn.Sequential(nn.Conv2d(1, 2, 3), Statistics(is_extreme), nn.AdaptiveAvgPool2d(2))
     return nn.Sequential(front, nn.Flatten(), nn.BatchNorm1d(8), nn.Linear(8, class_count))
 """
-OPEN = pytest.mark.xfail(strict=True, reason="the job fails")
 
 
 @pytest.fixture
@@ -58,7 +57,6 @@ def run_model(tmp_path, repository_directory):
     return run_model
 
 
-@OPEN
 def test_checkers_recompute_extreme_values(run_model, repository_directory):
     run = run_model("run", 6, is_extreme=True)
     tensors = run.load_version(6)
@@ -68,7 +66,6 @@ def test_checkers_recompute_extreme_values(run_model, repository_directory):
     assert process.returncode == 0, process.stdout + process.stderr
 
 
-@OPEN
 @pytest.mark.parametrize("encoding", ["narrow", "coarse"])
 def test_job_keeps_the_encoding_of_its_run_file(run_model, tmp_path, encoding):
     """The job begins with `encoding`, and then loses what an earlier program did not write."""

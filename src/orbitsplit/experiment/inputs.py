@@ -32,7 +32,8 @@ from orbitsplit.scenario.table_cache import cache_by_table
 MAX_LISTED_DIFFERENCE_COUNT = 5
 TARGET_KEYS = ("stop.target_macro_recall", "stop.target_value", "stop.min_class_recall")
 LIMIT_KEYS = ("stop.max_versions", "stop.max_time_s", "stop.max_commit_gap_s", *TARGET_KEYS)
-_ORIGIN_KEYS = ("former_format_version", "former_defaults")  # They are not settings.
+# They are not settings.
+_ORIGIN_KEYS = ("former_format_version", "former_buffer_encoding", "former_defaults")
 
 
 def describe_inputs(scenario: Scenario) -> dict[str, str]:

@@ -15,6 +15,7 @@ from orbitsplit.data.partition import Partition
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
+from orbitsplit.learning.buffer_words import select_buffer_words
 from orbitsplit.learning.codecs import Float32ActivationCodec, Uint8ActivationCodec
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, Tensors, parse_tensors
 from orbitsplit.learning.merge.merger import Merger, Update, build_merger
@@ -96,7 +97,9 @@ class Learner:
         self._unbound_model = model
         self._pickled_model: Array | None = None  # of a user's model, in a copy
         self.buffer_names = model.buffer_names
-        self.wide_buffer_names = _list_wide_buffers(scenario, model, tensors)
+        self.wide_buffer_names, self.fine_buffer_names = select_buffer_words(
+            scenario, model, tensors
+        )
         self._has_channels_last_input = model.has_channels_last_input
         self.value_count = self.merger.layout.value_count
         self.front_byte_count = 4 * model.front.layout.value_count
@@ -199,6 +202,7 @@ class Learner:
             self.version_format,
             self.aliases,
             self.wide_buffer_names,
+            self.fine_buffer_names,
         )
 
     @functools.cached_property
@@ -370,19 +374,6 @@ class Learner:
 
 
 _rebuild_shared_model = functools.lru_cache(maxsize=16)(rebuild_builtin_model)
-
-
-def _list_wide_buffers(scenario: Scenario, model: SplitModel, tensors: Tensors) -> list[str]:
-    """Return the floating-point buffers, unless the job keeps a former payload format."""
-    if scenario.former_format_version is not None or scenario.strategy.revision == 1:
-        return []
-    # With that setting they stand for constants, whose size on the links must not double.
-    narrow_names = () if scenario.model.omit_frozen_parameters else model.untrained_parameter_names
-    return [
-        name
-        for name in model.buffer_names
-        if tensors[name].dtype.kind == "f" and name not in narrow_names
-    ]
 
 
 def _name_stages(model: SplitModel) -> list[list[str]]:

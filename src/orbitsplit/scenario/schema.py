@@ -61,6 +61,12 @@ class Scenario(Section):
             description="Not a setting: `run` and `sweep` replace it by the format of the [earlier release](checkpoints.md) in which the job or its sweep began, if it did."
         ),
     ] = None
+    former_buffer_encoding: Annotated[
+        Literal["narrow", "coarse"] | None,
+        Meta(
+            description="Not a setting: `run` and `sweep` set it for a job of format 4 whose `run.json` lacks [`wide_buffer_names` or `fine_buffer_names`](learning.md#the-merge)."
+        ),
+    ] = None
     former_defaults: Annotated[
         tuple[FormerDefault, ...] | None,
         Meta(

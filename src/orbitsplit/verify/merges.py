@@ -290,6 +290,7 @@ def _load_merger(
                 version_format,
                 facts.parameter_aliases,
                 facts.wide_buffer_names,
+                facts.fine_buffer_names,
             )
         except InputError as error:
             omission = f"{UNLOADED_CODE_OMISSION} ({error})"

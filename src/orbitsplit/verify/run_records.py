@@ -53,6 +53,7 @@ class RunFacts(msgspec.Struct):
     relay_min_training_durations_s: list[float] = []  # with its fastest sensor; from format 4
     frozen_names: list[str] = []
     wide_buffer_names: list[str] = []
+    fine_buffer_names: list[str] = []
     parameter_aliases: dict[str, str] = {}
     region_names: list[str] = []
     relay_sensor_counts: list[int] = []  # at the start, when sensors are numbered by relay

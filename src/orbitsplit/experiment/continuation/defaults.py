@@ -120,7 +120,18 @@ def inherit_format_version(scenario: Scenario, directory: Path) -> Scenario:
         and (sweep_version := _read_sweep_version(directory)) in FORMER_FORMAT_VERSIONS
     ):
         version = sweep_version
-    return replace(scenario, former_format_version=version)
+    encoding = _read_buffer_encoding(Run(directory)) if version is None else None
+    return replace(scenario, former_format_version=version, former_buffer_encoding=encoding)
+
+
+def _read_buffer_encoding(run: Run) -> str | None:
+    """The stored sums and payloads fix the words of a job's buffers, and of its forks'."""
+    with contextlib.suppress(InputError):
+        if encoding := run.settings.get("former_buffer_encoding"):
+            return str(encoding)
+        if run.info.get("buffer_names") and "fine_buffer_names" not in run.info:
+            return "coarse" if "wide_buffer_names" in run.info else "narrow"
+    return None
 
 
 def read_recorded_inputs(directory: Path) -> dict[str, str]:

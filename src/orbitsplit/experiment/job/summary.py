@@ -84,6 +84,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "round_duration_s": to_seconds(world.timing.round_us),
         "buffer_names": list(learner.buffer_names),
         "wide_buffer_names": learner.wide_buffer_names,
+        "fine_buffer_names": learner.fine_buffer_names,
         "frozen_names": learner.version_format.frozen_names,
         "parameter_aliases": learner.aliases,
         "model": learner.describe_model(),

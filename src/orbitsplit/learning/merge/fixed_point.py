@@ -6,30 +6,44 @@ from orbitsplit.learning.codecs import MAX_FIXED_POINT_VALUE
 from orbitsplit.learning.layout import CACHED_VALUE_COUNT, Array, FloatArray, Layout, list_slices
 
 HIGH_WORD_UNIT = 2.0**31
+FRACTION_WORD_UNIT = 2.0**-31
 
 
 class FixedPointFormat:
-    """One word for each value of `layout`, then a high word for each value of `wide_names`."""
+    """The words of `layout`, the high words of `wide_names`, and the fractions of `fine_names`."""
 
-    def __init__(self, layout: Layout, scales: dict[str, float], wide_names: list[str]) -> None:
+    def __init__(
+        self, layout: Layout, scales: dict[str, float], wide_names: list[str], fine_names: list[str]
+    ) -> None:
         self._value_count = layout.value_count
         self._scales = layout.flatten_tensors(
             {name: np.array(scale) for name, scale in scales.items()}
         )
         wide_slices = [layout.slices[name] for name in wide_names]
         self._wide_indices = np.r_[(slice(0), *wide_slices)].astype(np.intp)
-        # The word count of each tensor, and then of each tensor's high words.
+        fine_slices = [layout.slices[name] for name in fine_names]
+        self._fine_indices = np.r_[(slice(0), *fine_slices)].astype(np.intp)
+        self._split_indices = [self._value_count, self._value_count + len(self._wide_indices)]
+        # The word count of each tensor, then of each tensor's high words and fraction words.
         self.segment_sizes = [
-            indices.stop - indices.start for indices in (*layout.slices.values(), *wide_slices)
+            indices.stop - indices.start
+            for indices in (*layout.slices.values(), *wide_slices, *fine_slices)
         ]
 
     @np.errstate(all="ignore")
     def quantize_change(self, change: Array) -> Array | None:
         """Return the int32 words, or None if a value is not finite or exceeds their range."""
         words, wide_indices = np.empty(sum(self.segment_sizes), np.int32), self._wide_indices
-        low_words, high_words = np.split(words, [self._value_count])
+        low_words, high_words, fraction_words = np.split(words, self._split_indices)
         for part in list_slices(self._value_count, CACHED_VALUE_COUNT):
             values = change[part] * self._scales[part]
+            fine_part = slice(*self._fine_indices.searchsorted([part.start, part.stop]))
+            if len(indices := self._fine_indices[fine_part] - part.start):
+                fine_values = np.rint(values[indices] / FRACTION_WORD_UNIT) * FRACTION_WORD_UNIT
+                values[indices] = fine_values
+                fraction_words[fine_part] = (
+                    fine_values - np.rint(fine_values)
+                ) / FRACTION_WORD_UNIT
             np.rint(values, out=values)
             wide_part = slice(*wide_indices.searchsorted([part.start, part.stop]))
             if len(indices := wide_indices[wide_part] - part.start):
@@ -45,8 +59,9 @@ class FixedPointFormat:
 
     def restore_change(self, words: Array) -> Array:
         """Return the change that the float64 `words`, or their mean, represent. Modifies `words`."""
-        values = words[: self._value_count]
-        values[self._wide_indices] += HIGH_WORD_UNIT * words[self._value_count :]
+        values, high_words, fraction_words = np.split(words, self._split_indices)
+        values[self._wide_indices] += HIGH_WORD_UNIT * high_words
+        values[self._fine_indices] += FRACTION_WORD_UNIT * fraction_words
         change: Array = values / self._scales
         return change
 

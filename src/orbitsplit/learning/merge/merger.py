@@ -105,11 +105,13 @@ class Merger:
         version_format: VersionFormat | None = None,
         aliases: Mapping[str, str] | None = None,
         wide_buffer_names: Collection[str] = (),
+        fine_buffer_names: Collection[str] = (),
     ) -> None:
         """`strategy` replaces the scenario's, for an audit. By default no tensor is frozen.
 
         `aliases` maps each further name of a tied parameter to its first, which plug-ins see alone.
         `wide_buffer_names` have high words whatever their shape, and flags for their sentinels.
+        `fine_buffer_names` have fraction words.
         """
         self.aliases = dict(aliases or {})
         self.version_format = version_format or VersionFormat({}, ())
@@ -135,6 +137,12 @@ class Merger:
         self.parameter_names = [name for name in tensors if name not in buffer_names]
         self.distinct_names = [name for name in self.parameter_names if name not in self.aliases]
         self._buffer_names = [name for name in tensors if name in buffer_names]
+        # A mask in a parameter has no gradient. A strategy gets 0 for it, and cannot change it.
+        self.non_finite_masks = {
+            name: ~np.isfinite(tensors[name])
+            for name in self.parameter_names
+            if not np.isfinite(tensors[name]).all()
+        }
         training = scenario.training
         # A buffer's change does not depend on the learning rate, so neither does its scale.
         scales = dict.fromkeys(self.parameter_names, 2.0 ** training.get_fixed_point_bits())
@@ -146,8 +154,9 @@ class Merger:
             tensors.keys()
             & {*list_channel_buffers(tensors, self._buffer_names), *wide_buffer_names}
         )
+        self.fine_names = sorted(tensors.keys() & fine_buffer_names)
         self._format = FixedPointFormat(
-            self.layout, scales, wide_names if self._settings.revision > 1 else []
+            self.layout, scales, wide_names if self._settings.revision > 1 else [], self.fine_names
         )
         self.word_count = sum(self._format.segment_sizes)
         self._codec = self._create_codec(scenario, slice(len(tensors), len(tensors) + len(extras)))
@@ -195,6 +204,7 @@ class Merger:
                 version_format,
                 aliases,
                 wide_buffer_names,
+                fine_buffer_names,
             )
             for phase in scenario.list_phases()[:-1]
         ]
@@ -222,6 +232,13 @@ class Merger:
 
     def add_aliases(self, tensors: Tensors) -> Tensors:
         return tensors | {alias: tensors[name] for alias, name in self.aliases.items()}
+
+    def copy_parameters(self, tensors: Tensors, names: Collection[str]) -> Tensors:
+        """Return the tensors `names` in float64, with 0 where version 0 is not finite."""
+        parameters = {name: tensors[name].astype(np.float64) for name in names}
+        for name in self.non_finite_masks.keys() & parameters.keys():
+            parameters[name][self.non_finite_masks[name]] = 0
+        return parameters
 
     def get_phase(self, base_version: int) -> "Merger":
         """Return the merger of the round after `base_version`: another only before a fork."""
@@ -309,7 +326,7 @@ class Merger:
         )
         state_tensors = parse_tensors(state)
         history = BufferHistory(state_tensors)
-        parameters = {name: tensors[name].astype(np.float64) for name in self._strategy_names}
+        parameters = self.copy_parameters(tensors, self._strategy_names)
         staleness = sum(entry.weight * (version - 1 - entry.base_version) for entry in entries)
         summary = RoundSummary(
             version, len(entries), total_weight, self._relay_count, staleness / total_weight
@@ -326,7 +343,9 @@ class Merger:
                 new_parameters, new_state = _unpack_update(result)
                 for name, value in self._convert_parameters(new_parameters).items():
                     parent = tensors[name]
-                    tensors[name] = value if discount == 1 else parent + discount * (value - parent)
+                    updated = value if discount == 1 else parent + discount * (value - parent)
+                    mask = self.non_finite_masks.get(name)
+                    tensors[name] = updated if mask is None else np.where(mask, parent, updated)
             tensors = self.add_aliases(tensors)
             new_state = _convert_finite_tensors(new_state, "state tensor", None)
             if self._buffer_names:
@@ -384,10 +403,10 @@ class Merger:
             if revision > 1:
                 clear = large_buffer.clear_sentinels if large_buffer else np.asarray
                 change = change + history.compute_base_offset(name, parent, base_weights, clear)
-            step = fraction * change if parent.dtype.kind == "f" else change
-            tensors[name] = update_buffer(name, parent, step, revision)
+            step_fraction = fraction if parent.dtype.kind == "f" else 1
+            tensors[name] = update_buffer(name, parent, step_fraction * change, revision)
             if large_buffer and (flags := changes.get(FLAG_PREFIX + name)) is not None:
-                values = large_buffer.merge_change(parent, change, flags, fraction)
+                values = large_buffer.merge_change(parent, change, flags, step_fraction)
                 tensors[name][large_buffer.has_sentinel] = values
             if revision > 1:
                 history.record_change(name, version - 1, parent, tensors[name])
@@ -420,7 +439,7 @@ class Merger:
         ) / max(sum(counts), 1)
 
     def _create_initial_state(self, tensors: Tensors) -> bytes:
-        parameters = {name: tensors[name].astype(np.float64) for name in self._strategy_names}
+        parameters = self.copy_parameters(tensors, self._strategy_names)
         try:
             state = self._start_strategy(0).create_state(parameters)
             return format_tensors(_convert_finite_tensors(state, "state tensor", None))
@@ -475,6 +494,7 @@ def build_merger(
     version_format: VersionFormat | None = None,
     aliases: Mapping[str, str] | None = None,
     wide_buffer_names: Collection[str] = (),
+    fine_buffer_names: Collection[str] = (),
 ) -> Merger:
     """Return the merger of a job. `buffer_names` are the tensors that are not trained."""
     return Merger(
@@ -486,6 +506,7 @@ def build_merger(
         version_format,
         aliases,
         wide_buffer_names,
+        fine_buffer_names,
     )
 
 

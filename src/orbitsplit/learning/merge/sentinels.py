@@ -11,13 +11,13 @@ import numpy as np
 from orbitsplit.learning.layout import Array, FloatArray
 
 FLAG_PREFIX = "is_set/"  # then the buffer's name
-MIN_SENTINEL_MAGNITUDE = 2**31
+MIN_SENTINEL_MAGNITUDE = 2**31  # One less in an integer tensor, for the largest int32.
 MIN_LARGE_MAGNITUDE = 2048  # A float32 difference from such a value has an error of 1e-4 or more.
 
 
-def has_large_value(tensor: Array) -> bool:
-    """Return whether an element is NaN, or has at least `MIN_LARGE_MAGNITUDE`."""
-    return not (np.abs(tensor) < MIN_LARGE_MAGNITUDE).all()
+def has_large_value(tensor: Array, min_magnitude: int = MIN_LARGE_MAGNITUDE) -> bool:
+    """Return whether an element is NaN, or has at least `min_magnitude`."""
+    return not (np.abs(tensor.astype(np.float64)) < min_magnitude).all()
 
 
 class LargeBuffer:
@@ -27,7 +27,9 @@ class LargeBuffer:
     def __init__(self, initial_value: Array) -> None:
         self._initial_value = initial_value
         self._session_value = initial_value.astype(np.float32)
-        self.has_sentinel = ~(np.abs(initial_value) < MIN_SENTINEL_MAGNITUDE)
+        self._is_integer = initial_value.dtype.kind != "f"
+        min_magnitude = MIN_SENTINEL_MAGNITUDE - self._is_integer
+        self.has_sentinel = ~(np.abs(initial_value.astype(np.float64)) < min_magnitude)
 
     @np.errstate(over="ignore")
     def find_unset(self, values: Array) -> Array:
@@ -41,12 +43,16 @@ class LargeBuffer:
         return np.where(self.find_unset(values), 0, values.astype(np.float64))
 
     def compute_change(
-        self, base: FloatArray, terms: Sequence[tuple[FloatArray, int]]
+        self, base: Array, terms: Sequence[tuple[FloatArray, int]]
     ) -> tuple[Array, Array]:
-        """Return the mean change of the (values, clip count) `terms` from `base`, and the flags."""
+        """Return the mean change of the (values, clip count) `terms` from `base`, and the flags.
+
+        `base` is the version's tensor. A value that equals its float32 rounding is unchanged.
+        """
         totals, counts = np.zeros(base.shape), np.zeros(base.shape)
         for values, count in [term for term in terms if term[1]] or [(base, 1)]:
-            totals += count * self.clear_sentinels(values)
+            is_unchanged = values == base.astype(np.float32)
+            totals += count * self.clear_sentinels(np.where(is_unchanged, base, values))
             counts += count * ~self.find_unset(values)
         change = totals / np.maximum(counts, 1) - self.clear_sentinels(base)
         return np.asarray(change), np.asarray(counts > 0)[self.has_sentinel]
@@ -60,4 +66,5 @@ class LargeBuffer:
         start = self.clear_sentinels(parent)[mask]
         mean = (start + np.asarray(change)[mask]) / np.where(flags > 0, flags, 1)
         values = np.where(self.find_unset(parent)[mask], mean, start + fraction * (mean - start))
+        values = (np.rint(values) if self._is_integer else values).astype(parent.dtype)
         return np.where(flags > 0, values, self._initial_value[mask])

@@ -305,6 +305,7 @@ class SplitModel:
     division: Division | None = None
     tied_names: Sequence[Sequence[str]] = ()  # the names of each tensor that has several
     untrained_parameter_names: Sequence[str] = ()
+    constant_buffer_names: Sequence[str] = ()  # that no step of the check has changed
     flop_counts: tuple[FlopCount, FlopCount] = (FlopCount(), FlopCount())  # of front and back
 
     def __post_init__(self) -> None:

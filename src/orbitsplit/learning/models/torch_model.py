@@ -114,7 +114,10 @@ def split_user_model(
             reference.count_flops(step_count), former_counts, strict=True
         )
     )
-    return dataclasses.replace(model, flop_counts=(front, back))
+    constant_names = list(filter(reference.is_constant, model.buffer_names))
+    return dataclasses.replace(
+        model, flop_counts=(front, back), constant_buffer_names=constant_names
+    )
 
 
 def _select_division(

@@ -104,6 +104,7 @@ class _ServerOptimizer:
     """Replaces the local steps' change of the parameters in `views` by the strategy's step."""
 
     def __init__(self, learner: Learner, views: Tensors, relay_count: int) -> None:
+        self._merger = learner.merger
         self._views = {name: views[name] for name in learner.merger.parameter_names}
         self.base = self._copy_parameters()
         settings = learner.strategy_settings
@@ -113,7 +114,7 @@ class _ServerOptimizer:
         self._relay_count, self._step_count = relay_count, 0
 
     def apply_change(self) -> None:
-        change = {name: view - self.base[name] for name, view in self._views.items()}
+        change = {name: value - self.base[name] for name, value in self._copy_parameters().items()}
         if not all(np.isfinite(value).all() for value in change.values()):
             raise JobError(
                 "training diverged: the weights are non-finite with "
@@ -125,8 +126,9 @@ class _ServerOptimizer:
             self.base, change, self._state, RoundSummary(self._step_count, count, count, count)
         )
         for name, view in self._views.items():
-            view[...] = parameters[name]
+            mask = self._merger.non_finite_masks.get(name)
+            np.copyto(view, parameters[name], where=True if mask is None else ~mask)
         self.base = self._copy_parameters()
 
     def _copy_parameters(self) -> Tensors:
-        return {name: view.astype(np.float64) for name, view in self._views.items()}
+        return self._merger.copy_parameters(self._views, self._views)

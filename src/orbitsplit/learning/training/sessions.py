@@ -9,7 +9,7 @@ its reply in it. One buffer then carries all steps of a sensor, and nothing is c
 import array
 import functools
 import random
-from collections.abc import Callable, Container, Mapping, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -28,7 +28,7 @@ from orbitsplit.learning.layout import (
 )
 from orbitsplit.learning.merge.buffers import remove_statistics_lag
 from orbitsplit.learning.merge.merger import Merger, Update
-from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer
+from orbitsplit.learning.merge.sentinels import FLAG_PREFIX
 from orbitsplit.learning.models.stages import Batch, Chain, SplitModel
 from orbitsplit.learning.training import fused
 from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
@@ -178,6 +178,7 @@ class BackSession:
         tensors = view_file_tensors(version_file)
         self._base_front = setup.model.front.layout.flatten_tensors(tensors)
         self._base_back = setup.model.back.layout.flatten_tensors(tensors)
+        self._large_bases = {name: tensors[name].copy() for name in setup.merger.large_buffers}
         self._generator = random.Random(seed)
         self._halves: dict[int | None, ModelHalf] = {}  # by sensor in SplitFed V1
         self.front: Buffer = view_bytes(self._base_front)
@@ -212,17 +213,35 @@ class BackSession:
         if self._setup.settings.scheme != "central":  # It merges no buffers.
             _check_buffers(model.front, self._base_front, front_terms, large_buffers)
             _check_buffers(model.back, self._base_back, back_terms, large_buffers)
-        changes = _compute_changes(model.front, self._base_front, front_terms, large_buffers)
-        changes |= _compute_changes(model.back, self._base_back, back_terms, large_buffers)
+        changes = self._compute_changes(model.front, self._base_front, front_terms)
+        changes |= self._compute_changes(model.back, self._base_back, back_terms)
         if self._setup.has_lag_correction:
             base = model.front.layout.view_tensors(self._base_front)
             base |= model.back.layout.view_tensors(self._base_back)
             remove_statistics_lag(changes, base, model.batch_norm_momenta)
         return self._encode_changes(changes)
 
+    def _compute_changes(self, chain: Chain, base: FloatArray, terms: Terms) -> Tensors:
+        """Return the mean change of each tensor of `chain`, and the flags of its large buffers."""
+        layout, merger, start = chain.layout, self._setup.merger, chain.parameter_count
+        changes = layout.view_tensors(_average_change(base, terms))
+        if fine_names := layout.shapes.keys() & merger.fine_names:
+            buffer_terms = [(weights[start:], count) for weights, count in terms]
+            change = _average_change(base[start:].astype(np.float64), buffer_terms)
+            for name in fine_names:
+                part = layout.slices[name]
+                values = change[part.start - start : part.stop - start]
+                changes[name] = values.reshape(layout.shapes[name])
+        for name in layout.shapes.keys() & merger.large_buffers.keys():
+            changes[name], changes[FLAG_PREFIX + name] = merger.large_buffers[name].compute_change(
+                self._large_bases[name],
+                [(layout.view_tensor(weights, name), count) for weights, count in terms],
+            )
+        return changes
+
     def _encode_changes(self, changes: Tensors) -> Update:
         merger = self._setup.merger
-        dtype = np.float64 if merger.large_buffers else np.float32
+        dtype = np.float64 if merger.large_buffers or merger.fine_names else np.float32
         return merger.encode_change(merger.layout.flatten_tensors(changes, dtype))
 
     def _get_half(self, sensor: int | None) -> ModelHalf:
@@ -286,21 +305,7 @@ def _check_buffers(
             )
 
 
-def _compute_changes(
-    chain: Chain, base: FloatArray, terms: Terms, large_buffers: Mapping[str, LargeBuffer]
-) -> Tensors:
-    """Return the mean change of each tensor of `chain`, and the flags of `large_buffers`."""
-    layout = chain.layout
-    changes = layout.view_tensors(_average_change(base, terms))
-    for name in layout.shapes.keys() & large_buffers.keys():
-        values = [(layout.view_tensor(weights, name), count) for weights, count in terms]
-        changes[name], changes[FLAG_PREFIX + name] = large_buffers[name].compute_change(
-            layout.view_tensor(base, name), values
-        )
-    return changes
-
-
-def _average_change(base: FloatArray, terms: Terms) -> FloatArray:
+def _average_change(base: Array, terms: Terms) -> Array:
     """Return the mean of `weights - base` over the (weights, clip count) `terms`."""
     total_count = max(sum(count for _, count in terms), 1)
     change = np.zeros_like(base)
