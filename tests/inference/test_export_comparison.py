@@ -8,7 +8,6 @@ import torch
 from orbitsplit import InputError, export_run, run_job
 
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
-OPEN = pytest.mark.xfail(strict=True, reason="the written file is wrong")
 MODEL = """
 import torch
 from torch import nn
@@ -35,7 +34,6 @@ def train_model(repository_directory, tmp_path):
     return train_model
 
 
-@OPEN
 @pytest.mark.parametrize(
     ("condition", "clip_count"), [("> 16", 17), ("== 1", 1), ("% 64 == 0", 64)]
 )
@@ -61,7 +59,6 @@ def test_equivalent_branches_are_exported(train_model, tmp_path, expression):
     np.testing.assert_allclose(session.run(None, {"clips": clips.numpy()})[1], expected, atol=1e-4)
 
 
-@OPEN
 def test_equal_inputs_are_no_tie(train_model, tmp_path):
     """ONNX Runtime selects other indices among equal values, as in a clip that is saturated."""
     generator = np.random.default_rng(0)
@@ -77,7 +74,6 @@ def test_equal_inputs_are_no_tie(train_model, tmp_path):
         export_run(run, tmp_path / "export")
 
 
-@OPEN
 def test_back_without_an_operator_keeps_its_input_name(train_model, tmp_path):
     export_run(train_model("x", **{"model.cut": 2}), tmp_path / "export")
     session = onnxruntime.InferenceSession(tmp_path / "export/back.onnx")

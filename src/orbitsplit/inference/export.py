@@ -23,6 +23,7 @@ from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.inference.export_check import (
     check_export,
     compute_outputs,
+    list_uncaptured_clip_counts,
     select_clips,
 )
 from orbitsplit.inference.export_operators import TRANSLATIONS
@@ -53,7 +54,8 @@ class _Scores(nn.Module):
         self.is_multilabel = is_multilabel
 
     def forward(self, logits: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
-        return (logits.sigmoid() if self.is_multilabel else logits.softmax(dim=1)), logits
+        scores = logits.sigmoid() if self.is_multilabel else logits.softmax(dim=1)
+        return scores, logits.clone()  # An input that is also an output would lose its name.
 
 
 class _DetachMode(TorchFunctionMode):
@@ -98,8 +100,9 @@ def export_run(
             # A trace can leave fake tensors in a layer, so each gets an instance of its own.
             traced = _create_modules(load_classifier(run, classifier.version, factory))[name]
             path = directory / f"{name}.onnx"
-            _write_onnx(path, traced, inputs[:_EXAMPLE_CLIP_COUNT].clone(), *tensor_names)
-            check_export(path, modules[name], inputs)
+            example = inputs[:_EXAMPLE_CLIP_COUNT].clone()
+            clip_counts = _write_onnx(path, traced, example, *tensor_names)
+            check_export(path, modules[name], inputs, clip_counts)
         description = _describe_classifier(classifier) | {
             "digest": run.read_manifest(classifier.version)["digest"],
             "activation_shape": activations.shape[1:],
@@ -138,7 +141,8 @@ def _describe_classifier(classifier: Classifier) -> dict[str, object]:
 
 def _write_onnx(
     path: Path, module: nn.Module, inputs: torch.Tensor, input_name: str, *output_names: str
-) -> None:
+) -> list[int]:
+    """Return the clip counts for which `module` may take another branch than the file has."""
     shapes = ({0: torch.export.Dim("clip_count")},)
     convert_model = functools.partial(
         torch.onnx.export,
@@ -176,6 +180,7 @@ def _write_onnx(
     # The nodes' metadata holds stack traces with the paths of this machine.
     common.ClearMetadataAndDocStringPass()(program.model)
     program.save(path)
+    return list_uncaptured_clip_counts(program.exported_program)
 
 
 def _has_dynamic_batch(program: Any) -> bool:
