@@ -19,7 +19,6 @@ OFFSETS = {
     "wave": 0.1 * np.sin(3 * TIMES_S),
 }
 LOSSY_NAMES = ["a.mp3", "a.ogg", "a.opus", "a.m4a"]
-OPEN = pytest.mark.xfail(strict=True, reason="the residue is scaled to a clip")
 
 
 def write_samples(path, samples):
@@ -39,7 +38,6 @@ def list_starts_s(path, batch_size=2):
     return [float(start_s) for clips in batches for start_s in clips.starts_s]
 
 
-@OPEN
 @pytest.mark.parametrize("name", ["PCM_16.wav", "PCM_24.flac", "FLOAT.wav", *LOSSY_NAMES])
 def test_offset_has_no_clip(tmp_path, name):
     for kind, offsets in OFFSETS.items():

@@ -134,6 +134,8 @@ def _decode_stream(
             elif not time_base and lost_s > MAX_SHIFT_S:
                 timeline.mark_times_unknown()
             yield from _create_silence(frame, timeline.add_frame(timestamp_s, duration_s))
+            timeline.is_lossy = not decoder.codec.lossless
+            timeline.rounding_error = _get_rounding_error(frame.format, timeline.is_lossy)
             frame.pts = None
             yield frame
     file_byte_count = container.size or 0
@@ -143,6 +145,17 @@ def _decode_stream(
         timeline.length_warning = (
             f"has {unread_byte_count:,} bytes after the length in its header; they are not loaded"
         )
+
+
+def _get_rounding_error(sample_format: av.AudioFormat, is_lossy: bool) -> float:
+    """Return half a step. Lossy codecs usually encode 16 bits, and FFmpeg widens 24 bits to 32."""
+    if is_lossy:
+        return 2.0**-16
+    return (
+        0.0
+        if sample_format.name.startswith(("flt", "dbl"))
+        else 2.0 ** -min(sample_format.bits, 24)
+    )
 
 
 def _count_lost_bytes(

@@ -8,6 +8,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from orbitsplit.data.clip_settings import ClipOrigin, ClipSettings
 from orbitsplit.data.frequency_range import Floats
 from orbitsplit.data.recordings import Recording
+from orbitsplit.data.silence import find_sound
 from orbitsplit.data.spectrogram import (
     Clips,
     Spectrogram,
@@ -107,11 +108,12 @@ def _extract_unannotated_clips(
         stop = int(min(end_s, spectrogram.duration_s) / hop_s) + 1
         is_free[max(int(start_s / hop_s) - 1, 0) : stop] = False
     edges = np.flatnonzero(np.diff(is_free, prepend=False, append=False)).reshape(-1, 2)
+    has_sound = find_sound(spectrogram.levels, frame_count, spectrogram.timeline)
     starts = [
         start
         for first, stop in edges.tolist()
         for start in range(first, stop - frame_count + 1, frame_count)
-        if power[start : start + frame_count].any()
+        if has_sound[start]
     ]
     if not starts:
         raise InputError(f"none is {settings.clip_duration_s:g} s long and has a sound")

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from orbitsplit.data.clip_settings import ClipSettings
 from orbitsplit.data.decoding import decode_blocks
 from orbitsplit.data.frequency_range import Floats, Survey, compute_mel_edges
+from orbitsplit.data.silence import EDGE_S, find_sound, remove_clicks
 from orbitsplit.data.timeline import Timeline
 from orbitsplit.errors import InputError
 
@@ -36,6 +37,7 @@ class Spectrogram:
     """Frame `i` is a Hann window from `i * hop_s` to `(i + 2) * hop_s`."""
 
     power: Floats  # Frames x mel bands.
+    levels: Floats  # As `find_sound` takes them.
     survey: Survey
     survey_density: Floats  # Frames x survey bands.
     hop_s: float
@@ -79,14 +81,15 @@ class FrameReader:
         self._hop = max(round(rate_hz * settings.clip_duration_s / settings.frame_count), 1)
         self._transform_length = 2 ** math.ceil(math.log2(2 * self._hop))
         self.sample_rate_hz, self.hop_s = rate_hz, self._hop / rate_hz
+        self._edge_frame_count = math.ceil(EDGE_S / self.hop_s)
         self.frequencies_hz = np.fft.rfftfreq(self._transform_length, 1 / rate_hz).astype(
             np.float64
         )
         self.filters = _create_mel_filters(self.frequencies_hz, settings)
         self.duration_s = 0.0  # of what has been read
 
-    def read_spectra(self) -> Iterator[Floats]:
-        """Yield the power, as frames x bins, of each block.
+    def read_spectra(self) -> Iterator[tuple[Floats, Floats, Floats]]:
+        """Yield each block's power by frame and bin, that by frame and band, and its levels.
 
         The channels' power is averaged, since averaging their samples would cancel opposite phases.
         """
@@ -103,40 +106,58 @@ class FrameReader:
                 frames = sliding_window_view(samples, 2 * hop, axis=1)[:, ::hop]
                 with np.errstate(invalid="ignore", over="ignore"):
                     # A recorder's constant offset is not a sound below the frequency range.
-                    frames = frames - frames[..., hop : hop + 1]  # so that no residue is left
-                    frames -= (frames @ window / window.sum())[..., None]
+                    centers = frames[..., hop]
+                    frames = frames - centers[..., None]  # so that no residue is left
+                    means = frames @ window / window.sum()
+                    frames -= means[..., None]
                     spectra = np.fft.rfft(frames * window, self._transform_length)
                     bin_power = (spectra.real**2 + spectra.imag**2).mean(axis=0)
-                yield bin_power
+                    power = bin_power @ self.filters
+                    sound = power.sum(axis=1) * 2 / (self._transform_length * (window @ window))
+                    levels = np.column_stack([sound, np.square(centers + means).mean(axis=0)])
+                yield bin_power, power, levels
         if total_frame_count < self.settings.frame_count / 4:
             raise InputError(
                 f"shorter than a quarter of a {self.settings.clip_duration_s:g} s clip"
             )
 
+    def remove_edge_clicks(self, levels: Floats, has_start: bool, has_end: bool) -> None:
+        """Correct `levels` at those of its two ends that are the file's."""
+        if self.timeline.is_lossy and has_start:
+            remove_clicks(levels[: self._edge_frame_count])
+        if self.timeline.is_lossy and has_end:
+            remove_clicks(levels[-self._edge_frame_count :])
+
     def read_clips(self, batch_size: int) -> Iterator[Clips]:
         """Yield every clip that is not silent, about `batch_size` at once. The last ends the file."""
         frame_count = self.settings.frame_count
-        power = np.empty((0, self.settings.band_count))
+        power, levels = np.empty((0, self.settings.band_count)), np.empty((0, 2))
         first = next_start = 0  # the frames at which `power` and the next clip start
 
-        def list_starts() -> NDArray[np.int64]:
-            return np.arange(next_start, first + len(power) - frame_count + 1, frame_count // 2)
+        def list_starts(margin: int = 0) -> NDArray[np.int64]:
+            stop = first + len(power) - margin - frame_count + 1
+            return np.arange(next_start, stop, frame_count // 2)
 
         def cut_clips(starts: NDArray[np.int64]) -> Iterator[Clips]:
             windows = sliding_window_view(power, frame_count, axis=0)[starts - first]
-            if (has_sound := windows.any(axis=(1, 2))).any():
+            has_sound = find_sound(levels, frame_count, self.timeline)[starts - first]
+            if has_sound.any():
                 yield Clips(
                     scale_clips(windows[has_sound]), starts[has_sound] * np.float64(self.hop_s)
                 )
 
-        for bin_power in self.read_spectra():
+        for bin_power, block_power, block_levels in self.read_spectra():
             if not np.isfinite(bin_power).all():
                 raise InputError("holds non-finite samples")
-            power = np.vstack([power, bin_power @ self.filters])
-            if len(starts := list_starts()) >= batch_size:
+            power, levels = np.vstack([power, block_power]), np.vstack([levels, block_levels])
+            margin = self._edge_frame_count if self.timeline.is_lossy else 0  # The file may end.
+            if len(starts := list_starts(margin)) >= batch_size:
+                self.remove_edge_clicks(levels, first == 0, False)
                 yield from cut_clips(starts)
                 next_start = starts[-1] + frame_count // 2
-                power, first = power[starts[-1] - first :], starts[-1]
+                power, levels = power[starts[-1] - first :], levels[starts[-1] - first :]
+                first = starts[-1]
+        self.remove_edge_clicks(levels, first == 0, True)
         power = np.pad(power, ((0, max(frame_count - len(power), 0)), (0, 0)))
         starts = np.union1d(list_starts(), [first + len(power) - frame_count])
         yield from cut_clips(starts[starts > next_start - frame_count // 2])
@@ -146,15 +167,17 @@ def compute_spectrogram(path: Path, settings: ClipSettings) -> Spectrogram:
     """Raise `InputError`, without the file's name, if the file is not usable."""
     reader = FrameReader(path, settings)
     survey = Survey(reader.frequencies_hz, settings)
-    powers, densities = [], []
-    for bin_power in reader.read_spectra():
+    blocks = []
+    for bin_power, power, levels in reader.read_spectra():
         with np.errstate(invalid="ignore", over="ignore"):
-            powers.append(bin_power @ reader.filters)
-            densities.append(survey.compute_density(bin_power))
+            blocks.append((power, levels, survey.compute_density(bin_power)))
+    power, levels, density = map(np.concatenate, zip(*blocks, strict=True))
+    reader.remove_edge_clicks(levels, True, True)
     return Spectrogram(
-        np.concatenate(powers),
+        power,
+        levels,
         survey,
-        np.concatenate(densities),
+        density,
         reader.hop_s,
         reader.duration_s,
         reader.sample_rate_hz,
@@ -191,7 +214,9 @@ def extract_clips(
         starts = np.union1d(starts, [last_start])
     scores = sliding_window_view(activity, settings.frame_count)[starts].sum(axis=1)
     is_active = scores >= np.percentile(scores, 95) * 10 ** (-ACTIVITY_RANGE_DB / 10)
-    has_sound = sliding_window_view(power.any(axis=1), settings.frame_count)[starts].any(axis=1)
+    has_sound = find_sound(spectrogram.levels[frames], settings.frame_count, spectrogram.timeline)[
+        starts
+    ]
     candidates = np.flatnonzero(is_active & has_sound)
     if candidates.size == 0:
         raise InputError("silent")
