@@ -7,15 +7,13 @@ from tests.data.test_surveys import list_labels, write_table
 from orbitsplit import InputError
 from orbitsplit.data.recordings import find_recordings
 
-OPEN = pytest.mark.xfail(strict=True, reason="a recording gets another's label, or loses its own")
-
 
 @pytest.mark.parametrize(
     ("names", "expected"),
     [
-        pytest.param(["a/1", "a/2", "b/1", "b/2"], [], marks=OPEN),
-        pytest.param(["a/1", "b/1", "b/2"], [], marks=OPEN),
-        pytest.param(["a/1", "a/2", "b/2"], [], marks=OPEN),
+        (["a/1", "a/2", "b/1", "b/2"], []),
+        (["a/1", "b/1", "b/2"], []),
+        (["a/1", "a/2", "b/2"], []),
         (["a/1", "b/2"], ["b/2.wav"]),  # One sequence continues in the next day's directory.
     ],
 )
@@ -27,7 +25,6 @@ def test_call_continues_at_no_other_site(tmp_path, names, expected):
     assert files == ["a/1.wav", *expected]
 
 
-@OPEN
 def test_unpaired_quotes_in_spaced_rows_are_refused(tmp_path):
     (tmp_path / "index.csv").write_text(
         'file,species,notes\na.wav, owl, "hoo\nb.wav, wren, faint\nc.wav, jay, at 12"\nd.wav, owl\n'

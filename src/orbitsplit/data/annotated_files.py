@@ -56,9 +56,12 @@ def _divide_annotation(
                 f"{table_path}: the selection at {annotation.start_s:g} s of {annotation.file} ends "
                 f"in {annotation.end_file}, and may cover {path.name}; make one for each file"
             )
-    if paths_between and annotation.is_end_file_inferred:
-        reason = (
-            f"it may continue in {paths_between[0].name} or {annotation.end_file}; add End File"
-        )
+    # A table can merge the sequences of two directories, whose times then overlap.
+    if (
+        last
+        and annotation.is_end_file_inferred
+        and (paths := paths_between or finder.list_beyond(first, last))
+    ):
+        reason = f"it may continue in {paths[0].name} or {annotation.end_file}; add End File"
         return [(first, head), (first, replace(annotation, start_s=duration_s, skip_reason=reason))]
     return [(first, head), (last, replace(rest, end_s=rest_s))]

@@ -74,6 +74,19 @@ class RecordingFinder:
         paths = self._by_directory.get(first.parent, [])
         return [p for p in paths if low < get_name_order(p.name) < high and self._is_recording(p)]
 
+    def list_beyond(self, first: Path, last: Path) -> list[Path]:
+        """Return the recordings after `first` and those before `last`, if their directories differ."""
+        if first.parent == last.parent:
+            return []
+        low, high = get_name_order(first.name), get_name_order(last.name)
+        paths = [
+            p for p in self._by_directory.get(first.parent, []) if get_name_order(p.name) > low
+        ]
+        paths += [
+            p for p in self._by_directory.get(last.parent, []) if get_name_order(p.name) < high
+        ]
+        return list(filter(self._is_recording, paths))
+
     def _list_recordings(self, name: str) -> list[Path]:
         return list(filter(self._is_recording, self._by_name.get(name, ())))
 

@@ -243,6 +243,7 @@ class TableParser:
         """Yield the line number and cells of each non-empty row, padded to the header's length."""
         if self.has_literal_quotes:
             lines = escape_literal_quotes(lines, len(self.header), self._is_row)
+        lines = list(lines)
         reader = csv.reader(lines, delimiter=self.delimiter, skipinitialspace=True, strict=True)
         column_count = len(self.header)
         line_number = self.line_count + 1
@@ -254,8 +255,10 @@ class TableParser:
                         f"{len(cells)} cells, but the header has {column_count}; "
                         f"quote any value that contains {self.delimiter!r}",
                     )
+                first_line = lines[line_number - self.line_count - 1]
+                is_spaced = self.has_spaced_header or f'{self.delimiter} "' in first_line
                 if any(
-                    holds_rows(cell, index, self.delimiter, column_count, self.has_spaced_header)
+                    holds_rows(cell, index, self.delimiter, column_count, is_spaced)
                     for index, cell in enumerate(cells)
                 ):
                     raise self._create_error(

@@ -35,18 +35,16 @@ def _escape_cell(cell: str) -> str:
     return "\n".join('"' + line.replace('"', '""') + '"' for line in cell.split("\n"))
 
 
-def holds_rows(
-    cell: str, index: int, delimiter: str, column_count: int, has_spaced_header: bool
-) -> bool:
+def holds_rows(cell: str, index: int, delimiter: str, column_count: int, is_spaced: bool) -> bool:
     """Return whether `cell`, at `index` in its row, is what two quotes in two rows enclose.
 
-    Prose has a space after each comma, which rows have only if their header does.
+    Prose has a space after each comma. So do rows if `is_spaced`, as their header or opening quote is.
     """
     if "\n" not in cell or column_count < 2:
         return False
     first_line, *lines, last_line = cell.split("\n")
     is_ditto = not first_line.strip() or last_line.rstrip(" ").endswith(delimiter)
-    is_prose = not has_spaced_header and cell.count(delimiter) == cell.count(f"{delimiter} ")
+    is_prose = not is_spaced and cell.count(delimiter) == cell.count(f"{delimiter} ")
     if last_line.count(delimiter) < index or (is_prose and not is_ditto):
         return False
     rows = [last_line + first_line, *filter(str.strip, lines)]
