@@ -17,6 +17,7 @@ from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.peers import Peers
 from orbitsplit.backends.standing_hosts import run_standing_hosts
 from orbitsplit.experiment.job.coordinator import execute_job
+from orbitsplit.experiment.output_directory import write_scenario
 from orbitsplit.records.sync_queue import SyncQueue
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import build_world
@@ -50,6 +51,7 @@ def append_log(files, name, rows, append=RunFiles.append_log):
     assert not (unfinished and name.startswith("links/")), "a link log's row preceded a sync"
     append(files, name, rows)
 
+write_scenario(directory, scenario)
 if (pid := os.fork()) == 0:
     SyncQueue.start_sync, SyncQueue.has_completed = start_sync, has_completed
     SyncQueue.wait_for_syncs = wait_for_syncs
