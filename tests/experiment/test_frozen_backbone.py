@@ -51,7 +51,8 @@ def run(model_path):
 def test_the_fleet_carries_only_what_changes(run):
     assert run.verdict.passed, run.verdict.format_text()
     class_count = len(run.info["class_names"])
-    assert run.info["update_byte_count"] == 4 * (501 * class_count + 7 + 6)  # 6 high words
+    # BatchNorm's 6 statistics each have a high word and a fraction word.
+    assert run.info["update_byte_count"] == 4 * (501 * class_count + 7 + 2 * 6)
     assert run.info["version_byte_count"] < run.info["update_byte_count"] + 1000
     assert run.info["model"]["front_flops_per_clip"] < 2 * 3 * 9 * 32 * 32
 
