@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import os
 import shutil
 
 import pytest
@@ -10,7 +11,7 @@ from tests.experiment.interruptions import run_until_killed
 
 from orbitsplit import load_run, verify_run
 from orbitsplit.experiment.continuation.backup import create_backup, restore_backup
-from orbitsplit.experiment.output_directory import remove_report
+from orbitsplit.experiment.output_directory import remove_report, remove_temporary_files
 from orbitsplit.experiment.report import charts, job_page, write_report
 from orbitsplit.records import run as run_module
 from orbitsplit.records.export import write_history
@@ -98,3 +99,9 @@ def test_verdict_ends_at_a_version_that_it_has_read(directory, monkeypatch):
     expected = verify_run(directory).quantities
     insert_action(monkeypatch, checker, "check_versions", restore_metrics)
     assert verify_run(directory).quantities == expected
+
+
+@pytest.mark.xfail(strict=True, reason="a resume deletes the report's temporary file")
+def test_report_survives_the_removal_of_its_temporary_file(directory, monkeypatch):
+    insert_action(monkeypatch, os, "fsync", lambda: remove_temporary_files(directory))
+    assert write_report(directory).exists()
