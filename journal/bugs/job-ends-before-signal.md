@@ -35,6 +35,7 @@ A wrong guess for the last test: the launcher exits by itself once the scheduler
 
 `test_job_resumes_with_a_fenced_machine_and_a_root_that_lagged` once failed because a Dask worker had died. The cause was not found, and
 eight repetitions passed. A failed test now shows the exit status and the log of a Dask process that exited other than by SIGKILL.
+That later showed SIGHUP, probably sent because the worker was stopped when its process group was orphaned, so each Dask process now has its own session.
 
 ## Test
 

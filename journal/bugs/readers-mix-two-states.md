@@ -15,7 +15,7 @@ A replay moves the logs and the disks between a reader's listing and its reads, 
 ## Fix
 
 A reader takes the results and the list of versions once, and repeats its work if the inodes or times of the moved entries have changed meanwhile. A report embeds its figures
-from memory. A lock was rejected, because a reader must neither delay a job nor need write access. The cost is one more read for a reader that a resume or the job's end overlaps.
+from memory, and starts again once if a resume has deleted its temporary file. A lock was rejected, because a reader must neither delay a job nor need write access. The cost is one more read for a reader that a resume or the job's end overlaps.
 
 ## Test
 

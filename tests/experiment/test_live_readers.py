@@ -101,7 +101,6 @@ def test_verdict_ends_at_a_version_that_it_has_read(directory, monkeypatch):
     assert verify_run(directory).quantities == expected
 
 
-@pytest.mark.xfail(strict=True, reason="a resume deletes the report's temporary file")
 def test_report_survives_the_removal_of_its_temporary_file(directory, monkeypatch):
     insert_action(monkeypatch, os, "fsync", lambda: remove_temporary_files(directory))
     assert write_report(directory).exists()

@@ -1,5 +1,6 @@
 """One offline HTML page, and each figure as PDF, PNG and CSV, for a job or a sweep."""
 
+import contextlib
 import os
 from pathlib import Path
 
@@ -45,6 +46,8 @@ def write_report(
     try:
         with use_report_style():
             if not (directory / SWEEP_FILE).is_file():
+                with contextlib.suppress(FileNotFoundError):  # A resume deletes temporary files.
+                    return apply_to_snapshot(directory, _write_job_report)
                 return apply_to_snapshot(directory, _write_job_report)
             charts = read_json(figure_list_path, list[SavedChart]) if figure_list_path else None
             return write_page(build_sweep_page(directory, has_current_verdicts, charts), directory)
