@@ -1,4 +1,4 @@
-# Slow satellites delay commits and deliveries (open)
+# Slow satellites delay commits and deliveries (partly open)
 
 ## Found by
 
@@ -6,20 +6,52 @@ The independent test of the core.
 
 ## Symptom
 
-On the default constellation, a slowed aggregator, successor, replica or gateway makes a job miss rule 1, 2 or 4 of P4.
+On the default constellation, a slowed aggregator, successor, replica or gateway made a job miss P4 or F1, often by the rest of the fault's duration.
 
 ## Cause
 
-Not confirmed. The takeover from a slow aggregator, and the transfer through a slow gateway, probably take longer than the slack.
+| Case | Cause |
+|---|---|
+| Two losses and a slow replica | Every quorum needed the slow replica to store the blobs, also the one that would have replaced the lost ones. The slow one campaigned first, and waited a stall timeout for blobs. Healthy aggregators resigned in its place. |
+| Two slow satellites | They won the elections in turn. After two resignations the quick check of the queues is off, and the stall timeout had grown to 395 s and then 790 s. |
+| A slow gateway | It passes on whole parts, and one part took 50 s on its crosslink, so the relays were that much behind. |
 
 ## Fix
 
-None was tried. The four original scenarios pass since a round stopped costing an extra sensor step, which moved their faults. That is no fix:
-three of them miss again with another seed, and the fourth with its former round length. Two lost replicas beside a slow one missed only rule 4 in six variants, where the original missed rule 1, P3 and F1.
+- **Witnesses.** A joint record supersedes an overdue write that has a failed replica. Once a quorum of one set has stored it, other replicas count with
+  only its position and sets. A candidate's quorum contains one of those that counted, and a witness's vote makes it wait for a record that is
+  at least as high. That record exists on a quorum of one set, whose loss causes a cold start. An earlier verdict was that this takes seven replicas.
+- **Withdrawal.** A candidate sends a link test to five neighbours with its pre-vote, and withdraws if its queues are slow. Slow satellites campaign last.
+- Votes, witness messages and resignations overtake queued records. A late message of a term does not cancel its resignation.
+- A gateway that is known to be slow gets a version in 32 parts.
+
+Costs: up to five link tests for each candidate of a takeover, up to five round trips more before an aggregator with a silent replica resigns, and an estimated 3% more bytes to a slow gateway.
+
+Jobs of the cases' scenarios with random seeds, rates, targets and times of the faults, of which these violated a promise:
+
+| Faults | Before | After |
+|---|---|---|
+| Two slow satellites, three times a job | 3 of 40 | 0 of 160 |
+| Two losses and a slow satellite, three times a job | 12 of 40 | 0 of 160 |
+| The same, 4 to 20 s after a handoff began | Not run | 0 of 90 |
+| The aggregator, often the only gateway, is slowed at commits | 4 of 120, with witnesses and withdrawal | 0 of 240 |
+
+Wrong guesses: routing control messages around slow satellites was not needed. Treating every overdue replica as silent also delayed
+the resignation of a stalled aggregator, so only a missed probe counts.
+
+## Open
+
+- **Both sets of a joint record have the same two lost replicas and slow one.** Three copies across the two sets would be as safe, but
+  the coordinator would have to make a cold start when those three are lost, although each set has a quorum. No random job missed a deadline this way.
+- **Every copy of the newest record is lost or slow** (1 of 50 jobs with two slow satellites and one loss). The version and its state
+  must then cross a slow link, in any protocol with three copies.
+- **The aggregator is slowed as it commits the first upload after a gap** (3 of 110 variants of `aggregator_fault_after_gap` miss rule 2 so, by 7 to 16 s).
+  The first eligible interval is the one in which the ideal cycle just fits, so the slack is at most about 7 s. Detection, the election and a second
+  commit take 10 to 20 s. A commit on several satellites at once might meet that, and was not tried.
+- **Many uploads share a slow gateway**, and none ends within the pass (1 of 90 variants of `slow_gateway_delays_delivery`).
 
 ## Test
 
-`tests/protocol/test_missed_deadlines.py` holds those variants as expected failures.
-
-With seeds 1 to 5, the four scenarios miss a deadline in 5 of 20 jobs, and in 6 of 20 at release 8374605. Of 12,000 seeded trials from
-seed 15010000, three miss P4: 15010338, 15017152 and 15020138. Each misses the same rule at that release.
+tests/protocol/test_impaired_satellites.py and test_slow_gateways.py have the directed tests, and an expected failure for the joint record.
+test_missed_deadlines.py has the four cases; `aggregator_fault_after_gap` is expected to fail. The mutations `candidate_ignores_witness` and
+`witness_replaces_every_copy` guard the witnesses. No test shows the priority of votes by itself.

@@ -95,6 +95,9 @@ class RecordingNetwork:
     def multicast(self, destinations, body, kind="control"):
         self._sent += [(destination, body) for destination in sorted(destinations)]
 
+    def list_slow_satellites(self):
+        return ()
+
     def take_sent(self, message_type=object):
         """Return the destinations and bodies of `message_type` since the last call."""
         sent, self._sent = self._sent, []

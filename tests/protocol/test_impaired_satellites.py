@@ -90,6 +90,34 @@ def test_witness_elects_no_candidate_that_lacks_the_confirmed_record(world):
     )
 
 
+@pytest.mark.xfail(strict=True, reason="neither replica set has three satellites that can store")
+def test_change_of_replicas_ends_if_both_sets_have_two_lost_replicas_and_a_slow_one(world):
+    constellation = Constellation(world)
+    constellation.run_for(2)
+    aggregator = get_satellite(constellation, 0)._aggregator
+    constellation.is_blocked = lambda source, destination, body: (
+        {source, destination} & {2, 3}
+        or (destination == 4 and isinstance(body, m.Write | m.BlobPart))
+    )
+    members = tuple(Member(satellite, 0) for satellite in (0, 2, 3, 4, 6))
+    aggregator._write_changes(members, old_members=FIRST_MEMBERS)
+    constellation.run_for(3 * WINDOW_S)
+    records = [body.record for _, _, body in constellation.delivered if isinstance(body, m.Write)]
+    assert any(record.members != FIRST_MEMBERS and not record.old_members for record in records)
+
+
+def test_aggregator_resigns_if_only_its_heartbeats_arrive(world):
+    """Its queues look normal, so only the stall timeout can end its term."""
+    constellation = Constellation(world)
+    constellation.run_for(2)
+    constellation.is_blocked = lambda source, destination, body: (
+        source == 0 and isinstance(body, m.Write | m.BlobPart | m.LinkTest)
+    )
+    constellation.queue.append((11, 0, create_submission(world, 0, 0, 1)))
+    constellation.run_for(WINDOW_S // 2)
+    assert constellation.get_aggregator() != 0
+
+
 def test_witnesses_are_asked_only_after_one_replica_set_has_a_quorum(world, write):
     context, network = create_context(world, 0), RecordingNetwork()
     replicator = Replicator(context, network, PeerMonitor(context, network), write.record)

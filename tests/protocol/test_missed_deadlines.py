@@ -21,7 +21,7 @@ OPEN_MISS = pytest.mark.xfail(
     [
         "two_slow_satellites",
         "two_losses_and_slow_replica",
-        pytest.param("slow_gateway_delays_delivery", marks=OPEN_MISS),
+        "slow_gateway_delays_delivery",
         pytest.param("aggregator_fault_after_gap", marks=OPEN_MISS),
     ],
 )

@@ -15,17 +15,27 @@ from orbitsplit.protocol.messages import VersionOrder, VersionReply
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.timing import MIN_PART_BYTE_COUNT, PIPELINE_PART_COUNT
 
+SLOW_GATEWAY_PART_COUNT = 32
+
 
 def send_version(
     context: NodeContext, network: Network, reply: VersionReply, file: bytes, gateways: list[int]
 ) -> None:
-    """Send `file` in parts if it takes over a slot on a crosslink. Gateways pass on each part."""
+    """Send `file` in parts if it takes over a slot on a crosslink. Gateways pass on each part.
+
+    A relay lags its gateway by the transmission of one part, so a slow gateway gets smaller ones.
+    """
     slot_byte_count = int(context.timing.crosslink_kbit_s * context.timing.slot_us / 8000)
-    size = max(-(-len(file) // PIPELINE_PART_COUNT), slot_byte_count, MIN_PART_BYTE_COUNT)
-    for offset in range(0, len(file), size):
-        data, rest_count = file[offset : offset + size], max(len(file) - offset - size, 0)
-        part = replace(reply, file=data, offset=offset, rest_byte_count=rest_count)
-        network.multicast(gateways, part, "version")
+    slow_gateways = set(gateways).intersection(network.list_slow_satellites()) - {context.node}
+    for receivers, part_byte_count in (
+        (set(gateways) - slow_gateways, max(-(-len(file) // PIPELINE_PART_COUNT), slot_byte_count)),
+        (slow_gateways, -(-len(file) // SLOW_GATEWAY_PART_COUNT)),
+    ):
+        size = max(part_byte_count, MIN_PART_BYTE_COUNT)
+        for offset in range(0, len(file) if receivers else 0, size):
+            data, rest_count = file[offset : offset + size], max(len(file) - offset - size, 0)
+            part = replace(reply, file=data, offset=offset, rest_byte_count=rest_count)
+            network.multicast(receivers, part, "version")
 
 
 class VersionSender:

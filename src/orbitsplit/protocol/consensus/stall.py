@@ -144,7 +144,7 @@ class StallDetector:
             return False
         timeout_us, voters = self._get_timeout_us(), set(record.list_voters())
         if not record.old_members and any(
-            self._monitor.is_overdue(satellite) or self._monitor.is_unusable(satellite)
+            self._monitor.has_missed_probe(satellite) or self._monitor.is_suspected(satellite)
             for satellite, _ in record.members
         ):
             timeout_us += (MAX_PROBE_COUNT + 2) * self._context.timing.control_round_trip_us
