@@ -143,6 +143,17 @@ def test_replica_that_voted_for_a_later_term_is_no_witness(world, write):
     assert isinstance(reply, m.ReplicaStatus)
 
 
+def test_repeats_of_a_write_slow_down_while_no_part_arrives(world, write):
+    context, network = create_context(world, 0), RecordingNetwork()
+    replicator = Replicator(context, network, PeerMonitor(context, network), write.record)
+    replicator.start_write(replace(write.record, sequence=1), write.blobs)
+    network.take_sent()
+    for _ in range(64):
+        context.now_us += world.timing.part_round_trip_us
+        replicator.handle_status(1, m.ReplicaStatus(0, TERM, (TERM, 0), None, {}))
+    assert [destination for destination, _ in network.take_sent(m.Write)].count(1) == 7
+
+
 def test_late_write_does_not_cancel_a_resignation(world, write):
     replica = Replica(create_context(world, 1))
     replica.handle_write(write)

@@ -34,7 +34,7 @@ def test_drain_waits_for_an_upload_at_25_bit_s(tmp_path):
 @pytest.mark.xfail(
     strict=True,
     raises=ViolationError,
-    reason="a known miss of rule 2: every quorum of a ring of five crosses a slow satellite",
+    reason="a known miss of F1: every quorum of a ring of five crosses a slow satellite",
 )
 def test_ring_of_five_commits_across_two_slow_satellites():
     outage = {

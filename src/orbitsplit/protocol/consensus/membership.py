@@ -40,12 +40,16 @@ def propose_members(
 def replace_failed_members(
     aggregator: int, members: tuple[Member, ...], lagging: Sequence[Member], monitor: PeerMonitor
 ) -> tuple[Member, ...] | None:
-    """Return a different replica set if one of `lagging` has failed, else None. Probe the others."""
+    """Return a different replica set if one of `lagging` has failed, else None.
+
+    Only the silent ones are probed. Each reply makes the aggregator repeat its write, which would
+    congest a slow replica's links for good.
+    """
     has_failed_member = False
     for member in lagging:
         if monitor.is_suspected(member.satellite) or monitor.has_restarted(member):
             has_failed_member = True
-        else:
+        elif monitor.is_silent(member.satellite):
             monitor.probe_member(member.satellite)
     proposed = propose_members(aggregator, None, members, monitor) if has_failed_member else None
     return None if proposed == members else proposed

@@ -118,6 +118,12 @@ class PeerMonitor:
         asked_us = self._asked_us.get(satellite, NEVER_US)
         return context.now_us - asked_us > context.timing.control_round_trip_us
 
+    def is_silent(self, satellite: int) -> bool:
+        """Return whether `satellite` has not replied for longer than a heartbeat and its reply take."""
+        timing = self._context.timing
+        silence_us = self._context.now_us - self._heard_us.get(satellite, -NEVER_US)
+        return silence_us > timing.tick_us + timing.control_round_trip_us
+
     def is_responsive(self, satellite: int) -> bool:
         """Return whether `satellite` replied within the failure timeout, and is not overdue."""
         context = self._context

@@ -31,6 +31,7 @@ from orbitsplit.protocol.network import Network
 from orbitsplit.units import compute_transmission_us
 
 MAX_SLOWDOWN = 3  # of a transfer, against its planned duration
+MAX_REPEAT_FACTOR = 256  # of the delay before a repeat, which doubles while no part arrives
 
 
 @dataclass
@@ -46,6 +47,7 @@ class ReplicaProgress:
     progress_us: int = 0  # its start, or when the replica last reported a new part
     resend_us: int = 0
     deadline_us: int = 0
+    repeat_count: int = 0  # since the last progress
 
     def is_outstanding(self) -> bool:
         return self.stored_position < self.sent_position
@@ -152,13 +154,13 @@ class Replicator:
         if status.position >= replica.sent_position:
             replica.stored_position, replica.missing = status.position, {}
             replica.stored_digests |= replica.sent_digests
-            replica.sent_digests = frozenset()
+            replica.sent_digests, replica.repeat_count = frozenset(), 0
             self._update_replicas()
             return
         has_record = status.pending_position == replica.sent_position
         if has_record:
             if _has_new_parts(replica.missing, status.missing):
-                replica.progress_us = now_us
+                replica.progress_us, replica.repeat_count = now_us, 0
                 replica.resend_us = max(replica.resend_us, now_us + timing.part_round_trip_us)
             replica.missing = status.missing
             replica.stored_digests = replica.stored_digests.difference(status.missing)
@@ -240,9 +242,12 @@ class Replicator:
                 replica.progress_us = replica.deadline_us = start_us
             if not is_repeat:
                 replica.deadline_us += MAX_SLOWDOWN * duration_us
+            # Each repeat gets a status, so repeats at a fixed rate could fill a slow link for good.
+            factor = min(1 << replica.repeat_count, MAX_REPEAT_FACTOR)
+            replica.repeat_count += is_repeat
             replica.resend_us = max(
                 replica.resend_us if replica.is_outstanding() else 0,
-                start_us + duration_us + timing.part_round_trip_us,
+                start_us + duration_us + factor * timing.part_round_trip_us,
             )
             replica.sent_position = self.record.get_position()
             replica.stored_digests = replica.stored_digests.intersection(self.blobs)
