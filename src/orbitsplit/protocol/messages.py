@@ -140,6 +140,12 @@ class UploadGrant(Message, frozen=True):
     is_urgent: bool = False
 
 
+class SlowGateway(Message, frozen=True):
+    """The sender has been found slow, so any other gateway in view is the better one."""
+
+    until_us: int
+
+
 class MissingBytes(Message, frozen=True):
     """A contribution has no outcome yet, because the aggregator lacks bytes in this range."""
 
@@ -423,7 +429,7 @@ class Packet(Message, frozen=True):
 
 
 RelayMessage = DownloadRequest | UploadRequest | CancelRequest | UploadPart | Submission | BootQuery
-GatewayMessage = VersionPart | UploadGrant | Reply
+GatewayMessage = VersionPart | UploadGrant | SlowGateway | Reply
 LinkMessage = RelayMessage | GatewayMessage | Packet
 
 FRAME_OVERHEAD_BYTES = 24

@@ -83,8 +83,13 @@ class Relay:
                 self._adopt_version()
             case m.UploadGrant() if upload and upload.header.has_prefix(message.digest_prefix):
                 contact = self._plan.get_contact(context.node, sender, context.now_us)
-                if contact and upload.has_unsent_bytes():
+                if contact and upload.has_unsent_bytes() and not self._selector.is_avoided(sender):
                     self._upload_part(upload, contact, message)
+            case m.SlowGateway():
+                self._selector.slow_until_us[sender] = message.until_us
+                if self._gateways == [sender]:
+                    context.count_branch("slow_gateway_reported")
+                    context.set_timer(self._send_request, context.now_us)
             case m.MissingBytes() if upload and upload.header.has_prefix(message.digest_prefix):
                 if sender in self._gateways and not upload.is_stale:
                     context.count_branch("missing_bytes_sent_again")

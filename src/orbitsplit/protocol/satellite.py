@@ -31,6 +31,7 @@ class Satellite:
         self._submitter = Submitter(context, self._network)
         self._gateway = Gateway(context, self._submitter)
         self._aggregator: Aggregator | None = None
+        self._warned_until_us: dict[int, int] = {}  # by the relay's node
         self._schedule_scrub()
         if installed:
             record = installed.record
@@ -51,6 +52,7 @@ class Satellite:
                     raise InvariantError("a packet reached its destination without its body")
                 self._dispatch_message(message.source, message.body)
         elif isinstance(message, m.RelayMessage):
+            self._warn_relay(sender)
             self._gateway.handle_message(sender, message)
 
     def handle_undelivered(self, destination: int, message: m.LinkMessage) -> None:
@@ -175,6 +177,14 @@ class Satellite:
                     HandoffArrived(self._context.now_us, self._context.node, source, mechanism)
                 )
                 self._election.start_campaign(mechanism, message)
+
+    def _warn_relay(self, node: int) -> None:
+        """Tell the relay once that this satellite has been found slow."""
+        context = self._context
+        until_us = self._network.slow_until_us.get(context.node, 0)
+        if self._warned_until_us.get(node, 0) <= context.now_us < until_us:
+            self._warned_until_us[node] = until_us
+            context.send(node, m.SlowGateway(until_us))
 
     def _schedule_scrub(self) -> None:
         """Use the next multiple of W, so that all satellites share one slot."""

@@ -1,6 +1,7 @@
 """Which of the satellites in view a relay sends its request to.
 
 On an uncontended link admission has nothing to decide, so it asks them all and needs no grant.
+A gateway that has reported itself as slow is the last choice, and only until another one rises.
 """
 
 import zlib
@@ -27,6 +28,7 @@ class GatewaySelector:
         self._uplink: Budget[UploadRequest] = Budget(context, is_upload=True)
         self._downlink: Budget[DownloadRequest] = Budget(context, is_upload=False)
         self.backoff: Backoff[int] = Backoff(context, context.timing.slot_us)
+        self.slow_until_us: dict[int, int] = {}  # by satellite
 
     def choose_gateways(self, is_download: bool) -> Selection:
         context, backoff = self._context, self.backoff
@@ -44,16 +46,34 @@ class GatewaySelector:
         if is_uncontended:
             # Without another gateway, a repeat delays no one and finds a return at once.
             contacts = candidates
-            contacts.sort(key=lambda item: (backoff.count_timeouts(item.destination), -item.end_us))
+            contacts.sort(
+                key=lambda item: (
+                    backoff.count_timeouts(item.destination),
+                    self._is_slow(item.destination),
+                    -item.end_us,
+                )
+            )
             retries_us = [now_us + timing.tick_us] if contacts else []
         if is_uncontended or not contacts:
             retries_us.append(self._plan.find_next_rise_us(self._relay, now_us))
         else:
             contacts = [max(contacts, key=self._rank_contact)] if contacts[1:] else contacts
             retries_us = [now_us + timing.request_timeout_us]
+            if self._is_slow(contacts[0].destination):
+                retries_us.append(self._plan.find_next_rise_us(self._relay, now_us))
         # The last bytes of a download arrive one slot after the end of its contact.
         retries_us += [contact.end_us + is_download * timing.slot_us for contact in contacts]
         return Selection(contacts, is_uncontended, min(retries_us))
+
+    def is_avoided(self, satellite: int) -> bool:
+        """Return whether `satellite` is slow, and the best gateway in view is not."""
+        if not self._is_slow(satellite):
+            return False
+        contacts = self.choose_gateways(is_download=False).contacts
+        return bool(contacts) and not self._is_slow(contacts[0].destination)
+
+    def _is_slow(self, satellite: int) -> bool:
+        return self._context.now_us < self.slow_until_us.get(satellite, 0)
 
     def _is_uncontended(self, uplink: Contact, is_download: bool) -> bool:
         if self._uplink.is_contended(uplink.kbit_s):
@@ -62,12 +82,13 @@ class GatewaySelector:
         downlink = is_download and self._plan.get_contact(uplink.destination, node, now_us)
         return not (downlink and self._downlink.is_contended(downlink.kbit_s))
 
-    def _rank_contact(self, contact: Contact) -> tuple[bool, bool, int]:
+    def _rank_contact(self, contact: Contact) -> tuple[bool, bool, bool, int]:
         """Rendezvous hashing spreads a region's relays over the satellites that answer."""
         context, satellite = self._context, contact.destination
         key = zlib.crc32(b"%d/%d" % (self._relay, satellite))
         return (
             self.backoff.count_timeouts(satellite) < 2,
             contact.end_us - context.now_us > context.timing.tick_us,
+            not self._is_slow(satellite),
             key * 2654435761 % 2**32,
         )
