@@ -14,7 +14,7 @@ On the default constellation, a slowed aggregator, successor, replica or gateway
 |---|---|
 | Two losses and a slow replica | Every quorum needed the slow replica to store the blobs, also the one that would have replaced the lost ones. The slow one campaigned first, and waited a stall timeout for blobs. Healthy aggregators resigned in its place. |
 | Two slow satellites | They won the elections in turn. After two resignations the quick check of the queues is off, and the stall timeout had grown to 395 s and then 790 s. |
-| A slow gateway | It passes on whole parts, and one part took 50 s on its crosslink, so the relays were that much behind. |
+| A slow gateway | It passes on whole parts, and one part took 50 s on its crosslink, so the relays were that much behind. On a contended link they stayed with it although another had risen. |
 
 ## Fix
 
@@ -23,7 +23,8 @@ On the default constellation, a slowed aggregator, successor, replica or gateway
   at least as high. That record exists on a quorum of one set, whose loss causes a cold start. An earlier verdict was that this takes seven replicas.
 - **Withdrawal.** A candidate sends a link test to five neighbours with its pre-vote, and withdraws if its queues are slow. Slow satellites campaign last.
 - Votes, witness messages and resignations overtake queued records. A late message of a term does not cancel its resignation.
-- A gateway that is known to be slow gets a version in 32 parts.
+- A gateway that is known to be slow gets a version in 32 parts, and tells its relays to prefer another.
+- The delay before a write's repeat doubles while no part arrives.
 
 Costs: up to five link tests for each candidate of a takeover, up to five round trips more before an aggregator with a silent replica resigns, and an estimated 3% more bytes to a slow gateway.
 
@@ -37,7 +38,9 @@ Jobs of the cases' scenarios with random seeds, rates, targets and times of the 
 | The aggregator, often the only gateway, is slowed at commits | 4 of 120, with witnesses and withdrawal | 0 of 240 |
 
 Wrong guesses: routing control messages around slow satellites was not needed. Treating every overdue replica as silent also delayed
-the resignation of a stalled aggregator, so only a missed probe counts.
+the resignation of a stalled aggregator, so only a missed probe counts. The first version probed every lagging replica in each round trip. Each reply caused
+a repeat of the write, and on a ring of five with two satellites at 0.3 kbit/s no term began for 8,000 s. That job now meets P4, which it missed before
+any of these changes, but misses F1, which it met.
 
 ## Open
 
@@ -49,9 +52,11 @@ the resignation of a stalled aggregator, so only a missed probe counts.
   The first eligible interval is the one in which the ideal cycle just fits, so the slack is at most about 7 s. Detection, the election and a second
   commit take 10 to 20 s. A commit on several satellites at once might meet that, and was not tried.
 - **Many uploads share a slow gateway**, and none ends within the pass (1 of 90 variants of `slow_gateway_delays_delivery`).
+- With every second gateway slowed, 1 of 200 jobs misses rule 2 by 12 s. Its cause is not confirmed: four uploads shared the slow gateway there too.
+- Seeds 15017152 and 15020138 (pauses) and 16000038 (a slow aggregator) have no slack either, and nothing was changed for them.
 
 ## Test
 
 tests/protocol/test_impaired_satellites.py and test_slow_gateways.py have the directed tests, and an expected failure for the joint record.
-test_missed_deadlines.py has the four cases; `aggregator_fault_after_gap` is expected to fail. The mutations `candidate_ignores_witness` and
+test_missed_deadlines.py has the four cases and `uploads_share_slow_gateway`; that one and `aggregator_fault_after_gap` are expected to fail. The mutations `candidate_ignores_witness` and
 `witness_replaces_every_copy` guard the witnesses. No test shows the priority of votes by itself.
