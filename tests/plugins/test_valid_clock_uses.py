@@ -6,7 +6,6 @@ from tests.plugins.test_rounds import define_class
 
 from orbitsplit.simulation.world import build_world
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the repetition changes what valid code sees")
 MONOTONIC = """
 import time
 LAST = time.monotonic()

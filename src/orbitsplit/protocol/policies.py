@@ -6,16 +6,15 @@ The lowest priority value goes first; ties go to the lowest node index.
 import math
 import random
 from collections.abc import Sequence
-from contextlib import nullcontext
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.plugins.instances import create_plugin
+from orbitsplit.learning.plugins.witnesses import discard_output
 from orbitsplit.learning.seeding import save_generators
 from orbitsplit.scenario import Factory, Scenario, find_factory
 from orbitsplit.scenario.input_guard import watch_call
-from orbitsplit.scenario.module_copies import ModuleCopies
 from orbitsplit.scenario.sections.base import Section
 
 SAMPLE_GROWTH = 1.25  # of the call count, between two checks of a policy by a new object
@@ -83,8 +82,10 @@ class CheckedPolicy:
 
     def __init__(self, factory: Factory) -> None:
         self._factory, self._call_count, self._next_sample_count = factory, 0, 2.0
-        self._clock, self._copies = factory.paused_clock, ModuleCopies()
-        self._policy = self._create_policy(self._copies)
+        self._policy = self._create_policy()
+        # The twin reads only that clock, so that neither object sees the time go backwards.
+        self._clock = factory.paused_clock
+        self._twin: Any = None
 
     def get_priority(self, option: Any) -> float:
         call = f"{type(self._policy).__name__}.get_priority({option})"
@@ -95,27 +96,40 @@ class CheckedPolicy:
         try:
             with watch_call():
                 first = float(self._policy.get_priority(option))
-            with (
-                self._clock.replace_clock(self._copies.list_namespaces())
-                if self._clock
-                else nullcontext()
-            ):
-                policy = self._create_policy(ModuleCopies()) if is_sampled else self._policy
+            policy = self._create_policy() if is_sampled else self._policy
+            with watch_call():
                 second = float(policy.get_priority(option))
         except Exception as error:
             raise JobError(f"{call} raised {format_user_error(error)}") from error
         if math.isnan(first):
             raise JobError(f"{call} returned NaN")
+        if first == second:
+            second = self._ask_twin(option, second)
         if first != second:
             raise JobError(
                 f"{call} returned {first} and then {second}; it must depend on the option alone"
             )
         return first
 
-    def _create_policy(self, copies: ModuleCopies) -> Any:
+    def _ask_twin(self, option: Any, default_priority: float) -> float:
+        """An exception proves nothing: the code may need the real classes of `datetime`."""
+        if self._clock:
+            try:
+                with discard_output(), self._clock.replace_clock():
+                    if self._twin is None:
+                        self._twin = self._create_policy()
+                    with watch_call():
+                        return float(self._twin.get_priority(option))
+            except Exception:
+                self._clock = None
+        return default_priority
+
+    def _create_policy(self) -> Any:
         restore_generators = save_generators()
-        policy = create_plugin(self._factory, copies)
-        restore_generators()
+        try:
+            policy = create_plugin(self._factory)
+        finally:
+            restore_generators()
         if not callable(getattr(policy, "get_priority", None)):
             description = self._factory.description
             raise InputError(f"{description} returned an object without get_priority()")

@@ -160,9 +160,6 @@ class ModuleCopies:
         self._hidden_modules.setdefault(name, sys.modules.get(name))
         sys.modules[name] = module
 
-    def list_namespaces(self) -> list[dict[str, Any]]:
-        return list(map(vars, self.modules.values()))
-
     def load_main(self) -> ModuleType:
         """Return the factory's own module, which is executed at the first call."""
         if (path := self.sources.main_path) is None:

@@ -71,7 +71,8 @@ class GuardedStage(TorchStage):
             if is_custom(module)
         ]
         self._snapshot = StateSnapshot(modules, self._model.state_dict(keep_vars=True).values())
-        self._clock, self._evaluation_count = PausedClock(), 0
+        self._clock: PausedClock | None = PausedClock()
+        self._evaluation_count = 0
         is_suspect = not self._snapshot.names.isdisjoint(_UNREPEATABLE_NAMES)
         self._repetition_period = 1 if is_suspect else REPETITION_PERIOD
 
@@ -80,9 +81,9 @@ class GuardedStage(TorchStage):
         is_repeated = self._custom_layers and seed % self._repetition_period == 0
         if not ((changes := self._snapshot.find_changes()) or is_repeated):
             return super().forward(inputs, tensors, seed)
-        copies, forward = self._copy_tensors(tensors), super().forward
+        copies, forward = dict(tensors), super().forward
         (carried_output, carried_context), (output, context), initial_changes = self._run_twice(
-            lambda: forward(inputs, copies, seed),
+            lambda: forward(inputs, self._copy_tensors(tensors, copies), seed),
             lambda: forward(inputs, tensors, seed),
             {},
         )
@@ -122,17 +123,19 @@ class GuardedStage(TorchStage):
         self._evaluation_count += 1
         if not ((changes := self._snapshot.find_changes()) or is_repeated):
             return super().evaluate(inputs, tensors)
-        copies, evaluate = self._copy_tensors(tensors), super().evaluate
+        copies, evaluate = dict(tensors), super().evaluate
         carried_output, output, _ = self._run_twice(
-            lambda: evaluate(inputs, copies),
+            lambda: evaluate(inputs, self._copy_tensors(tensors, copies)),
             lambda: evaluate(inputs, tensors),
             {},
         )
         self._compare_passes(changes, carried_output, output, copies, tensors)
         return output
 
-    def _copy_tensors(self, tensors: Tensors) -> Tensors:
-        return tensors | {name: tensors[name].copy() for name in self._carried_names}
+    def _copy_tensors(self, tensors: Tensors, copies: Tensors) -> Tensors:
+        """Return `copies`, with new copies of the `tensors` that a pass may modify."""
+        copies.update({name: tensors[name].copy() for name in self._carried_names})
+        return copies
 
     def _run_twice(
         self, run_carried: Callable[[], _Result], run_initial: Callable[[], _Result], start: Changes
@@ -142,12 +145,27 @@ class GuardedStage(TorchStage):
         The modules keep the state of `run_carried`, and the generators that of `run_initial`.
         """
         restore_generators = save_generators()
-        with self._clock.replace_clock(self._snapshot.namespaces.values()):
-            carried_result = run_carried()
+        carried_result = self._run_with_paused_clock(run_carried, restore_generators)
         restore_generators()
         carried_changes = self._snapshot.replace_changes(start)
         initial_result = run_initial()
         return carried_result, initial_result, self._snapshot.replace_changes(carried_changes)
+
+    def _run_with_paused_clock(
+        self, run: Callable[[], _Result], restore_generators: Callable[[], None]
+    ) -> _Result:
+        """Keep the real clock from now on if only that works, as with `type(now) is datetime`."""
+        if self._clock is None:
+            return run()
+        try:
+            with self._clock.replace_clock(self._snapshot.namespaces.values()):
+                return run()
+        except Exception:
+            restore_generators()
+            with contextlib.suppress(Exception):
+                result, self._clock = run(), None
+                return result
+            raise
 
     def _compare_passes(
         self,
