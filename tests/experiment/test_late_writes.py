@@ -13,7 +13,6 @@ from tests.experiment.studies import (
 
 import orbitsplit
 
-pytestmark = pytest.mark.xfail(strict=True, reason="only the writing process knows a late write")
 HEADER = """
 import os, sqlite3, subprocess, uuid
 import numpy as np
@@ -44,7 +43,8 @@ def extend_history(version):
 def append_in_place(version):
     if version > 1:
         with open(DIRECTORY / "history.txt", "r+") as stream:
-            stream.write(stream.read() + "x")
+            stream.read()
+            stream.write("x")
     return 1
 
 def insert_row(version, database=None):
@@ -90,7 +90,13 @@ def write_writing_study(directory, kind):
     return directory
 
 
-@pytest.mark.parametrize("kind", WRITERS)
+MAPPED_WRITE = pytest.mark.xfail(strict=True, reason="a write through a mapping counts as an edit")
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [pytest.param(kind, marks=[MAPPED_WRITE] * (kind == "mapped_array")) for kind in WRITERS],
+)
 def test_late_write_neither_stops_a_job_nor_its_extension(tmp_path, kind):
     study = write_writing_study(tmp_path, kind)
     for version_count in (5, 6):

@@ -66,6 +66,7 @@ from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.scenario.file_digests import FileStamp
 from orbitsplit.scenario.input_guard import CHANGE_MESSAGE
 from orbitsplit.scenario.opened_files import read_opened_log
+from orbitsplit.scenario.written_paths import find_overwritten_inputs
 
 if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
@@ -357,7 +358,7 @@ class Scheduler:
                 if not self.executor.has_capacity(task):
                     break
                 if kind == "job":
-                    reason = _check_inputs(job)
+                    reason = _check_inputs(job, self.cache_directory)
                     if reason and job.stored.summary and job.continuation.action == "extend":
                         raise InputError(f"{job.directory}: {reason}")  # It is still complete.
                     self._prepare_attempt(job)
@@ -418,7 +419,7 @@ class Scheduler:
         job.inputs |= read_opened_log(job.directory)
         if job.undo_rewind:
             start_stamps = job.input_stamps
-            if reason := _check_inputs(job):
+            if reason := _check_inputs(job, self.cache_directory):
                 summary, restart_reason = _create_failure_summary(reason), None
             rewritten_paths = {
                 path
@@ -497,8 +498,9 @@ def _measure_progress(job: ScheduledJob) -> tuple[int, str]:
     return len(Run(job.directory).list_manifest_paths()), find_last_checkpoint(job.directory)
 
 
-def _check_inputs(job: ScheduledJob) -> str | None:
+def _check_inputs(job: ScheduledJob, cache_directory: Path) -> str | None:
     """Update `job.input_stamps`. Return a reason if the inputs are no longer `job.inputs`."""
+    job.inputs |= find_overwritten_inputs(job.inputs, cache_directory)
     try:
         job.input_stamps = read_input_stamps(job.scenario, job.inputs)
         current = add_opened_files(describe_inputs(job.scenario), job.inputs, job.directory)

@@ -197,7 +197,7 @@ def _load_task_scenario(task: Task) -> Scenario:
 def _load_guarded_scenario(task: Task, is_tracing: bool = False) -> Scenario:
     """From now on, this process and its children read only the task's recorded inputs."""
     scenario = _load_task_scenario(task)
-    guard_task(scenario, Path(task.directory), is_tracing)
+    guard_task(scenario, Path(task.directory), is_tracing, task.cache_directory)
     return scenario
 
 

@@ -14,12 +14,19 @@ from typing import Any
 from orbitsplit.errors import is_user_file
 from orbitsplit.scenario.file_requests import FileRequest
 from orbitsplit.scenario.module_copies import ModuleCopies, get_active_copies, get_frame_copies
-from orbitsplit.scenario.native_readers import ARGUMENT_EVENT, OPEN_EVENT, parse_database_path
+from orbitsplit.scenario.native_readers import (
+    ARGUMENT_EVENT,
+    OPEN_EVENT,
+    SAVE_EVENT,
+    parse_database_path,
+)
 from orbitsplit.scenario.sources import Sources
 
-_EVENTS = frozenset(
-    ("open", "os.rename", "sqlite3.connect", "pickle.find_class", OPEN_EVENT, ARGUMENT_EVENT)
-)
+_EVENTS = frozenset(("open", "os.rename", "sqlite3.connect", "pickle.find_class")) | {
+    OPEN_EVENT,
+    ARGUMENT_EVENT,
+    SAVE_EVENT,
+}
 _WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 # What these open is a library's own file, or source text for a traceback or for `inspect`.
 _IGNORED_CALLERS = {("importlib._bootstrap", "_find_and_load"), ("linecache", "updatecache")}
@@ -71,8 +78,11 @@ def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
     path = os.fsdecode(path)
     if event == "open" and _is_user_bytecode(path):
         raise FileNotFoundError(path)  # It can be stale. The loader then reads the source.
-    if event == ARGUMENT_EVENT:
+    is_update = event == "open" and arguments[2] & (_WRITE_FLAGS | os.O_RDWR) == os.O_RDWR
+    if event == ARGUMENT_EVENT or is_update:
         sources.observer.handle_argument(sources, path)
+    elif event == SAVE_EVENT:
+        sources.observer.handle_save(sources, path)
     elif event == "sqlite3.connect":
         sources.observer.handle_database(sources, parse_database_path(path))
     else:

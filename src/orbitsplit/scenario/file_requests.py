@@ -16,6 +16,7 @@ import msgspec
 from orbitsplit.errors import JobError
 from orbitsplit.records.files import write_atomically
 from orbitsplit.scenario.opened_files import OpenedFile
+from orbitsplit.scenario.written_paths import record_written_path
 
 PENDING_SUFFIX, ANSWERED_SUFFIX = ".pending", ".answered"
 REPLY_TIMEOUT_S = 600.0
@@ -28,11 +29,14 @@ CHANGED_TIME_NS = 3 * 10**9  # on the launcher's machine, since the command's st
 _answered_stems: set[str] = set()
 _read_status = os.stat  # A mirror replaces that function by one which calls this module.
 
-RequestKind = Literal["file", "listing", "module", "record"]
+RequestKind = Literal["file", "listing", "module", "record", "writer"]
 
 
 class FileRequest(msgspec.Struct):
-    """A `module` is the Python files of each path. A `record` reports `opened_file` to the launcher."""
+    """A `module` is the Python files of each path. A `record` reports `opened_file` to the launcher.
+
+    The reply to `writer` has an entry for each path that the command's code has written.
+    """
 
     kind: RequestKind
     root: str  # of the mirror
@@ -69,9 +73,12 @@ def wait_for_reply(request: FileRequest, directory: str) -> None:
 
 def store_reply(request_path: Path, entries: list[MirrorEntry]) -> None:
     """Replace only placeholders, because a running job may have read any other file."""
-    root = msgspec.msgpack.decode(request_path.read_bytes(), type=FileRequest).root
+    request = msgspec.msgpack.decode(request_path.read_bytes(), type=FileRequest)
     for entry in entries:
-        path = Path(root + entry.path)
+        if request.kind == "writer":
+            record_written_path(request_path.parent, entry.path)
+            continue
+        path = Path(request.root + entry.path)
         (path if entry.content is None else path.parent).mkdir(parents=True, exist_ok=True)
         if entry.content is not None and not has_content(str(path)):
             staged_path = request_path.with_suffix(".staged")

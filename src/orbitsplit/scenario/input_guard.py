@@ -51,7 +51,8 @@ class InputGuard(FileObserver):
         self._max_watched_count = _MAX_WATCHED_COUNT
         # Of the current call of the user's code: whether each file was opened for the first time.
         self._call_paths: dict[Path, bool] = {}
-        self._call_arguments: list[tuple[Sources, str]] = []
+        self._call_arguments: list[tuple[Sources, str, bool]] = []  # with whether it was a file
+        self._call_written_paths: set[Path] = set()  # that no earlier call had written
         self._known_paths: set[Path] = set()
         self._database_paths: set[Path] = set()
         self._opened_files = [
@@ -119,12 +120,16 @@ class InputGuard(FileObserver):
     def finish_call(self) -> None:
         """Raise InputError if the call may have read a changed file, even if it caught the error."""
         arguments, self._call_arguments = self._call_arguments, []
-        for sources, word in arguments:  # Its time now shows whether the subprocess wrote it.
-            self.handle_open(sources, word, False)
+        for sources, word, was_file in arguments:
+            if was_file:  # Its time now shows whether the subprocess wrote it.
+                self.handle_open(sources, word, False)
+            elif os.path.isfile(word):
+                self.handle_save(sources, word)
         call_paths, self._call_paths = self._call_paths, {}
         if self._watched_files:
             with file_observer.suspend_observing():
                 self._check_watched_files(call_paths)
+        self._call_written_paths = set()
         self.raise_failure()
 
     def check_absent_file(self, opened_path: str) -> None:
@@ -153,6 +158,8 @@ class InputGuard(FileObserver):
             if is_written:
                 self._handle_write(keys, opened_path, path)
                 return
+            if path in self._written_paths and path not in self._call_written_paths:
+                self._handle_reread(keys, opened_path, path)
             is_input = is_expected or self._is_input(path)
             if not is_input and self._handle_native_write(keys, opened_path, path):
                 return
@@ -172,8 +179,10 @@ class InputGuard(FileObserver):
         self.handle_open(sources, opened_path, False)
 
     def handle_argument(self, sources: Sources, word: str) -> None:
-        if os.path.isfile(word):
-            self._call_arguments.append((sources, word))
+        self._call_arguments.append((sources, word, os.path.isfile(word)))
+
+    def handle_save(self, sources: Sources, opened_path: str) -> None:
+        self.handle_open(sources, opened_path, True)
 
     def handle_import(self, sources: Sources, path: Path, digest: str) -> None:
         with file_observer.suspend_observing():
@@ -232,7 +241,12 @@ class InputGuard(FileObserver):
         raise NotImplementedError
 
     def _handle_write(self, keys: list[str], opened_path: str, path: Path) -> None:
+        if path not in self._written_paths:
+            self._call_written_paths.add(path)
         self._written_paths.add(path)
+
+    def _handle_reread(self, keys: list[str], opened_path: str, path: Path) -> None:
+        """The code reads a file that it has written in another call, so that is no temporary one."""
 
     def _is_written(self, path: Path) -> bool:
         return path in self._written_paths

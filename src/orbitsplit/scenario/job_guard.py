@@ -23,7 +23,14 @@ from orbitsplit.scenario.input_guard import (
     get_guard,
     install_guard,
 )
-from orbitsplit.scenario.mirror import enter_mirror, redirect_path, report_opened_file, restore_path
+from orbitsplit.scenario.mirror import (
+    enter_mirror,
+    fetch_write_status,
+    get_request_directory,
+    redirect_path,
+    report_opened_file,
+    restore_path,
+)
 from orbitsplit.scenario.module_copies import get_active_copies
 from orbitsplit.scenario.native_readers import wrap_native_readers
 from orbitsplit.scenario.open_files import separate_offsets
@@ -38,6 +45,7 @@ from orbitsplit.scenario.opened_files import (
 from orbitsplit.scenario.schema import Scenario
 from orbitsplit.scenario.searches import observe_searches
 from orbitsplit.scenario.sources import Sources
+from orbitsplit.scenario.written_paths import is_written_path, record_written_path
 
 # In place of a factory's key, it marks a written file of a trace that the user may have edited.
 MODIFIED_KEY = "modified"
@@ -46,7 +54,11 @@ _COMMAND_START_NS = read_file_clock_ns()  # The fork server imports this module 
 
 
 class JobGuard(InputGuard):
-    def __init__(self, scenario: Scenario, directory: Path, is_tracing: bool) -> None:
+    def __init__(
+        self, scenario: Scenario, directory: Path, is_tracing: bool, shared_directory: Path
+    ) -> None:
+        """`shared_directory` is that of `written_paths.py`."""
+        self._shared_directory = shared_directory
         self._directory, self._is_tracing = directory.absolute(), is_tracing
         self._stamps: dict[Path, FileStamp | None] = {}  # from before each file's first check
         self._working_directory = os.getcwd()
@@ -81,6 +93,17 @@ class JobGuard(InputGuard):
         if file.key not in self.inputs:
             with file_observer.suspend_observing():
                 self._log_file(file)
+
+    def handle_save(self, sources: Sources, opened_path: str) -> None:
+        if self._is_tracing:  # The repeated traces decide whether it is an input.
+            self._announce_write(Path(os.path.abspath(opened_path)))
+        else:
+            super().handle_save(sources, opened_path)
+
+    def handle_open(self, sources: Sources, opened_path: str, is_written: bool) -> None:
+        super().handle_open(sources, opened_path, is_written)
+        if self._is_tracing and is_written:
+            self._announce_write(Path(os.path.abspath(opened_path)))
 
     def separate_file_offsets(self) -> None:
         if self._watched_files:
@@ -131,13 +154,27 @@ class JobGuard(InputGuard):
     def _handle_read(self, keys: list[str], opened_path: str, path: Path, digest: str) -> None:
         for key in keys:
             file = self._describe_file(key, opened_path, digest)
-            if file.key not in self.inputs:
-                # Earlier rounds, or other jobs of the sweep, have run without a file that is new.
-                if not (self._is_tracing or path in self.expected_files) and _is_new(path):
-                    self._fail(format_new_input(key, path))
+            is_known = file.key in self.inputs or self._is_tracing or path in self.expected_files
+            # Earlier rounds, or other jobs of the sweep, have run without a file that is new.
+            is_new = not is_known and _is_new(path)
+            if file.key not in self.inputs and not is_new:
                 self._log_file(file)
-            if self.inputs[file.key] not in (digest, WRITTEN) and not self._is_written(path):
-                self._fail(format_change(key, path))
+            if is_new or self.inputs[file.key] not in (digest, WRITTEN):
+                if not self._is_written(path):
+                    self._fail((format_new_input if is_new else format_change)(key, path))
+                self._handle_reread(keys, opened_path, path)
+
+    def _handle_reread(self, keys: list[str], opened_path: str, path: Path) -> None:
+        """`verify` and later commands accept only the files that the job has logged."""
+        self._written_paths.add(path)
+        for key in keys:
+            file = self._describe_file(key, opened_path, WRITTEN)
+            if self.inputs.get(file.key) != WRITTEN:
+                self._log_file(file)
+
+    def _announce_write(self, path: Path) -> None:
+        with file_observer.suspend_observing():
+            record_written_path(self._shared_directory, restore_path(str(path)))
 
     def _handle_native_write(self, keys: list[str], opened_path: str, path: Path) -> bool:
         is_undecided = self._is_tracing and path not in self._written_paths
@@ -150,6 +187,9 @@ class JobGuard(InputGuard):
         return is_written
 
     def _handle_write(self, keys: list[str], opened_path: str, path: Path) -> None:
+        # In a trace, a file's time may show the user's edit instead.
+        if path not in self._written_paths and not self._is_tracing:
+            self._announce_write(path)
         super()._handle_write(keys, opened_path, path)
         for key in keys:
             file = self._describe_file(key, opened_path, WRITTEN)
@@ -158,20 +198,27 @@ class JobGuard(InputGuard):
                 self._log_file(file)
 
     def _is_written(self, path: Path) -> bool:
-        """Another of the job's processes may have written it."""
+        """Another of the command's processes may have written it, also on another machine."""
+        launcher_path = restore_path(str(path))
+        if super()._is_written(path) or is_written_path(self._shared_directory, launcher_path):
+            return True
         logged_files = list_opened_files(read_opened_log(self._directory))
-        return super()._is_written(path) or any(
+        return any(
             file.digest == WRITTEN and self._locate_file(file) == path for file in logged_files
-        )
+        ) or fetch_write_status(launcher_path)
 
 
-def guard_task(scenario: Scenario, directory: Path, is_tracing: bool = False) -> None:
+def guard_task(
+    scenario: Scenario, directory: Path, is_tracing: bool = False, cache_directory: str = ""
+) -> None:
     """Raise InputError, now or at a later read, unless a file is the one that `directory` records.
 
     The process and its children must serve no other task. With `is_tracing`, it starts no threads.
+    A task without a mirror needs the command's `cache_directory`, if it has factories.
     """
     enter_mirror(directory)
-    install_guard(guard := JobGuard(scenario, directory, is_tracing))
+    shared_directory = Path(get_request_directory() or cache_directory).absolute()
+    install_guard(guard := JobGuard(scenario, directory, is_tracing, shared_directory))
     if is_tracing:
         observe_searches()
     os.register_at_fork(after_in_child=guard.separate_file_offsets)

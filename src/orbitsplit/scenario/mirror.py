@@ -21,6 +21,7 @@ from orbitsplit.scenario.file_digests import is_changed_since, read_file_clock_n
 from orbitsplit.scenario.file_requests import FileRequest, RequestKind, has_content, wait_for_reply
 from orbitsplit.scenario.opened_files import OpenedFile, is_library_file
 from orbitsplit.scenario.sources import MODULE_PREFIX
+from orbitsplit.scenario.written_paths import is_written_path
 
 # These pass on the user's calls. What any other module of orbitsplit looks for is its own file.
 _WRAPPER_MODULES = (__name__, "orbitsplit.scenario.native_readers", "orbitsplit.scenario.searches")
@@ -105,6 +106,19 @@ def report_opened_file(file: OpenedFile) -> None:
     """The launcher records it for the job, since the log of a pool or an agent does not return."""
     if _root:
         _send_request("record", [file.path], file)
+
+
+def fetch_write_status(path: str) -> bool:
+    """Return whether the command's code has written the launcher's `path` on any machine."""
+    if not _root:
+        return False
+    _send_request("writer", [path])
+    return is_written_path(Path(_mirror.request_directory), path)
+
+
+def get_request_directory() -> str:
+    """Return an empty string if this process has no mirror."""
+    return _mirror.request_directory
 
 
 def _send_request(kind: RequestKind, paths: list[str], file: OpenedFile | None = None) -> None:

@@ -16,7 +16,9 @@ from typing import Any
 from orbitsplit.scenario.mirror import create_parent, fetch_file
 
 OPEN_EVENT = "orbitsplit.open"  # with the path, and whether the file is opened for writing
-ARGUMENT_EVENT = "orbitsplit.argument"  # with a word of a command, which may be a path
+# With a word of a command, which may be a path, or with a path that is opened for an update.
+ARGUMENT_EVENT = "orbitsplit.argument"
+SAVE_EVENT = "orbitsplit.save"  # with the path that `torch.save` is about to write
 # By module: each function or class, and the name of its first parameter, which is a path.
 _READERS = {
     "av": {"open": "file"},
@@ -33,6 +35,7 @@ _READERS = {
     "torch.jit": {"load": "f"},
 }
 _MODULES_WITH_MODES = ("av", "h5py", "soundfile")  # The second parameter is `mode`.
+_SQLITE_WRITE_ACTIONS = (9, 18, 23)  # SQLITE_DELETE, SQLITE_INSERT and SQLITE_UPDATE
 
 
 class _ReaderFinder:
@@ -100,7 +103,9 @@ def _wrap_module(module: ModuleType) -> None:
 def _wrap_torch_save(save: Callable[..., None]) -> Callable[..., None]:
     @functools.wraps(save)
     def save_in_directory(obj: object, f: object, *values: Any, **keywords: Any) -> None:
-        create_parent(f)
+        if isinstance(f, str | os.PathLike):
+            create_parent(f)
+            sys.audit(SAVE_EVENT, f)
         save(obj, f, *values, **keywords)
 
     return save_in_directory
@@ -113,6 +118,7 @@ def _wrap_reader(
     def call_reader(*values: Any, **keywords: Any) -> Any:
         arguments: dict[Any, Any] = dict(enumerate(values)) | keywords
         key = path_index if path_index in arguments else parameter_name
+        copy = ""
         if isinstance(name := arguments.get(key), str | os.PathLike):
             name = os.fsdecode(name)
             path = parse_database_path(name) if module_name == "sqlite3" else name
@@ -121,14 +127,30 @@ def _wrap_reader(
                 prefix, index = copy.removesuffix(path), name.index("/")
                 arguments[key] = f"{name[:index]}{prefix}/{name[index:].lstrip('/')}"
             mode = arguments.get(path_index + 1, keywords.get("mode")) or "r"
-            is_written = module_name in _MODULES_WITH_MODES and str(mode)[0] in "wx"
+            mode = str(mode) if module_name in _MODULES_WITH_MODES else "r"
             create_parent(copy)  # It may be about to create the file.
-            if module_name != "sqlite3":  # It raises an event of its own.
-                sys.audit(OPEN_EVENT, copy, is_written)
+            if mode in ("a", "r+"):
+                sys.audit(ARGUMENT_EVENT, copy)
+            elif module_name != "sqlite3":  # It raises an event of its own.
+                sys.audit(OPEN_EVENT, copy, mode[0] in "wx")
         values = tuple(arguments.pop(index) for index in range(len(values)))
-        return function(*values, **arguments)
+        result = function(*values, **arguments)
+        if module_name == "sqlite3" and copy:
+            result.set_authorizer(functools.partial(_report_statement, copy))
+        return result
 
     return call_reader
+
+
+def _report_statement(
+    path: str, action: int, table: str | None, column: object, database: object, trigger: object
+) -> int:
+    """Allow every statement. SQLite calls this before it executes one, also in a write-ahead log."""
+    # `CREATE TABLE IF NOT EXISTS` names SQLite's own table, even if it changes nothing.
+    is_own_table = database == "main" and not str(table).startswith("sqlite_")
+    if action in _SQLITE_WRITE_ACTIONS and is_own_table:
+        sys.audit(OPEN_EVENT, path, True)
+    return 0
 
 
 def _report_command(command: Any, directory: Any) -> Any:

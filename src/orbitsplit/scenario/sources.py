@@ -32,7 +32,10 @@ class FileObserver:
         """Called before SQLite opens the file, for reading or writing."""
 
     def handle_argument(self, sources: "Sources", word: str) -> None:
-        """Called before a subprocess starts, which may read or write a file of that name."""
+        """Called before a subprocess or an update mode, which may read or write that file."""
+
+    def handle_save(self, sources: "Sources", opened_path: str) -> None:
+        """Called if native code creates the file, which may be a cache."""
 
     def handle_search(self, sources: "Sources") -> None:
         """Called before the code lists a directory, or looks whether a file exists."""

@@ -29,6 +29,7 @@ class WorkerCalls:
         self._client = client
         self._workers = workers
         self.poll_interval_s = SWEEP_POLL_INTERVAL_S  # between the calls of `should_wait`
+        self.cache_directory: Path | None = None  # of the command, once it has sent a task's inputs
         self._scattered: dict[tuple[str, str], Any] = {}  # by worker and SHA-256
         self._relocated: dict[tuple[bytes, str], RelocatedInputs] = {}
         self._scatter_locks: dict[str, threading.Lock] = {}
@@ -47,7 +48,7 @@ class WorkerCalls:
 
         Raise InputError if the content that the job has recorded for a file is no longer available.
         """
-        directory = Path(task.directory)
+        directory, self.cache_directory = Path(task.directory), Path(task.cache_directory)
         text, inputs = (directory / SCENARIO_FILE).read_bytes(), read_input_digests(directory)
         key = (text, repr(sorted(inputs.items())))
         if key not in self._relocated:  # Later attempts then need none of the modules on disk.

@@ -1,6 +1,7 @@
 """Sends a worker the files that a job's code first looks for while it runs (`file_requests.py`)."""
 
 import contextlib
+import functools
 import os
 import threading
 from collections.abc import Iterator
@@ -21,6 +22,7 @@ from orbitsplit.scenario.file_requests import (
     MirrorEntry,
 )
 from orbitsplit.scenario.opened_files import OpenedFile, log_opened_file
+from orbitsplit.scenario.written_paths import is_written_path
 
 
 class FileServer:
@@ -54,16 +56,41 @@ class FileServer:
             if request.opened_file and self.job_directory:
                 self._opened_files.append(request.opened_file)
                 log_opened_file(self.job_directory, request.opened_file)
-            reply = msgspec.msgpack.encode(list(read_entries(request, self._start_ns)))
+            if request.kind == "writer":
+                entries = [
+                    MirrorEntry(path, b"") for path in filter(self._is_written, request.paths)
+                ]
+            else:
+                entries = list(read_entries(request, self._start_ns))
             self._calls.call_function(
                 worker,
                 lambda: worker in self._workers.machines,
                 tasks.store_requested_files,
                 self._workers.session_id,
                 name,
-                self._calls.send_bytes(worker, reply),
+                self._calls.send_bytes(worker, msgspec.msgpack.encode(entries)),
             )
         self._pending_requests.discard((worker, name))
+
+    def _is_written(self, path: str) -> bool:
+        """Machines that share a file system see each other's caches and logs."""
+        directory = self._calls.cache_directory
+        if directory and is_written_path(directory, path):
+            return True
+        for worker in self._workers.list_timely_workers():
+            with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):
+                if self._calls.call_function(
+                    worker,
+                    functools.partial(self._is_timely, worker),
+                    tasks.has_written_path,
+                    self._workers.session_id,
+                    path,
+                ):
+                    return True
+        return False
+
+    def _is_timely(self, worker: str) -> bool:
+        return worker in self._workers.list_timely_workers()
 
 
 def read_entries(request: FileRequest, start_ns: int) -> Iterator[MirrorEntry]:

@@ -49,6 +49,7 @@ from orbitsplit.records.machine import read_machine_record
 from orbitsplit.records.run import Run
 from orbitsplit.scenario.file_requests import PENDING_SUFFIX, MirrorEntry, has_content, store_reply
 from orbitsplit.scenario.mirror import Mirror
+from orbitsplit.scenario.written_paths import is_written_path
 
 HEARTBEAT_TOPIC = "orbitsplit-heartbeat"
 HEARTBEAT_INTERVAL_S = 0.5
@@ -250,6 +251,12 @@ def store_requested_files(session_id: str, request_name: str, encoded_entries: b
     entries = msgspec.msgpack.decode(encoded_entries, type=list[MirrorEntry])
     with session.input_lock:
         store_reply(session.request_directory / request_name, entries)
+
+
+def has_written_path(session_id: str, path: str) -> bool:
+    """It does not wait, because a worker that has got no job has no session."""
+    session = _sessions.get((distributed.get_worker().address, session_id))
+    return session is not None and is_written_path(session.request_directory, path)
 
 
 def read_checkpoint(session_id: str, attempt_id: str, encoded_byte_counts: bytes) -> bytes:

@@ -158,7 +158,7 @@ class PluginInstance:
 
             def call_witness() -> None:
                 seed_generators(copy.copy(self._seeds).getrandbits(63))
-                with np.errstate(all="ignore"), witness.copies.activate():
+                with np.errstate(all="ignore"), watch_call(), witness.copies.activate():
                     getattr(witness.plugin, name)(*values)
 
             witness.repeat_call(name, call_witness, 0)
@@ -199,7 +199,7 @@ class PluginInstance:
         recording = recordings.get(self._role)
 
         def replay_round() -> None:
-            with np.errstate(all="ignore"), witness.copies.activate():
+            with np.errstate(all="ignore"), watch_call(), witness.copies.activate():
                 cast(Recording, recording).replay_calls(witness.plugin)
 
         seed_generators(CONSTRUCTION_SEED)
