@@ -64,12 +64,7 @@ SOURCES = {
 }
 
 
-OPEN = pytest.mark.xfail(strict=True, reason="the mirror or the launcher mishandles this path")
-
-
-@pytest.mark.parametrize(
-    "kind", [pytest.param(kind, marks=[OPEN] * (index > 1)) for index, kind in enumerate(SOURCES)]
-)
+@pytest.mark.parametrize("kind", SOURCES)
 def test_workers_verification_uses_the_launchers_absolute_paths(tmp_path, kind):
     write_files(tmp_path / f"mirror{tmp_path}/launcher", {"gain.txt": "2", "site/notes.txt": ""})
     mirror = Mirror("mirror", str(tmp_path), [], {}, [])
@@ -84,7 +79,6 @@ def list_sent_names(kind, paths, code_directories):
     return sorted(entry.path.rpartition("/")[2] for entry in entries)
 
 
-@OPEN
 def test_launcher_sends_no_configuration_file(tmp_path, monkeypatch):
     names = ["study/a.txt", "data/b.txt", ".private/c.py", ".settings", ".config/dask/d.txt"]
     monkeypatch.setenv("HOME", str(home := write_files(tmp_path, dict.fromkeys(names, ""))))
@@ -98,6 +92,5 @@ def test_launcher_sends_no_configuration_file(tmp_path, monkeypatch):
     assert list_sent_names("file", paths[2:3], [home / ".private"]) == ["c.py"]
 
 
-@OPEN
 def test_launcher_sends_nothing_for_jobs_without_factories(tmp_path):
     assert list_sent_names("file", [write_files(tmp_path, {"a.txt": ""}) / "a.txt"], []) == []

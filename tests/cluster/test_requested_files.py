@@ -1,6 +1,7 @@
 """A worker gets the files that a job's code first looks for after the trial round."""
 
 import shutil
+import sqlite3
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ import pytest
 import soundfile
 from tests.cluster.loopback import wait_until
 from tests.experiment.studies import run_study, write_files, write_study
+from tests.experiment.test_late_writes import write_writing_study
 
 from orbitsplit import InputError, load_run
 from orbitsplit.errors import JobError
@@ -133,3 +135,13 @@ def test_code_writes_into_a_directory_that_only_the_launcher_has(tmp_path):
         """
     subprocess.run([sys.executable, "-c", program], check=True)
     assert (tmp_path / "home/data/cache").is_dir() and (tmp_path / "home/logs/calls.log").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="the worker writes to its mirror's copy of the database")
+def test_rows_reach_an_existing_database_on_a_shared_file_system(cluster, tmp_path):
+    study = write_writing_study(tmp_path, "database")
+    source = (study / "strategy.py").read_text()
+    (study / "strategy.py").write_text(source.replace("Path(__file__).parent", f"Path('{study}')"))
+    arguments = ("sweep", study / "sweep.toml", "--processes=1", f"--output={study}/out")
+    assert cluster.start_command(*arguments).wait() == 0
+    assert sqlite3.connect(study / "log.db").execute("select * from versions").fetchall()

@@ -6,6 +6,7 @@ It begins with the job's inputs, and gains any other file when the user's code f
 import builtins
 import contextlib
 import functools
+import glob
 import io
 import os
 import sys
@@ -19,6 +20,7 @@ import msgspec
 from orbitsplit.records.layout import MIRROR_FILE
 from orbitsplit.scenario.file_digests import is_changed_since, read_file_clock_ns
 from orbitsplit.scenario.file_requests import FileRequest, RequestKind, has_content, wait_for_reply
+from orbitsplit.scenario.mirror_entries import DirectoryIterator
 from orbitsplit.scenario.opened_files import OpenedFile, is_library_file
 from orbitsplit.scenario.sources import MODULE_PREFIX
 from orbitsplit.scenario.written_paths import is_written_path
@@ -41,6 +43,7 @@ class Mirror(msgspec.Struct):
 _root = ""  # of this process's mirror, if it has one
 _mirror = Mirror("", "", [], {}, [])
 _start_ns = 0
+_temporary_paths: set[str] = set()  # that `tempfile` has created, so the launcher has none
 _list_names = os.listdir  # `enter_mirror` replaces that function.
 
 
@@ -66,7 +69,19 @@ def enter_mirror(directory: Path) -> None:
         setattr(os, name, functools.partial(_inspect_path, getattr(os, name)))
     for name in ("listdir", "scandir"):
         setattr(os, name, functools.partial(_list_directory, getattr(os, name)))
+    _replace_bound_functions()
     sys.addaudithook(_handle_event)
+
+
+def _replace_bound_functions() -> None:
+    """These libraries have stored the original functions, if they were imported earlier."""
+    for module_name, name in (("tarfile", "bltn_open"), ("bz2", "_builtin_open")):
+        if module := sys.modules.get(module_name):
+            setattr(module, name, open)
+    if module := sys.modules.get("numpy.lib._datasource"):  # of `loadtxt` and `genfromtxt`
+        module._file_openers._file_openers[None] = open
+    if globber := getattr(glob, "_StringGlobber", None):  # of `pathlib`, since Python 3.13
+        globber.scandir, globber.lstat = staticmethod(os.scandir), staticmethod(os.lstat)
 
 
 def redirect_path(path: str) -> str:
@@ -131,6 +146,8 @@ def _find_launcher_path(path: str) -> str | None:
     if not _root or "\0" in path or not is_user_call(sys._getframe()):
         return None
     path = os.path.abspath(path)
+    if not _temporary_paths.isdisjoint([path, *map(str, Path(path).parents)]):
+        return None
     if path.startswith(f"{_root}/"):
         return restore_path(path)
     is_own_file = _is_modified_here(path) and not os.access(f"{path}/", os.F_OK)  # no directory
@@ -194,7 +211,8 @@ def _list_directory(function: Callable[..., Any], /, path: Any = ".") -> Any:
     if (text := _decode_path(path)) and (launcher_path := _find_launcher_path(text)):
         _send_request("listing", [launcher_path])
         if (copy := redirect_path(text)) != text and not _has_only_gained_files(text, copy):
-            path = copy
+            result = function(copy)
+            return result if isinstance(result, list) else DirectoryIterator(text, result)
     return function(path)
 
 
@@ -206,5 +224,5 @@ def _has_only_gained_files(directory: str, copy: str) -> bool:
 def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
     if event in ("os.mkdir", "os.rename"):
         create_parent(arguments[event == "os.rename"])
-    elif event == "os.scandir" and isinstance(arguments[0], str | os.PathLike):
-        _list_directory(str, arguments[0])  # In Python 3.13, `pathlib` has the original function.
+    elif event in ("tempfile.mkdtemp", "tempfile.mkstemp"):
+        _temporary_paths.add(os.path.abspath(os.fsdecode(arguments[0])))

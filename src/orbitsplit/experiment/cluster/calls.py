@@ -64,6 +64,16 @@ class WorkerCalls:
         futures = {name: self._scattered[worker, file.digest] for name, file in files.items()}
         return scenario_text, futures | descriptions
 
+    def list_code_directories(self) -> set[Path]:
+        """Return those of the modules that were sent, and the working directory if there are any."""
+        directories = {
+            file.path.parent
+            for inputs in list(self._relocated.values())
+            for file in inputs.files.values()
+            if file.key.endswith("factory") and file.path.suffix == ".py"
+        }
+        return directories and directories | {Path.cwd()}
+
     def call_function(
         self, worker: str, should_wait: Callable[[], bool], function: Any, *arguments: object
     ) -> Any:

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,7 @@ from orbitsplit.scenario.file_requests import (
     FileRequest,
     MirrorEntry,
 )
-from orbitsplit.scenario.opened_files import OpenedFile, log_opened_file
+from orbitsplit.scenario.opened_files import OpenedFile, is_library_file, log_opened_file
 from orbitsplit.scenario.written_paths import is_written_path
 
 
@@ -61,7 +61,8 @@ class FileServer:
                     MirrorEntry(path, b"") for path in filter(self._is_written, request.paths)
                 ]
             else:
-                entries = list(read_entries(request, self._start_ns))
+                directories = self._calls.list_code_directories()
+                entries = list(read_entries(request, self._start_ns, directories))
             self._calls.call_function(
                 worker,
                 lambda: worker in self._workers.machines,
@@ -93,10 +94,14 @@ class FileServer:
         return worker in self._workers.list_timely_workers()
 
 
-def read_entries(request: FileRequest, start_ns: int) -> Iterator[MirrorEntry]:
+def read_entries(
+    request: FileRequest, start_ns: int, code_directories: Collection[Path]
+) -> Iterator[MirrorEntry]:
     """Yield those that exist. A file that cannot be read is as absent for the job as it is here."""
     for path in _iterate_paths(request):
         with contextlib.suppress(OSError):
+            if not _may_send_path(path, code_directories):
+                continue
             if path.is_dir():
                 yield MirrorEntry(str(path), None)
             elif not path.is_file() or str(path) in request.written_paths:
@@ -107,6 +112,23 @@ def read_entries(request: FileRequest, start_ns: int) -> Iterator[MirrorEntry]:
                 content = path.read_bytes()
                 time_ns = CHANGED_TIME_NS if is_changed_since(path, start_ns) else UNCHANGED_TIME_NS
                 yield MirrorEntry(str(path), content, time_ns)
+
+
+def _may_send_path(path: Path, code_directories: Collection[Path]) -> bool:
+    """The user's own link in a code directory may lead anywhere."""
+    real_path = Path(os.path.realpath(path))
+    if os.pardir not in path.parts and any(map(path.is_relative_to, code_directories)):
+        return not _is_private_path(path, code_directories)
+    real_directories = [directory.resolve() for directory in code_directories]
+    return bool(code_directories) and not _is_private_path(real_path, real_directories)
+
+
+def _is_private_path(path: Path, code_directories: Collection[Path]) -> bool:
+    """Return whether it belongs to the system, or to a hidden entry of the home directory."""
+    for home in {Path.home(), Path.home().resolve()}:
+        if home in path.parents and (name := path.relative_to(home).parts[0]).startswith("."):
+            return not any(directory.is_relative_to(home / name) for directory in code_directories)
+    return all(is_library_file(path, directory) for directory in code_directories)
 
 
 def _iterate_paths(request: FileRequest) -> Iterator[Path]:
