@@ -113,3 +113,19 @@ def test_jobs_of_a_sweep_share_a_written_file(tmp_path, kind):
     for seed in (1, 2):
         summary = orbitsplit.load_run(study / f"out/jobs/seed-{seed}").summary
         assert summary["status"] == "finished", summary["reason"]
+
+
+def test_database_is_announced_before_sqlite_creates_it(tmp_path):
+    """Another process may connect before the first row is inserted."""
+    header = f"""
+        import sqlite3
+
+        def create_database(version):
+            if version > 1:
+                sqlite3.connect("{tmp_path}/late.db")
+                assert b"late.db" in next(Path("{tmp_path}/run").rglob("written-paths")).read_bytes()
+            return 1
+        """
+    files = {"strategy.py": format_strategy(header, gain="create_database(summary.version)")}
+    run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, files))
+    assert run.summary["status"] == "finished", run.summary["reason"]

@@ -176,6 +176,8 @@ class InputGuard(FileObserver):
 
     def handle_database(self, sources: Sources, opened_path: str) -> None:
         self._database_paths.add(Path(os.path.abspath(opened_path)))
+        if opened_path not in ("", ":memory:") and not os.access(opened_path, os.F_OK):
+            self.handle_save(sources, opened_path)  # SQLite creates it.
         self.handle_open(sources, opened_path, False)
 
     def handle_argument(self, sources: Sources, word: str) -> None:
