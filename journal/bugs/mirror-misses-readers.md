@@ -17,8 +17,11 @@ Those modules store the original `open` or `os.scandir` when they are imported. 
 
 The mirror replaces those references too, and its entries have the path that the code has named. It requests nothing under a path that `tempfile` has created.
 
-Still open: a log that existed before the job, and that the code opens for reading or with SQLite before it writes, is copied to the mirror. The rows then stay in that copy, also on a shared file system.
+A log that existed before the job was copied to the mirror if the code first read it, connected to it or named it in a command. The new rows stayed in that copy, also on a shared file system.
+Before a possible write, a requested copy now becomes a link to the worker's own file, if that has the same content or the command has written it.
+
+Still open: the same for a file that the trial round has only read, which is sent as an input. A link would change that input's stamp while a job builds its world, which restarts the job.
 
 ## Test
 
-`tests/cluster/test_mirror_access.py`, whose listing needs Python 3.13 to fail. The last test of `tests/cluster/test_requested_files.py` is an expected failure.
+`tests/cluster/test_mirror_access.py`, whose listing needs Python 3.13 to fail. The last test of `tests/cluster/test_requested_files.py` has an expected failure.

@@ -137,9 +137,12 @@ def test_code_writes_into_a_directory_that_only_the_launcher_has(tmp_path):
     assert (tmp_path / "home/data/cache").is_dir() and (tmp_path / "home/logs/calls.log").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="the worker writes to its mirror's copy of the database")
-def test_rows_reach_an_existing_database_on_a_shared_file_system(cluster, tmp_path):
-    study = write_writing_study(tmp_path, "database")
+SENT_COPY = pytest.mark.xfail(strict=True, reason="the worker writes to its copy of an input")
+
+
+@pytest.mark.parametrize("kind", ["database", pytest.param("open_database", marks=SENT_COPY)])
+def test_rows_reach_an_existing_database_on_a_shared_file_system(cluster, tmp_path, kind):
+    study = write_writing_study(tmp_path, kind)
     source = (study / "strategy.py").read_text()
     (study / "strategy.py").write_text(source.replace("Path(__file__).parent", f"Path('{study}')"))
     arguments = ("sweep", study / "sweep.toml", "--processes=1", f"--output={study}/out")

@@ -6,6 +6,7 @@ the request, stores the launcher's reply in the mirror, and renames the request.
 
 import contextlib
 import hashlib
+import io
 import os
 import time
 from pathlib import Path
@@ -86,6 +87,24 @@ def store_reply(request_path: Path, entries: list[MirrorEntry]) -> None:
             os.utime(staged_path, ns=(entry.modification_time_ns,) * 2)
             staged_path.replace(path)
     request_path.replace(request_path.with_suffix(ANSWERED_SUFFIX))
+
+
+def is_requested_copy(path: str) -> bool:
+    """Return whether a mirror's `path` is a requested file that no code has modified."""
+    with contextlib.suppress(OSError):
+        return _read_status(path).st_mtime_ns in (UNCHANGED_TIME_NS, CHANGED_TIME_NS)
+    return False
+
+
+def is_same_content(first_path: str, second_path: str) -> bool:
+    """`FileIO` is not redirected to the mirror."""
+    with io.FileIO(first_path) as first, io.FileIO(second_path) as second:
+        return first.readall() == second.readall()
+
+
+def replace_by_link(path: str, target_path: str) -> None:
+    os.symlink(target_path, link_path := f"{path}.{os.getpid()}.link")
+    os.replace(link_path, path)
 
 
 def has_content(path: str) -> bool:

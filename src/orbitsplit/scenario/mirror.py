@@ -19,7 +19,15 @@ import msgspec
 
 from orbitsplit.records.layout import MIRROR_FILE
 from orbitsplit.scenario.file_digests import is_changed_since, read_file_clock_ns
-from orbitsplit.scenario.file_requests import FileRequest, RequestKind, has_content, wait_for_reply
+from orbitsplit.scenario.file_requests import (
+    FileRequest,
+    RequestKind,
+    has_content,
+    is_requested_copy,
+    is_same_content,
+    replace_by_link,
+    wait_for_reply,
+)
 from orbitsplit.scenario.mirror_entries import DirectoryIterator
 from orbitsplit.scenario.opened_files import OpenedFile, is_library_file
 from orbitsplit.scenario.sources import MODULE_PREFIX
@@ -101,6 +109,15 @@ def fetch_file(path: str) -> str:
     return redirect_path(path)
 
 
+def share_file(path: str) -> None:
+    """Precede a possible write, which must reach the user's file if the worker shares its disk."""
+    copy = redirect_path(path)
+    if copy != path and is_requested_copy(copy) and os.access(path, os.W_OK):
+        with contextlib.suppress(OSError):
+            if is_same_content(path, copy) or fetch_write_status(path):
+                replace_by_link(copy, path)
+
+
 def fetch_module(name: str, directories: Iterable[str]) -> bool:
     """Ask the launcher for a top-level module's files. Return whether this process has a mirror."""
     if _root:
@@ -176,25 +193,30 @@ def _decode_path(value: object) -> str:
     return os.fsdecode(value) if isinstance(value, str | bytes | os.PathLike) else ""
 
 
-def _locate_opened_file(file: Any, is_read: bool) -> Any:
+def _locate_opened_file(file: Any, is_read: bool, is_written: bool) -> Any:
     if not (path := _decode_path(file)):
         return file
     copy = fetch_file(path) if is_read else redirect_path(path)
+    if is_written:
+        share_file(path)
     if copy == path and not is_read:
         create_parent(path)
     return file if copy == path else copy
 
 
 def _open_file(function: Callable[..., Any], /, file: Any, *values: Any, **keywords: Any) -> Any:
-    is_read = "r" in (values[0] if values else keywords.get("mode", "r"))
-    return function(_locate_opened_file(file, is_read), *values, **keywords)
+    mode = values[0] if values else keywords.get("mode", "r")
+    file = _locate_opened_file(file, "r" in mode, "r" not in mode or "+" in mode)
+    return function(file, *values, **keywords)
 
 
 def _open_descriptor(
     function: Callable[..., int], /, path: Any, flags: int, *values: Any, **keywords: Any
 ) -> int:
     if keywords.get("dir_fd") is None and not os.path.isdir(path):
-        path = _locate_opened_file(path, not flags & (os.O_WRONLY | os.O_CREAT))
+        path = _locate_opened_file(
+            path, not flags & (os.O_WRONLY | os.O_CREAT), bool(flags & os.O_ACCMODE)
+        )
     return function(path, flags, *values, **keywords)
 
 

@@ -13,7 +13,7 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
 
-from orbitsplit.scenario.mirror import create_parent, fetch_file
+from orbitsplit.scenario.mirror import create_parent, fetch_file, share_file
 
 OPEN_EVENT = "orbitsplit.open"  # with the path, and whether the file is opened for writing
 # With a word of a command, which may be a path, or with a path that is opened for an update.
@@ -128,6 +128,8 @@ def _wrap_reader(
                 arguments[key] = f"{name[:index]}{prefix}/{name[index:].lstrip('/')}"
             mode = arguments.get(path_index + 1, keywords.get("mode")) or "r"
             mode = str(mode) if module_name in _MODULES_WITH_MODES else "r"
+            if mode != "r" or module_name == "sqlite3":
+                share_file(path)
             create_parent(copy)  # It may be about to create the file.
             if mode in ("a", "r+"):
                 sys.audit(ARGUMENT_EVENT, copy)
@@ -176,5 +178,6 @@ def _report_word(word: Any, directory: Any, is_redirected: bool) -> Any:
     option, separator, path = text.partition("=") if text.startswith("-") else ("", "", text)
     path = os.path.join(os.fsdecode(directory or ""), path)
     copy = fetch_file(path) if is_redirected else path
+    share_file(path)
     sys.audit(ARGUMENT_EVENT, copy)
     return f"{option}{separator}{copy}" if copy != path and os.path.isfile(copy) else word
