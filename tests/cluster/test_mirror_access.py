@@ -54,6 +54,13 @@ SOURCES = {
         bz2.open(ROOT / "gain.txt").close()
         tarfile.bltn_open(ROOT / "gain.txt").close()
         """,
+    "replaced_file": """
+        os.utime(f"{DIRECTORY}/mirror{ROOT}/gain.txt", (2, 2))  # as that of a requested file
+        os.mkdir(ROOT)
+        os.system(f"cd {ROOT}; echo -n 2 > gain.txt; echo -n 3 > new.txt")
+        os.replace(ROOT / "new.txt", ROOT / "gain.txt")
+        assert (ROOT / "gain.txt").read_text() == "3"
+        """,
     "temporary_files": """
         tempfile.gettempdir()
         REQUESTS.clear()

@@ -245,6 +245,7 @@ def _has_only_gained_files(directory: str, copy: str) -> bool:
 
 def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
     if event in ("os.mkdir", "os.rename"):
-        create_parent(arguments[event == "os.rename"])
+        create_parent(path := _decode_path(arguments[event == "os.rename"]))
+        share_file(path)
     elif event in ("tempfile.mkdtemp", "tempfile.mkstemp"):
         _temporary_paths.add(os.path.abspath(os.fsdecode(arguments[0])))
