@@ -51,6 +51,7 @@ def append_log(files, name, rows, append=RunFiles.append_log):
     assert not (unfinished and name.startswith("links/")), "a link log's row preceded a sync"
     append(files, name, rows)
 
+directory.mkdir()
 write_scenario(directory, scenario)
 if (pid := os.fork()) == 0:
     SyncQueue.start_sync, SyncQueue.has_completed = start_sync, has_completed
