@@ -11,6 +11,7 @@ from itertools import pairwise
 import numpy as np
 from timeliness import (
     Coverage,
+    apply_faults,
     get_loss_fraction,
     get_stop_s,
     is_in_contact,
@@ -39,7 +40,11 @@ def list_wait_starts(run, coverage, commit_times_s):
 
 
 def measure_trainings(run):
-    """Return by relay its longest training, and the periods from an empty one until the next."""
+    """Return by relay its longest training less pauses, and the periods after its empty ones."""
+    pauses = defaultdict(list)
+    for row in run.fleet_events["fault_fired"]:
+        for node in row["nodes"] if row["kind"] == "pause" else ():
+            pauses[node].append((row["time_s"], row["end_s"] or math.inf, 0))
     longest_s = defaultdict(lambda: run.info["training_duration_s"])
     empty_spans, started_s = defaultdict(list), {}
     rows = run.events["training_finished"] + run.events["training_started"]
@@ -50,7 +55,8 @@ def measure_trainings(run):
             if spans:
                 spans[-1][1] = min(spans[-1][1], time_s)
         else:
-            longest_s[relay] = max(longest_s[relay], time_s - started_s.get(relay, time_s))
+            unpaused = apply_faults([(started_s.get(relay, time_s), time_s, 1, "")], pauses[relay])
+            longest_s[relay] = max(longest_s[relay], sum(span[1] - span[0] for span in unpaused))
         if not row.get("sensor_count", row.get("clip_count")):
             spans.append([time_s, math.inf])
     return longest_s, empty_spans

@@ -25,14 +25,12 @@ def add_attempt(builder, base_version, start_s, computed_s=None, end_s=None):
         (builder.write_files() / "history/relay-1.log").write_bytes(encode_frame([row]))
 
 
-@pytest.mark.xfail(strict=True, reason="a worker's row before the attempt's end is ignored")
 @pytest.mark.parametrize("end_s", [None, 2700])
 def test_relay_that_idles_after_the_workers_result_violates_f2(starved, end_s):  # noqa: F811
     add_attempt(starved, 1, 210, computed_s=240, end_s=end_s)
     assert list_late_waits(starved)
 
 
-@pytest.mark.xfail(strict=True, reason="a pause counts as training in every wait of the job")
 @pytest.mark.parametrize("end_s", [None, 2701])
 def test_pause_in_a_training_excuses_no_earlier_wait(starved, end_s):  # noqa: F811
     starved.add_fault("pause", [RELAY_NODE], 2001, 2700 if end_s else 9000)
@@ -41,7 +39,6 @@ def test_pause_in_a_training_excuses_no_earlier_wait(starved, end_s):  # noqa: F
     assert "from 200 s to 2001 s" in violation
 
 
-@pytest.mark.xfail(strict=True, reason="a pause counts as training in every wait of the job")
 def test_independent_checker_counts_no_pause_as_training(monkeypatch, pytestconfig):
     monkeypatch.syspath_prepend(pytestconfig.rootpath / "checker")
     run = create_run([(0, END_S)])

@@ -141,7 +141,7 @@ class _WaitChecker:
             deadlines_s = bound.compute_deadlines_s(
                 relay,
                 np.array([wait.start_us for wait in relay_waits]) / SECOND_US,
-                max(self._trainings_s[relay], self._attempts_s[relay]),
+                self._attempts_s[relay],
                 compute_loss_factor(records.scenario, region_name),
                 self._add_commits,
                 excluded,

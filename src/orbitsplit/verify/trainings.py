@@ -48,7 +48,10 @@ def iterate_credited_trainings(records: RunRecords) -> Iterator[tuple[int, Inter
 
 
 def iterate_credited_attempts(records: RunRecords) -> Iterator[tuple[int, Interval]]:
-    """Yield likewise each training with a sensor, also if it ended without a step or in a crash."""
+    """Yield likewise each training with a sensor, also if it ended without a step or in a crash.
+
+    Each is shortened by the relay's pauses, which say nothing about its other trainings.
+    """
     faults, ends_us = records.faults, defaultdict[int, list[int]](list)
     for finished in records.get_rows(TrainingFinished):
         bisect.insort(ends_us[finished.relay], finished.time_us)
@@ -63,20 +66,26 @@ def iterate_credited_attempts(records: RunRecords) -> Iterator[tuple[int, Interv
             times_us
         ):
             period = row.time_us, times_us[index]
-            yield row.relay, _limit_period(records, row.relay, period, row.base_version)
+            end_us = _limit_period(records, row.relay, period, row.base_version)[1]
+            paused_us = _measure_pauses_us(records, row.relay, period)
+            yield row.relay, (row.time_us, end_us - paused_us)
 
 
 def _limit_period(records: RunRecords, relay: int, period: Interval, base_version: int) -> Interval:
     start_us, end_us = period
     rows = records.computed_trainings.get((relay, base_version), ())
-    if (row := next((row for row in rows if row.time_us >= end_us), None)) is None:
+    if (row := next((row for row in rows if row.time_us > start_us), None)) is None:
         return period
+    explained_us = row.max_duration_us + _measure_pauses_us(records, relay, period)
+    return start_us, min(end_us, start_us + explained_us)
+
+
+def _measure_pauses_us(records: RunRecords, relay: int, period: Interval) -> int:
     faults = records.faults.list_node_faults(records.names.satellite_count + relay)
     pauses = merge_intervals(
         (fault.time_us, fault.end_us) for fault in faults if fault.kind == "pause"
     )
-    explained_us = row.max_duration_us + measure_overlap_us(pauses, start_us, end_us)
-    return start_us, min(end_us, start_us + explained_us)
+    return measure_overlap_us(pauses, *period)
 
 
 def list_training_durations_us(records: RunRecords) -> list[int]:
