@@ -31,6 +31,12 @@ def test_relay_that_idles_after_the_workers_result_violates_f2(starved, end_s): 
     assert list_late_waits(starved)
 
 
+@pytest.mark.xfail(strict=True, reason="an attempt without a worker's row counts in full")
+def test_training_that_never_ends_violates_f2(starved):  # noqa: F811
+    add_attempt(starved, 1, 210)
+    assert list_late_waits(starved)
+
+
 @pytest.mark.parametrize("end_s", [None, 2701])
 def test_pause_in_a_training_excuses_no_earlier_wait(starved, end_s):  # noqa: F811
     starved.add_fault("pause", [RELAY_NODE], 2001, 2700 if end_s else 9000)
