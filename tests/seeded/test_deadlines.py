@@ -45,6 +45,8 @@ SEEDS = {
     "resumed_downloads_fill_the_pass": 2007100194,
     "first_upload_after_a_gap_has_the_longest_rest": 2007100342,
     "relays_that_prefetch_keep_the_uplink_full": 2008000375,
+    "pause_drops_a_download": 7100299,
+    "pause_drops_a_prefetch_during_an_upload": 2008002219,
 }
 
 
@@ -60,12 +62,3 @@ def test_seed_has_no_violation(cause):
 )
 def test_gateway_that_restarts_late_in_its_pass_delivers_a_version():
     Trial(8089839).run()
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=ViolationError,
-    reason="a known miss of rule 4: the only gateway pauses for 4.5 s just after the commit",
-)
-def test_gateway_that_pauses_briefly_delivers_a_version():
-    Trial(7100299).run()

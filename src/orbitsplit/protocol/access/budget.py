@@ -127,6 +127,13 @@ class Budget(Generic[Request]):
                     item.rest_us += max(item.end_us + delay_us - item.pass_end_us, 0)
                     item.end_us = min(item.end_us + delay_us, item.pass_end_us)
         self.bookings[node] = booking
+        self._update_booked_until()
+
+    def cancel_booking(self, node: int) -> None:
+        self.bookings.pop(node, None)
+        self._update_booked_until()
+
+    def _update_booked_until(self) -> None:
         self.booked_until_us, used_kbit_s = 0, 0.0
         for item in reversed(self._list_running()):
             used_kbit_s += item.kbit_s

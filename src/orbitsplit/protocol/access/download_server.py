@@ -23,6 +23,7 @@ class RunningDownload:
     finish_us: int  # as booked; a slow or lossy link takes longer
     duration_us: int  # if the pass had no end
     is_urgent: bool
+    sent_us: int = 0  # when the link was given its last bytes
 
 
 class DownloadServer:
@@ -72,7 +73,7 @@ class DownloadServer:
             part = VersionPart(info.number, first_info, byte_count, offset, data, next_us)
             kind: TrafficKind = "urgent_version" if download.is_urgent else "version"
             self._context.send(relay.node, part, kind)
-            download.end += len(data)
+            download.end, download.sent_us = offset + len(data), self._context.now_us
 
     def is_answered(self, node: int, request: DownloadRequest) -> bool:
         """Return whether a download carries the requested bytes, and few before them."""
@@ -108,6 +109,27 @@ class DownloadServer:
             can_wait = relay.request.is_prefetch and not self._cache.is_stale(running.number)
             is_deferred = fits_both and can_wait
         return max(running.finish_us, now_us) + timing.link_timeout_us if is_deferred else now_us
+
+    def remove_download(self, node: int) -> RunningDownload:
+        """Forget the download of `node`, whose bytes are lost."""
+        self._cache.delivered = -1
+        self._downlink.cancel_booking(node)
+        return self.downloads.pop(node)
+
+    def is_dropped(self, download: RunningDownload) -> bool:
+        """Return whether the link is idle before it can have sent `download`, as after a pause."""
+        context, node = self._context, download.relay.node
+        return (
+            download.end == download.version.byte_count
+            and download.sent_us < context.now_us < self.find_earliest_end_us(download)
+            and not context.device.is_transmitting(node)
+        )
+
+    def find_earliest_end_us(self, download: RunningDownload) -> int:
+        """Return a time before which an undisturbed `download` is still in the link's queue."""
+        relay, byte_count = download.relay, download.version.byte_count - download.start
+        end_us = download.started_us + self._compute_duration_us(relay, byte_count)
+        return min(end_us, relay.pass_end_us) - self._context.timing.link_timeout_us
 
     def _compute_duration_us(self, relay: WaitingRelay[DownloadRequest], byte_count: int) -> int:
         return compute_transmission_us(byte_count, min(relay.kbit_s, self._downlink.kbit_s))

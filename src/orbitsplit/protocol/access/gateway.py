@@ -58,6 +58,9 @@ class Gateway:
         self._loss_counts.pop(node, None)
         match message:
             case m.DownloadRequest():
+                download = self._server.downloads.get(node)
+                if download and self._server.is_dropped(download):
+                    self._server.remove_download(node)
                 if self._server.is_answered(node, message):
                     return
                 self._prefetches.pop(node, None)
@@ -81,26 +84,11 @@ class Gateway:
 
     def handle_undelivered(self, node: int, message: m.GatewayMessage) -> None:
         """Repeat a lost message, because the relay would notice only at its request's timeout."""
-        context = self._context
-        if isinstance(message, m.VersionPart) and node not in self._server.downloads:
-            return  # An earlier segment has reported the loss.
-        loss_count = self._loss_counts[node] = self._loss_counts.get(node, 0) + 1
-        is_repeated = loss_count <= MAX_REPEAT_COUNT and self._environment.plan.get_contact(
-            context.node, node, context.now_us
-        )
         if not isinstance(message, m.VersionPart):
-            if is_repeated:
-                context.send(node, message)
-            return
-        self._cache.delivered = -1
-        self._downlink.bookings.pop(node, None)
-        request = self._server.downloads.pop(node).relay.request
-        if is_repeated:
-            request = replace(request, partial_version=message.version, offset=message.offset)
-            if request.is_prefetch or node not in self._downlink.waiting:
-                self._add_request(node, request)
-        if self._prefetches:
-            context.set_timer(self._serve_relays, context.now_us)
+            if self._record_loss(node):
+                self._context.send(node, message)
+        elif node in self._server.downloads:  # Otherwise an earlier segment has reported the loss.
+            self._repeat_download(node, message.version, message.offset)
 
     def handle_replies(self, replies: m.Replies) -> None:
         context, plan = self._context, self._environment.plan
@@ -122,6 +110,33 @@ class Gateway:
         self._cache.restart_query()
         if self._downlink.waiting or self._uplink.waiting or self._prefetches:
             self._context.set_timer(self._serve_relays, self._context.now_us)
+
+    def _record_loss(self, node: int) -> bool:
+        """Count a lost message to `node`, and return whether to repeat it."""
+        context = self._context
+        loss_count = self._loss_counts[node] = self._loss_counts.get(node, 0) + 1
+        contact = self._environment.plan.get_contact(context.node, node, context.now_us)
+        return loss_count <= MAX_REPEAT_COUNT and contact is not None
+
+    def _repeat_download(self, node: int, number: int, offset: int) -> None:
+        request = self._server.remove_download(node).relay.request
+        if self._record_loss(node):
+            request = replace(request, partial_version=number, offset=offset)
+            if request.is_prefetch or node not in self._downlink.waiting:
+                self._add_request(node, request)
+        if self._prefetches or self._downlink.waiting:
+            self._context.set_timer(self._serve_relays, self._context.now_us)
+
+    def _check_downloads(self) -> None:
+        """Repeat the downloads that a pause has dropped. A relay that uploads would not ask again."""
+        context, server = self._context, self._server
+        check_us = context.now_us + context.timing.tick_us
+        for node, download in list(server.downloads.items()):
+            if server.is_dropped(download):
+                context.count_branch("dropped_download_repeated")
+                self._repeat_download(node, download.number, download.start)
+            elif check_us < server.find_earliest_end_us(download):
+                context.advance_timer(self._check_downloads, check_us)
 
     def _is_reply_crossing(self, node: int, reply: m.Reply, kbit_s: float) -> bool:
         """A query that crossed its outcome needs no second one, which would preempt a download."""
@@ -363,3 +378,4 @@ class Gateway:
         if download.duration_us > context.timing.tick_us:  # The next version may commit meanwhile.
             prefetch = m.DownloadRequest(request.last_served_us, download.number + 1, -1, 0, True)
             self._add_request(relay.node, prefetch)
+            context.advance_timer(self._check_downloads, context.now_us + context.timing.tick_us)
