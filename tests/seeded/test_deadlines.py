@@ -62,3 +62,12 @@ def test_seed_has_no_violation(cause):
 )
 def test_gateway_that_restarts_late_in_its_pass_delivers_a_version():
     Trial(8089839).run()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ViolationError,
+    reason="a known miss of rule 2: the cycle ends 3 s late, after the gateway crashes",
+)
+def test_upload_on_a_slow_link_precedes_its_gateways_crash():
+    Trial(1_007_100_221).run()
