@@ -102,3 +102,15 @@ def train_version():
         return complete_version(file, learner.version_format.frozen_part.data), update
 
     return train_version
+
+
+@pytest.fixture
+def create_layer_learner(create_learner, write_model, request):
+    """The expression `layer` can use the names of the test module's `LAYERS`."""
+
+    def create_layer_learner(layer, overrides=None):
+        expression = f"Sequential(Conv2d(2, 2, 1), {layer}, Tanh(), Flatten(), Linear(240, 5))"
+        settings = {"model.factory": write_model(expression, request.module.LAYERS), "model.cut": 2}
+        return create_learner(settings | (overrides or {}))
+
+    return create_layer_learner

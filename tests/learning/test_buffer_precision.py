@@ -2,13 +2,12 @@
 
 import numpy as np
 import pytest
-from tests.learning.test_buffer_ranges import commit_values, create_layer_learner  # noqa: F401
+from tests.learning.test_buffer_ranges import LAYERS, commit_values  # noqa: F401
 from tests.learning.test_user_models import train_in_pytorch
 
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.training.central import iterate_central_versions
 
-# ruff: noqa: F811
 MASKED_LAYER = """
 class Masked(Module):
     def __init__(self):

@@ -22,16 +22,6 @@ pytestmark = [
 ]
 
 
-@pytest.fixture
-def create_layer_learner(create_learner, write_model):
-    def create_layer_learner(layer, overrides=None):
-        expression = f"Sequential(Conv2d(2, 2, 1), {layer}, Tanh(), Flatten(), Linear(240, 5))"
-        settings = {"model.factory": write_model(expression, LAYERS), "model.cut": 2}
-        return create_learner(settings | (overrides or {}))
-
-    return create_layer_learner
-
-
 @pytest.mark.parametrize("cut", [1, 2])
 @pytest.mark.parametrize(
     "layer", ["prepare_convolution(0)", "prepare_convolution(1)", "HistogramObserver(4)"]
