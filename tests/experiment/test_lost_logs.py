@@ -30,6 +30,25 @@ def publish_and_delete(self, published):
 
 coordinator.JobCoordinator.publish_version = publish_and_delete
 """
+# The checkpoint's child process finds the loss, before the job's own check and before any watermark.
+DELETING_CHECKPOINT = """
+durability.MIN_SYNC_INTERVAL_S = 1e9
+commit_checkpoint = checkpoint_store.CheckpointStore.commit_checkpoint
+
+def delete_and_commit(self, checkpoint):
+    if checkpoint.version_count > 2:
+        directory.with_name("injected").touch()
+        (directory / "history/relay-0.log").unlink()
+    commit_checkpoint(self, checkpoint)
+
+def save_and_wait(self, *arguments):
+    save_if_due(self, *arguments)
+    self.finish_commit(timeout_s=600)
+
+save_if_due = coordinator.Checkpointer.save_if_due
+checkpoint_store.CheckpointStore.commit_checkpoint = delete_and_commit
+coordinator.Checkpointer.save_if_due = save_and_wait
+"""
 
 
 @pytest.fixture(scope="module")
@@ -89,8 +108,19 @@ def test_cold_start_records_that_logs_have_lost_rows(tmp_path):
 @pytest.mark.parametrize("interval_s", [0.001, 45])
 def test_job_that_loses_a_log_is_repeated(complete_directory, tmp_path, pattern, interval_s):
     """No checkpoint may omit the log, since the job would continue from it without those rows."""
+    injection = DELETING_JOB.format(pattern=pattern)
+    assert_job_is_repeated(complete_directory, tmp_path, pattern, interval_s, injection)
+
+
+@pytest.mark.xfail(strict=True, reason="the watermark does not name the log")
+def test_job_that_loses_a_log_during_a_checkpoint_is_repeated(complete_directory, tmp_path):
+    pattern = "history/relay-*.log"
+    assert_job_is_repeated(complete_directory, tmp_path, pattern, 0.001, DELETING_CHECKPOINT)
+
+
+def assert_job_is_repeated(complete_directory, tmp_path, pattern, interval_s, injection):
     worker, overrides = tmp_path / "worker", {"runtime.checkpoint_interval_s": interval_s}
-    summary = run_failing_job(worker, DELETING_JOB.format(pattern=pattern), overrides)
+    summary = run_failing_job(worker, injection, overrides)
     assert summary["status"] == "failed"
     assert pattern.partition("*")[0] in summary["reason"]
     (launcher := tmp_path / "launcher").mkdir()
