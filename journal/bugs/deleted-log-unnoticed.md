@@ -22,6 +22,9 @@ The first attempt left out the checkpoints. Its tests passed, but on a real clus
 The second left a log that a worker loses between the job's end and the transfer. `final-watermark.json` now lists an ended job's logs, and both
 the launcher and `history` compare the files with it. The cost, not measured, is one more read of the logs' unsynced ends.
 
+The third left a log that vanished between the coordinator's check and the sync in a checkpoint's child process. The job failed with the child's error,
+but its watermark did not name the log, so the launcher accepted the result. The test showed this once, under load. Every failed job now checks its logs.
+
 ## Test
 
-`test_job_that_loses_a_log_is_repeated` in `tests/experiment/test_lost_logs.py`.
+`test_job_that_loses_a_log_is_repeated` and `test_job_that_loses_a_log_during_a_checkpoint_is_repeated` in `tests/experiment/test_lost_logs.py`.

@@ -112,7 +112,6 @@ def test_job_that_loses_a_log_is_repeated(complete_directory, tmp_path, pattern,
     assert_job_is_repeated(complete_directory, tmp_path, pattern, interval_s, injection)
 
 
-@pytest.mark.xfail(strict=True, reason="the watermark does not name the log")
 def test_job_that_loses_a_log_during_a_checkpoint_is_repeated(complete_directory, tmp_path):
     pattern = "history/relay-*.log"
     assert_job_is_repeated(complete_directory, tmp_path, pattern, 0.001, DELETING_CHECKPOINT)

@@ -216,6 +216,8 @@ class JobCoordinator:
             failure = str(error)
             with contextlib.suppress(JobError):  # The syncer must learn if a log's sync failed.
                 self._checkpointer.finish_commit(world.scenario.runtime.hang_timeout_s)
+            with contextlib.suppress(JobError, OSError):  # A lost log may have caused the failure.
+                self._syncer.check_logs()
         finally:
             self._checkpointer.close()
             self._prefetcher.close()
