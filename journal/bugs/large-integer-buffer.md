@@ -16,8 +16,8 @@ The change was a float32 difference from the rounded base, in one word.
 
 An integer buffer with a magnitude of 2^24 or more in version 0 has high words and, from 2^31 - 1, sentinels. Its change is computed in float64 from the exact base.
 
-Still open: a node holds every buffer as float32 between steps, so a counter above 2^24 loses small increments. Exact integers need a second type in the weight vector of each half, in the kernels that update it, and in the fronts on the links. That was not attempted. Ending such a job would refuse counts of values, for which the rounding is harmless.
+That left a counter above 2^24, which lost small increments, because a node holds every buffer as float32 between steps. The first guess was that exact integers need a second type in the kernels and on the links. They do not: each half's vector now has a second float32 for such a buffer, the remainder of its rounding, and the sum is exact up to 2^48. It costs 4 bytes for each value in a front. Small constants and BatchNorm's counters have none, so ordinary models keep their sizes and results.
 
 ## Test
 
-`test_integer_minimum_is_exact` and the expected failure `test_counter_above_float32_precision_is_exact` in `tests/learning/test_buffer_precision.py`.
+`test_integer_minimum_is_exact` and `test_counter_above_float32_precision_is_exact` in `tests/learning/test_buffer_precision.py`.

@@ -63,10 +63,33 @@ def test_integer_mean_omits_the_nodes_that_have_no_value(create_layer_learner):
         assert parse_tensors(versions[-1])["1.value"].tolist() == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node holds buffers as float32")
-def test_counter_above_float32_precision_is_exact(create_layer_learner, train_version):
-    layer = "Recording(torch.tensor(2**25), lambda value, _: value + 1)"
-    assert_buffer_equals_pytorch(create_layer_learner(layer), train_version, "1.value", 0)
+@pytest.mark.parametrize("cut", [1, 2])
+@pytest.mark.parametrize(
+    ("initial_value", "increment"),
+    [
+        ("2**25", 1),
+        ("2**24 - 1", 1),
+        ("0", 2**24 + 1),
+        ("[-(2**30) - 1, 3], dtype=torch.int32", 1),
+        ("2**47 + 1", 1),
+    ],
+)
+def test_counter_above_float32_precision_is_exact(
+    create_layer_learner, train_version, initial_value, increment, cut
+):
+    layer = f"Recording(torch.tensor({initial_value}), lambda value, _: value + {increment})"
+    learner = create_layer_learner(layer, {"model.cut": cut})
+    assert_buffer_equals_pytorch(learner, train_version, "1.value", 0)
+
+
+def test_central_counter_is_exact_in_later_versions(create_layer_learner):
+    layer = "Recording(torch.tensor(2**25 + 1), lambda value, _: value + 1)"
+    learner = create_layer_learner(layer, {"training.scheme": "central"})
+    first = next(iterate_central_versions(learner, 1, 0))
+    second = next(iterate_central_versions(learner, 1, 0, first, 1))
+    expected = 2**25 + 1 + 2 * learner.setup.settings.steps_per_round
+    assert parse_tensors(second)["1.value"] == expected
+    assert np.isfinite(learner.evaluate(second).loss)
 
 
 @pytest.mark.parametrize("optimizer", ["fedavg", "adaptive"])

@@ -7,6 +7,7 @@ import pytest
 from tests.learning.test_user_models import train_in_pytorch
 
 from orbitsplit.learning.layout import parse_tensors
+from orbitsplit.learning.remainders import add_remainders
 from orbitsplit.learning.training.sessions import BackSession
 
 LAYERS = """
@@ -62,7 +63,10 @@ def commit_values(learner, versions, state, contributions):
         session, fronts = BackSession(learner.setup, versions[base_version], 0), []
         for sensor, value in enumerate(values):
             front = np.frombuffer(session.front, np.float32).copy()
-            layout.view_tensor(front, "1.value")[...] = value
+            tensors = {"1.value": np.asarray(value)}
+            exact_names = tensors.keys() & learner.setup.model.exact_names
+            for name, array in add_remainders(tensors, exact_names).items():
+                layout.view_tensor(front, name)[...] = array
             fronts.append((sensor, front.data, 1 + sensor))
         update = session.finish_round(fronts)
         assert update.defect is None

@@ -56,9 +56,10 @@ def format_tensors(tensors: Mapping[str, Array]) -> bytes:
 
 
 @np.errstate(all="ignore")
-def restore_precision(values: FloatArray, original: Array) -> Array:
-    """Return `values` in the type of `original`, and exact where they are its float32 rounding."""
-    return np.where(values == original.astype(np.float32), original, values.astype(original.dtype))
+def restore_precision(values: Array, original: Array) -> Array:
+    """Return `values` in the type of `original`, and exact where they are its rounding."""
+    is_rounding = values == original.astype(values.dtype)
+    return np.where(is_rounding, original, values.astype(original.dtype))
 
 
 def view_bytes(array: Array) -> memoryview:

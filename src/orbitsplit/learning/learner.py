@@ -25,6 +25,7 @@ from orbitsplit.learning.models.portability import pickle_model
 from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel
 from orbitsplit.learning.plugins.algorithm import add_prefix, load_algorithm
 from orbitsplit.learning.plugins.instances import HiddenStateError, PluginError
+from orbitsplit.learning.remainders import add_remainders
 from orbitsplit.learning.step_times import compute_step_times
 from orbitsplit.learning.training.fused import fuse_chain, plan_back
 from orbitsplit.learning.training.losses import encode_labels
@@ -297,9 +298,8 @@ class Learner:
         Each split starts from the version. `map_batches` may compute its batches in any order.
         """
         dataset = self.dataset
-        tensors = {
-            name: value.astype(np.float32) for name, value in parse_tensors(version_file).items()
-        }
+        tensors = add_remainders(parse_tensors(version_file), self._model.exact_names)
+        tensors = {name: value.astype(np.float32) for name, value in tensors.items()}
         evaluate_split = functools.partial(self._evaluate_split, tensors, map_batches)
         evaluation = evaluate_split(dataset.test_images, dataset.test_labels)
         validation = evaluate_split(*dataset.validation) if dataset.validation else None

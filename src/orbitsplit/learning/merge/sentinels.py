@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from orbitsplit.learning.layout import Array, FloatArray
+from orbitsplit.learning.layout import Array
 
 FLAG_PREFIX = "is_set/"  # then the buffer's name
 MIN_SENTINEL_MAGNITUDE = 2**31  # One less in an integer tensor, for the largest int32.
@@ -34,6 +34,9 @@ class LargeBuffer:
     @np.errstate(over="ignore")
     def find_unset(self, values: Array) -> Array:
         """Return the mask of the elements that hold their sentinel."""
+        if self._is_integer and values.dtype != np.float32:
+            is_equal = values.astype(np.float64) == self._initial_value.astype(np.float64)
+            return np.asarray(self.has_sentinel & is_equal)
         initial, values = self._session_value, values.astype(np.float32)
         is_initial = (values == initial) | (np.isnan(values) & np.isnan(initial))
         return np.asarray(self.has_sentinel & is_initial)
@@ -43,15 +46,15 @@ class LargeBuffer:
         return np.where(self.find_unset(values), 0, values.astype(np.float64))
 
     def compute_change(
-        self, base: Array, terms: Sequence[tuple[FloatArray, int]]
+        self, base: Array, terms: Sequence[tuple[Array, int]]
     ) -> tuple[Array, Array]:
         """Return the mean change of the (values, clip count) `terms` from `base`, and the flags.
 
-        `base` is the version's tensor. A value that equals its float32 rounding is unchanged.
+        `base` is the version's tensor. A value that equals its rounding is unchanged.
         """
         totals, counts = np.zeros(base.shape), np.zeros(base.shape)
         for values, count in [term for term in terms if term[1]] or [(base, 1)]:
-            is_unchanged = values == base.astype(np.float32)
+            is_unchanged = values == base.astype(values.dtype)
             totals += count * self.clear_sentinels(np.where(is_unchanged, base, values))
             counts += count * ~self.find_unset(values)
         change = totals / np.maximum(counts, 1) - self.clear_sentinels(base)

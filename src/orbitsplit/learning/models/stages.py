@@ -286,6 +286,9 @@ class Division(NamedTuple):
     uses_kernel_mode: bool  # for the other layers
     frozen_names: tuple[str, ...] = ()  # constant parameters, which are in no half's vector
     plain_prefixes: tuple[str, ...] = ()  # of the stages that abandoned a `KernelMode` in the check
+    exact_names: tuple[
+        str, ...
+    ] = ()  # integer buffers that have a remainder in their half's vector
 
 
 @dataclasses.dataclass(frozen=True)
@@ -312,6 +315,10 @@ class SplitModel:
         for previous, stage in itertools.pairwise(self.front.stages + self.back.stages):
             if isinstance(stage, ConvStage):
                 stage.overwrites_inputs = isinstance(previous, ConvStage)
+
+    @property
+    def exact_names(self) -> tuple[str, ...]:
+        return self.division.exact_names if self.division else ()
 
     def bind_frozen_tensors(self, tensors: Tensors) -> "SplitModel":
         """Return a model that reads its frozen parameters from `tensors`."""

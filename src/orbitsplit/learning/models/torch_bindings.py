@@ -10,6 +10,7 @@ from torch import nn
 
 from orbitsplit.errors import JobError
 from orbitsplit.learning.layout import Array, Tensors, restore_precision
+from orbitsplit.learning.remainders import REMAINDER_PREFIX, compute_remainder, get_exact_value
 
 
 class Binding(NamedTuple):
@@ -20,15 +21,16 @@ class Binding(NamedTuple):
     locations: list[tuple[dict[str, Any], str]]
     requires_grad: bool
     dtype: torch.dtype
-    initial_value: Array | None  # only if float32 rounds it
+    initial_value: Array | None  # only if float32 rounds it, or it has a remainder
+    remainder_names: list[str]
 
     def bind_tensor(self, tensors: Tensors) -> torch.Tensor:
         """Return the view of the session's memory."""
-        tensor, array = self.tensor, tensors[self.names[0]]
-        view = torch.from_numpy(array)
+        tensor, view = self.tensor, torch.from_numpy(tensors[self.names[0]])
         tensor.grad = None
         if self.initial_value is not None:
-            tensor.data = torch.from_numpy(restore_precision(array, self.initial_value))
+            value = get_exact_value(tensors, self.names[0])
+            tensor.data = torch.from_numpy(restore_precision(value, self.initial_value))
         else:
             tensor.data = view if self.dtype == torch.float32 else view.to(self.dtype)
         for table, key in self.locations:
@@ -42,6 +44,11 @@ class Binding(NamedTuple):
             value = table[key].detach().numpy()
             for name in self.names:
                 tensors[name][...] = value  # NumPy skips an assignment of memory to itself.
+            for name in self.remainder_names:
+                tensors[name][...] = compute_remainder(value)
+
+    def list_stored_names(self) -> list[str]:
+        return self.names + self.remainder_names
 
     def check_requires_grad(self) -> None:
         tensor = self.tensor
@@ -78,17 +85,20 @@ def list_bindings(
             for table in tables:
                 for key, tensor in table.items():
                     if (name := f"{prefix}.{key}") in initial_tensors:
-                        binding = bindings.setdefault(
-                            id(tensor), _create_binding(tensor, initial_tensors[name])
-                        )
+                        has_remainder = REMAINDER_PREFIX + name in initial_tensors
+                        created = _create_binding(tensor, initial_tensors[name], has_remainder)
+                        binding = bindings.setdefault(id(tensor), created)
                         binding.locations.append((table, key))
                         binding.names.append(name)
+                        if has_remainder:
+                            binding.remainder_names.append(REMAINDER_PREFIX + name)
     return list(bindings.values())
 
 
 @np.errstate(all="ignore")
-def _create_binding(tensor: torch.Tensor, value: Array) -> Binding:
+def _create_binding(tensor: torch.Tensor, value: Array, has_remainder: bool) -> Binding:
     is_exact = value.dtype == np.float32 or np.array_equal(
         value, value.astype(np.float32).astype(value.dtype)
     )
-    return Binding(tensor, [], [], tensor.requires_grad, tensor.dtype, None if is_exact else value)
+    initial_value = None if is_exact and not has_remainder else value
+    return Binding(tensor, [], [], tensor.requires_grad, tensor.dtype, initial_value, [])

@@ -14,6 +14,7 @@ from torch import nn
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.merge.sentinels import has_large_value
 from orbitsplit.learning.models.architecture import Child, check_cut
 from orbitsplit.learning.models.flops import count_former_flops
 from orbitsplit.learning.models.forward_interpreter import derive_graph
@@ -37,6 +38,7 @@ from orbitsplit.learning.models.torch_stage import (
 )
 from orbitsplit.learning.models.torch_state import can_reach
 from orbitsplit.learning.process_settings import seed_late_import
+from orbitsplit.learning.remainders import add_remainders
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 from orbitsplit.scenario import Factory
 from orbitsplit.scenario.sections.learning import Model, Training
@@ -46,6 +48,7 @@ torch.set_num_threads(1)
 
 _PROBE_CLIP_COUNT = 2
 _COUNTED_STEP_COUNT = 8  # of a model with the user's own layers, which may branch at random
+_MIN_EXACT_INTEGER = 2**23  # A smaller count of steps stays within float32's integers in any job.
 _CALL_METHODS = ("forward", "__call__", "__iter__")
 _BATCH_NORM_MODULES = (nn.BatchNorm1d, nn.BatchNorm2d, nn.BatchNorm3d, nn.SyncBatchNorm)
 
@@ -105,7 +108,10 @@ def split_user_model(
         )
     candidates = traced.untrained_parameter_names if settings.omit_frozen_parameters else []
     frozen_names = tuple(filter(reference.is_constant, candidates))
-    model = traced.split(_select_division(traced, reference, frozen_names), is_guarded=True)
+    division = _select_division(traced, reference, frozen_names)
+    if keeps_float64:
+        division = division._replace(exact_names=_list_exact_buffers(plain_model, reference))
+    model = traced.split(division, is_guarded=True)
     step_count = _COUNTED_STEP_COUNT if traced.list_custom_layers() else 1
     former_counts = count_former_flops(traced.matrix_layers, bool(traced.untrained_parameter_names))
     front, back = (
@@ -139,6 +145,21 @@ def _select_division(
             )
             return division._replace(plain_prefixes=plain_prefixes)
     return Division(False, False, frozen_names)
+
+
+def _list_exact_buffers(model: SplitModel, reference: Reference) -> tuple[str, ...]:
+    """Return the integer buffers that float32 may round: large ones, and any count but BatchNorm's."""
+    step_counters = {f"{prefix}.num_batches_tracked" for prefix in model.batch_norm_momenta}
+    return tuple(
+        name
+        for name, value in model.initial_tensors.items()
+        if value.dtype.kind != "f"
+        and value.itemsize >= 4
+        and (
+            has_large_value(value, _MIN_EXACT_INTEGER)
+            or not (name in step_counters or reference.is_constant(name))
+        )
+    )
 
 
 def _load_state(module: nn.Sequential, tensors: Tensors) -> None:
@@ -297,8 +318,10 @@ class TracedModel:
 
         If `is_guarded`, the user's own code runs in a `GuardedStage`.
         """
-        uses_kernels, uses_kernel_mode, frozen_names, plain_prefixes = division
+        uses_kernels, uses_kernel_mode, frozen_names, plain_prefixes, exact_names = division
         buffer_names = [name for name in self._buffer_names if name not in frozen_names]
+        node_tensors = add_remainders(self._tensors, exact_names)
+        untrained_names = {*buffer_names, *(node_tensors.keys() - self._tensors.keys())}
         self.module.train()
 
         def build_chain(layers: list[Layer], names: list[str]) -> Chain:
@@ -307,7 +330,7 @@ class TracedModel:
                 lambda run: (GuardedStage if is_guarded else TorchStage)(
                     self.module,
                     run,
-                    self._tensors,
+                    node_tensors,
                     frozen_names,
                     uses_kernel_mode and run[0].prefix not in plain_prefixes,
                     self._graphs,
@@ -317,7 +340,8 @@ class TracedModel:
                 self._graphs,
             )
             tensors = {name: self._tensors[name] for name in names if name not in frozen_names}
-            return Chain(stages, tensors, buffer_names, frozen_count)
+            tensors = add_remainders(tensors, [name for name in exact_names if name in tensors])
+            return Chain(stages, tensors, untrained_names, frozen_count)
 
         return SplitModel(
             front=build_chain(self._front_layers, self._front_names),

@@ -78,7 +78,9 @@ class TorchStage:
             for inner in layer.module.modules()
         )
         exposed_bindings = self._bindings if has_custom_code else []
-        self.exposed_names = [name for binding in exposed_bindings for name in binding.names]
+        self.exposed_names = [
+            name for binding in exposed_bindings for name in binding.list_stored_names()
+        ]
         # A user's `train` method may read or modify any tensor, whichever stage calls it.
         self._evaluation_bindings = (
             list_bindings([("", model)], initial_tensors)
@@ -88,7 +90,7 @@ class TorchStage:
         self._carried_names = [  # of the tensors that a pass may change
             name
             for binding in self._bindings
-            for name in binding.names
+            for name in binding.list_stored_names()
             if name not in frozen_names and (has_custom_code or not binding.requires_grad)
         ]
 
@@ -127,7 +129,9 @@ class TorchStage:
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
         """Return what a model loaded with `tensors` returns, and store what it changes in them."""
         bindings = self._evaluation_bindings
-        copies = tensors | {name: tensors[name].copy() for each in bindings for name in each.names}
+        copies = tensors | {
+            name: tensors[name].copy() for each in bindings for name in each.list_stored_names()
+        }
         views = [binding.bind_tensor(copies) for binding in bindings]
         self._model.train()  # As between a training loop's evaluations, a layer may clear a cache.
         try:

@@ -9,6 +9,7 @@ import numpy as np
 from orbitsplit.errors import JobError
 from orbitsplit.learning.layout import Tensors, restore_precision
 from orbitsplit.learning.learner import Learner
+from orbitsplit.learning.remainders import add_remainders, get_exact_value
 from orbitsplit.learning.strategies import FedAvg, RoundSummary, build_strategy
 from orbitsplit.learning.training.losses import (
     compute_logit_gradient,
@@ -49,8 +50,9 @@ def iterate_central_versions(
         setup.labels[clip_indices], setup.class_count, setup.logit_adjustment, setup.logit_smoothing
     )
     tensors = learner.version_format.parse_version(start_file or learner.initial_version)
+    node_tensors = add_remainders(tensors, setup.model.exact_names)
     front, back = (
-        ModelHalf(chain, chain.layout.flatten_tensors(tensors), settings, half_seed)
+        ModelHalf(chain, chain.layout.flatten_tensors(node_tensors), settings, half_seed)
         for chain, half_seed in zip(chains, (front_seed, back_seed), strict=True)
     )
     batch_size = settings.sensors_per_round * settings.batch_size
@@ -83,9 +85,9 @@ def iterate_central_versions(
                     )
                     front.backward(back.backward(gradient, True), False)
                 server.apply_change()
-        for name, view in views.items():
-            is_float32 = tensors[name].dtype == np.float32
-            tensors[name] = view.copy() if is_float32 else restore_precision(view, tensors[name])
+        for name in views.keys() & tensors.keys():
+            value, is_float32 = get_exact_value(views, name), tensors[name].dtype == np.float32
+            tensors[name] = value.copy() if is_float32 else restore_precision(value, tensors[name])
         yield learner.version_format.format_version(tensors)
 
 

@@ -30,6 +30,7 @@ from orbitsplit.learning.merge.buffers import remove_statistics_lag
 from orbitsplit.learning.merge.merger import Merger, Update
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX
 from orbitsplit.learning.models.stages import Batch, Chain, SplitModel
+from orbitsplit.learning.remainders import add_remainders, get_exact_value
 from orbitsplit.learning.training import fused
 from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
 from orbitsplit.learning.training.optimizers import Optimizer
@@ -39,7 +40,7 @@ _SEED_INCREMENT = 0x9E3779B97F4A7C15
 _WORD_MASK = 2**64 - 1
 # It takes a chain, the gradient of its parameters, which it overwrites, and those parameters.
 GradientCorrection = Callable[[Chain, FloatArray, FloatArray], None]
-Terms = Sequence[tuple[FloatArray, int]]  # each node's weights and clip count
+Terms = Sequence[tuple[Array, int]]  # each node's weights and clip count
 
 
 @dataclass(frozen=True)
@@ -175,7 +176,7 @@ class BackSession:
         self._setup, self._codec = setup, setup.codec
         self._allows_fused_step = True
         self._correct_gradient: GradientCorrection | None = None
-        tensors = view_file_tensors(version_file)
+        tensors = add_remainders(view_file_tensors(version_file), setup.model.exact_names)
         self._base_front = setup.model.front.layout.flatten_tensors(tensors)
         self._base_back = setup.model.back.layout.flatten_tensors(tensors)
         self._large_bases = {name: tensors[name].copy() for name in setup.merger.large_buffers}
@@ -232,16 +233,26 @@ class BackSession:
                 part = layout.slices[name]
                 values = change[part.start - start : part.stop - start]
                 changes[name] = values.reshape(layout.shapes[name])
-        for name in layout.shapes.keys() & merger.large_buffers.keys():
-            changes[name], changes[FLAG_PREFIX + name] = merger.large_buffers[name].compute_change(
-                self._large_bases[name],
-                [(layout.view_tensor(weights, name), count) for weights, count in terms],
-            )
+        for name in layout.shapes.keys() & {*merger.large_buffers, *self._setup.model.exact_names}:
+            node_values = [
+                (get_exact_value(layout.view_tensors(weights), name), count)
+                for weights, count in terms
+            ]
+            if buffer := merger.large_buffers.get(name):
+                changes[name], changes[FLAG_PREFIX + name] = buffer.compute_change(
+                    self._large_bases[name], node_values
+                )
+            else:
+                base_value = get_exact_value(layout.view_tensors(base), name)
+                flat_values = [(value.ravel(), count) for value, count in node_values]
+                change = _average_change(base_value.ravel(), flat_values)
+                changes[name] = change.reshape(base_value.shape)
         return changes
 
     def _encode_changes(self, changes: Tensors) -> Update:
         merger = self._setup.merger
-        dtype = np.float64 if merger.large_buffers or merger.fine_names else np.float32
+        needs_float64 = merger.large_buffers or merger.fine_names or self._setup.model.exact_names
+        dtype = np.float64 if needs_float64 else np.float32
         return merger.encode_change(merger.layout.flatten_tensors(changes, dtype))
 
     def _get_half(self, sensor: int | None) -> ModelHalf:
