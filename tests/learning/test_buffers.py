@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from orbitsplit.learning.layout import format_tensors, parse_tensors
-from orbitsplit.learning.merge.merger import build_merger
+from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.scenario import load_scenario
 
 
@@ -17,7 +17,7 @@ class BufferChain:
         scenario = load_scenario(None, {"strategy.optimizer": "fedavg"} | (overrides or {}))
         self.name, self.values = name, [initial_value]
         self.file = format_tensors({name: initial_value, "weight": np.ones(1, np.float32)})
-        self.merger = build_merger(scenario, self.file, [name], 4)
+        self.merger = Merger(scenario, self.file, [name], 4)
         self.state = self.merger.initial_state
 
     def commit_changes(self, contributions):

@@ -11,7 +11,7 @@ from orbitsplit import run_job
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError
 from orbitsplit.learning.layout import format_tensors, parse_tensors
-from orbitsplit.learning.merge.merger import build_merger
+from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.learning.models.torch_model import create_builtin_module
 from orbitsplit.learning.training.sessions import BatchSampler
@@ -24,7 +24,7 @@ ONE_RELAY = {"fleet.regions": [{"relay_count": 1}], "fleet.sensors_per_relay": 1
 
 def measure_step(overrides, contribution_count=1, staleness=0, relay_count=1):
     """Return the norm of the first step, for a fixed mean change."""
-    merger = build_merger(load_scenario(None, overrides), VERSION_0, (), relay_count)
+    merger = Merger(load_scenario(None, overrides), VERSION_0, (), relay_count)
     weight, merged_sum = merger.get_weight(8, staleness), merger.create_sum()
     payload = merger.encode_change(np.array([1, 2, -3, 1], np.float32)).payload
     for _ in range(contribution_count):

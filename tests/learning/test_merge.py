@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.layout import format_tensors, parse_tensors
 from orbitsplit.learning.merge.checksums import combine_checksums, compute_checksums
-from orbitsplit.learning.merge.merger import build_merger
+from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.scenario import apply_overrides, load_scenario
 
 INT32_MAX = 2**31 - 1
@@ -30,7 +30,7 @@ def create_merger(overrides=None, version_file=VERSION_0, buffer_names=(), relay
     scenario = apply_overrides(
         load_scenario(None, {"strategy.optimizer": "fedavg"}), overrides or {}
     )
-    return build_merger(scenario, version_file, buffer_names, relay_count)
+    return Merger(scenario, version_file, buffer_names, relay_count)
 
 
 def create_entries(*weights):

@@ -19,7 +19,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from orbitsplit.learning.merge.merger import build_merger
+from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.protocol.consensus.record import ManifestEntry, VersionInfo, encode
 from orbitsplit.protocol.stored import StoredVersion, encode_archived_version
 from orbitsplit.records import events
@@ -103,7 +103,7 @@ class RunBuilder:
         self.add_transmission(0, 1, 271, 272, 5000, "handoff")
         self._add_manifest(None, 0, [])
         scenario = msgspec.convert(self.settings, Scenario)
-        self._merger = build_merger(scenario, self.version_files[0], [], RELAY_COUNT)
+        self._merger = Merger(scenario, self.version_files[0], [], RELAY_COUNT)
         self._state = self._merger.initial_state
         for start_s, close_s in itertools.pairwise(round_starts_s):
             self._add_round(start_s, close_s)

@@ -18,7 +18,7 @@ from orbitsplit.learning import kernels
 from orbitsplit.learning.buffer_words import select_buffer_words
 from orbitsplit.learning.codecs import Float32ActivationCodec, Uint8ActivationCodec
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, Tensors, parse_tensors
-from orbitsplit.learning.merge.merger import Merger, Update, build_merger
+from orbitsplit.learning.merge.merger import Merger, Update
 from orbitsplit.learning.metrics import Evaluation, compute_evaluation
 from orbitsplit.learning.models.building import build_split_model, rebuild_builtin_model
 from orbitsplit.learning.models.portability import pickle_model
@@ -195,15 +195,15 @@ class Learner:
 
     @functools.cached_property
     def merger(self) -> Merger:
-        return build_merger(
+        return Merger(
             self._scenario,
             self.initial_version,
             self.buffer_names,
             self._relay_count,
-            self.version_format,
-            self.aliases,
-            self.wide_buffer_names,
-            self.fine_buffer_names,
+            version_format=self.version_format,
+            aliases=self.aliases,
+            wide_buffer_names=self.wide_buffer_names,
+            fine_buffer_names=self.fine_buffer_names,
         )
 
     @functools.cached_property

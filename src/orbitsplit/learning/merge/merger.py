@@ -486,30 +486,6 @@ class Merger:
         return f"strategy.factory = {self._settings.factory!r}"
 
 
-def build_merger(
-    scenario: Scenario,
-    initial_version_file: Buffer,
-    buffer_names: Collection[str],
-    relay_count: int,
-    version_format: VersionFormat | None = None,
-    aliases: Mapping[str, str] | None = None,
-    wide_buffer_names: Collection[str] = (),
-    fine_buffer_names: Collection[str] = (),
-) -> Merger:
-    """Return the merger of a job. `buffer_names` are the tensors that are not trained."""
-    return Merger(
-        scenario,
-        initial_version_file,
-        buffer_names,
-        relay_count,
-        None,
-        version_format,
-        aliases,
-        wide_buffer_names,
-        fine_buffer_names,
-    )
-
-
 def _is_out_of_range(values: Array) -> bool:
     """No int32 is above the limit, which saves a pass over the usual payload."""
     return int(values.min()) < -MAX_FIXED_POINT_VALUE or (
