@@ -6,7 +6,6 @@ import torch
 from orbitsplit.learning.models.torch_flops import FlopCounter
 
 
-@pytest.mark.xfail(strict=True, reason="a sparse matrix counts as dense")
 @pytest.mark.filterwarnings("ignore:Sparse")
 @pytest.mark.parametrize("convert", [torch.Tensor.to_sparse, torch.Tensor.to_sparse_csr])
 @pytest.mark.parametrize(

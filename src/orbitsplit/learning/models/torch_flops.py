@@ -33,7 +33,8 @@ _COPYING_NAMES = re.compile(
 _NORMALIZATION_NAMES = re.compile(r".*((batch|layer|group|rms)_norm|softmax).*")
 _POOLING_NAMES = re.compile(r"(?:max|avg)_pool(\d)d(?:_with_indices)?")
 _COMPOSITE_KEY = torch.DispatchKey.CompositeImplicitAutograd
-_BIASED_PRODUCT_NAMES = ("addmm", "baddbmm", "addbmm", "addmv")  # The bias is the first argument.
+# The bias is the first argument.
+_BIASED_PRODUCT_NAMES = ("addmm", "baddbmm", "addbmm", "addmv", "_sparse_addmm")
 
 
 class FlopCounter(EagerDispatchMode):  # type: ignore[no-untyped-call]
@@ -146,7 +147,12 @@ def _count_product(name: str, arguments: Sequence[Any], output: Any) -> FlopCoun
 
 def _count_matrix_flops(left: Tensor, right: Tensor) -> int:
     column_count = right.shape[-1] if right.ndim > 1 else 1
-    return (8 if left.is_complex() else 2) * left.numel() * column_count
+    count = left.numel() * column_count
+    for factor in (left, right):
+        if factor.layout != torch.strided and count:  # Only its stored values are multiplied.
+            values = factor._values() if factor.is_sparse else factor.values()
+            count = count * values.numel() // factor.numel()
+    return (8 if left.is_complex() else 2) * count
 
 
 def _count_other_flops(name: str, arguments: Sequence[Any], keywords: Any, output: Any) -> int:
