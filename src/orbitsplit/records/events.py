@@ -118,6 +118,16 @@ class TrainingComputed(RelayRow, tag=13):
     max_duration_us: int
 
 
+class TrainingExtended(RelayRow, tag=14):
+    """A sensor's transfer will end later than the planned timeouts or the previous such row explain.
+
+    `max_duration_us` is that of `TrainingComputed`, up to this transfer. Only `verify` reads this row.
+    """
+
+    base_version: int
+    max_duration_us: int
+
+
 class ScheduleAccepted(Row, tag=27):
     """In one frame with the steps of `sensors`. `time_us` is that of the `GradientsScheduled`."""
 

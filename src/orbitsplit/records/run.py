@@ -22,7 +22,6 @@ from orbitsplit.records.events import (
     GradientsSent,
     ReaderAdopted,
     Row,
-    TrainingComputed,
     TrainingStopped,
     Transmission,
 )
@@ -49,7 +48,7 @@ from orbitsplit.records.layout import (
 )
 from orbitsplit.records.log import read_rows, read_synced_rows
 from orbitsplit.records.names import NodeNames
-from orbitsplit.records.scheduled_rounds import resolve_schedules
+from orbitsplit.records.scheduled_rounds import DriverRow, resolve_schedules
 from orbitsplit.records.watermark import Watermark, read_final_watermark, read_watermark
 from orbitsplit.units import to_seconds
 
@@ -160,22 +159,22 @@ class Run:
         )
         return sorted(paths, key=lambda path: int(path.stem))
 
-    def read_history(self, inferred_rows: list[GradientsSent] | None = None) -> Iterator[Row]:
+    def read_history(
+        self,
+        inferred_rows: list[GradientsSent] | None = None,
+        driver_rows: list[DriverRow] | None = None,
+    ) -> Iterator[Row]:
         """Yield the clients' rows, file by file. Each client's rows are in the order written.
 
         The gradients of a round that a kill interrupted may follow their relay's other rows.
         They come from its schedule, and are also appended to `inferred_rows`.
+        The simulator's rows about the trainings are only appended to `driver_rows`.
         """
-        return resolve_schedules(self._read_logs(HISTORY_LOG_PATTERN), inferred_rows)
+        return resolve_schedules(self._read_logs(HISTORY_LOG_PATTERN), inferred_rows, driver_rows)
 
     def read_relay_history(self) -> Iterator[Row]:
         """Yield the relays' rows alone, which are a small part of the history."""
         return resolve_schedules(self._read_logs(RELAY_LOG_PATTERN))
-
-    def read_computed_trainings(self) -> Iterator[TrainingComputed]:
-        """Yield the workers' results, relay by relay. Formats 1 to 3 have none."""
-        rows = self._read_logs(RELAY_LOG_PATTERN)
-        return (row for row in rows if isinstance(row, TrainingComputed))
 
     def read_adoptions(self) -> dict[int, ReaderAdopted]:
         """Return the reader's first row of each version, even one whose files are absent."""

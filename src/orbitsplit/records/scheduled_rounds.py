@@ -13,18 +13,25 @@ from orbitsplit.records.events import (
     Row,
     ScheduleAccepted,
     TrainingComputed,
+    TrainingExtended,
 )
 
-_RESOLVED_TYPES = frozenset((GradientsScheduled, GradientsSent, ScheduleAccepted, TrainingComputed))
+DriverRow = TrainingComputed | TrainingExtended  # in a relay's log, but not its own
+
+_RESOLVED_TYPES = frozenset(
+    (GradientsScheduled, GradientsSent, ScheduleAccepted, TrainingComputed, TrainingExtended)
+)
 
 
 def resolve_schedules(
-    rows: Iterable[Row], inferred_rows: list[GradientsSent] | None = None
+    rows: Iterable[Row],
+    inferred_rows: list[GradientsSent] | None = None,
+    driver_rows: list[DriverRow] | None = None,
 ) -> Iterator[Row]:
     """Yield the clients' own `rows`, with each `GradientsSent` that a log lacks.
 
     The relays' logs must precede the sensors' in `rows`. The added rows are also appended to
-    `inferred_rows`.
+    `inferred_rows`. Each `DriverRow` is appended to `driver_rows`, and is not yielded.
     """
     schedules: dict[tuple[int, int], GradientsScheduled] = {}  # by relay and time of invitation
     first_steps: dict[tuple[int, int], list[int]] = {}  # the logged sensors, by relay and time
@@ -37,6 +44,8 @@ def resolve_schedules(
             yield row
         elif isinstance(row, GradientsScheduled):
             schedules[row.relay, row.time_us] = row
+        elif isinstance(row, DriverRow) and driver_rows is not None:
+            driver_rows.append(row)
         elif isinstance(row, ScheduleAccepted) and (
             schedule := schedules.get((row.relay, row.time_us))
         ):

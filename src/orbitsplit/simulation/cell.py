@@ -34,6 +34,7 @@ from orbitsplit.protocol.training.steps import (
     measure_step_message,
 )
 from orbitsplit.protocol.training.trainer import Trainer
+from orbitsplit.records.events import TrainingExtended
 from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.link_quality import PERFECT_QUALITY, get_sensor_link_quality
 from orbitsplit.simulation.round_schedule import ScheduledExchanges, compute_schedule
@@ -55,6 +56,7 @@ class SensorLink(NamedTuple):
 
 class Cell:
     transfer_us = 0  # the summed durations of the round's transfers, as in `SensorTransfer`
+    _explained_us = NEVER_US  # The round's planned timeouts and logged transfers last until then.
 
     def __init__(self, world: World, conditions: Conditions, relay: int, boot_us: int) -> None:
         self._world = world
@@ -87,6 +89,7 @@ class Cell:
     def start_round(self, now_us: int, horizon_us: int, base: AdoptedVersion) -> None:
         world, trainer = self._world.get_phase(base.info.number), self.trainer
         self._time_us, self._transfers, self.transfer_us = now_us, {}, 0
+        self._explained_us = now_us + world.timing.max_training_us
         silent = {
             sensor for sensor in trainer.silent_sensors if now_us < self._links[sensor].end_us
         }
@@ -172,7 +175,7 @@ class Cell:
             self._transfers[sensor] = changed
             if delay_us := changed.busy_until_us - transfer.busy_until_us:
                 self._delay_arrivals(sensor, transfer.message, delay_us)
-                self.transfer_us += max(delay_us, 0)
+                self._add_transfer_time(now_us, changed, max(delay_us, 0))
                 has_moved = True
         return has_moved
 
@@ -483,7 +486,19 @@ class Cell:
                 busy_until_us += round_up(self._get_reply_us(sensors[0], message), self._slot_us)
             transfer = SensorTransfer(message, kbit_s, start_us, finish_us, busy_until_us)
             self._transfers.update(dict.fromkeys(sensors, transfer))
-            self.transfer_us += busy_until_us - start_us
+            self._add_transfer_time(self._time_us, transfer, busy_until_us - start_us)
+
+    def _add_transfer_time(self, now_us: int, transfer: SensorTransfer, duration_us: int) -> None:
+        """Log a transfer that prolongs the round, because a crash can precede the round's result."""
+        self.transfer_us += duration_us
+        tag = transfer.message.tag
+        if transfer.busy_until_us > self._explained_us and self.trainer.is_current(tag):
+            timing = self._world.get_phase(tag.base_version).timing
+            max_duration_us = timing.max_training_us + self.transfer_us
+            self._explained_us = tag.invited_us + max_duration_us
+            self.trainer.effects.history.append(
+                TrainingExtended(now_us, self.relay, tag.base_version, max_duration_us)
+            )
 
     def _add_event(self, arrival_us: int, message: ToSensor | FromSensor) -> None:
         self._counter += 1

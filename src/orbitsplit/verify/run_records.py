@@ -21,6 +21,7 @@ from orbitsplit.records.layout import CONTACTS_FILE, RUN_FILE, SCENARIO_FILE, VE
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.row_tables import RowStore, RowTable
 from orbitsplit.records.run import Run
+from orbitsplit.records.scheduled_rounds import DriverRow
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.files import resolve_files
 from orbitsplit.scenario.migration import apply_format_1_defaults
@@ -107,7 +108,8 @@ class RunRecords:
         self._read_manifests()
         self._read_link_rows()
         self.inferred_gradients: list[events.GradientsSent] = []  # absent from their relays' logs
-        history = run.read_history(self.inferred_gradients)
+        self._driver_rows: list[DriverRow] = []  # Formats 1 to 3 have none.
+        history = run.read_history(self.inferred_gradients, self._driver_rows)
         self._store = RowStore(itertools.chain(history, _read_sorted_events(run)))
 
         self.interruptions = Interruptions(
@@ -212,10 +214,7 @@ class RunRecords:
     @cached_property
     def computed_trainings(self) -> dict[tuple[int, int], list[events.TrainingComputed]]:
         """The workers' results, by relay and base version."""
-        trainings = defaultdict(list)
-        for row in self.run.read_computed_trainings():
-            trainings[row.relay, row.base_version].append(row)
-        return dict(trainings)
+        return self._group_driver_rows(events.TrainingComputed)
 
     def count_payload_bytes(self, key: PayloadKey) -> int:
         """Return the payload's size. With the user's codec, that is the size of a worker's result.
@@ -321,6 +320,14 @@ class RunRecords:
         manifest = self.manifests.get(version)
         is_intact = manifest and self.compute_version_digest(version) == manifest.digest
         return self.read_version_file(version) if is_intact else None
+
+    def _group_driver_rows(self, row_type: type[RowType]) -> dict[tuple[int, int], list[RowType]]:
+        groups: defaultdict[tuple[int, int], list[RowType]] = defaultdict(list)
+        for row in self._driver_rows:
+            key = row.relay, row.base_version
+            if isinstance(row, row_type):
+                groups[key].append(row)
+        return dict(groups)
 
     def _read_link_rows(self) -> None:
         disk_rows: list[events.DiskChanged | events.DiskListed] = []

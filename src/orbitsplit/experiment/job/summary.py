@@ -91,6 +91,9 @@ def describe_run(world: World) -> dict[str, Any]:
         "training_duration_s": to_seconds(
             max(phase.timing.training_us for phase in (world, *world.phases))
         ),
+        "max_training_duration_s": to_seconds(
+            max(phase.timing.max_training_us for phase in (world, *world.phases))
+        ),
         "relay_min_training_durations_s": _list_min_training_durations_s(world),
         "step_message_byte_counts": [
             measure_round_messages(StepTag(0, version, 0, 0), world)._asdict()
