@@ -4,6 +4,8 @@ import importlib
 
 import pytest
 from tests.checker.test_timeliness import END_S, add_fault, create_run
+from tests.protocol.harness import create_ring_scenario, run_job
+from tests.seeded.promises import select_rows
 from tests.verify.test_inclusion_waits import RELAY_NODE, list_late_waits, starved  # noqa: F401
 
 from orbitsplit.records import events
@@ -31,10 +33,44 @@ def test_relay_that_idles_after_the_workers_result_violates_f2(starved, end_s): 
     assert list_late_waits(starved)
 
 
-@pytest.mark.xfail(strict=True, reason="an attempt without a worker's row counts in full")
-def test_training_that_never_ends_violates_f2(starved):  # noqa: F811
+@pytest.mark.parametrize("crash_s", [None, 2700])
+def test_training_that_never_ends_violates_f2(starved, crash_s):  # noqa: F811
+    starved.facts["max_training_duration_s"] = 40.0
     add_attempt(starved, 1, 210)
+    if crash_s:
+        starved.add_fault("crash", [RELAY_NODE], crash_s)
     assert list_late_waits(starved)
+
+
+@pytest.mark.parametrize(("logged_s", "is_late"), [(210, False), (209, True)])
+def test_unfinished_training_counts_as_far_as_its_own_transfers_explain(
+    starved,  # noqa: F811
+    logged_s,
+    is_late,
+):
+    starved.facts["max_training_duration_s"] = 40.0
+    add_attempt(starved, 1, 210)
+    starved.history.append(events.TrainingExtended(logged_s * SECOND_US, 1, 1, 5000 * SECOND_US))
+    assert bool(list_late_waits(starved)) == is_late
+
+
+@pytest.mark.parametrize("slowed_s", [None, 0, 1])
+def test_slow_first_step_that_a_crash_interrupts_is_no_violation(tmp_path, slowed_s):
+    """The sensor of relay 1 is slow from the start, or a fault slows its link at `slowed_s`."""
+    region = {"latitude_deg": 0, "longitude_deg": 0, "relay_count": 1, "sensors_per_relay": 1}
+    regions = [region | {"name": "fast", "sensors_per_relay": 3}, region | {"name": "slow"}]
+    faults = [{"kind": "crash", "targets": ["relay-1"], "at_s": 3000, "duration_s": 10}]
+    if slowed_s is None:
+        regions[1]["sensor_kbit_s"] = 0.0001
+    else:
+        outage = {"kind": "link_outage", "targets": ["sensor-3"], "rate_factor": 1e-7}
+        faults.append(outage | {"at_s": slowed_s, "duration_s": 3000})
+    overrides = {"fleet.regions": regions, "faults": faults, "round.max_staleness_versions": 100}
+    trial = run_job(create_ring_scenario(tmp_path, relay_count=2, overrides=overrides), 3200)
+    rows = select_rows(trial.read_history(), events.TrainingExtended)
+    durations_us = [trial.world.timing.max_training_us, *(row.max_duration_us for row in rows)]
+    assert max(durations_us) > 3000 * SECOND_US
+    assert {row.relay for row in rows} == (set() if slowed_s is None else {1})
 
 
 @pytest.mark.parametrize("end_s", [None, 2701])

@@ -51,6 +51,8 @@ class RunFacts(msgspec.Struct):
     update_byte_count: int
     version_byte_count: int
     round_duration_s: float | None = None  # None in early formats
+    # The planned timeouts of all steps. None if the run began without `TrainingExtended` rows.
+    max_training_duration_s: float | None = None
     relay_min_training_durations_s: list[float] = []  # with its fastest sensor; from format 4
     frozen_names: list[str] = []
     wide_buffer_names: list[str] = []
@@ -215,6 +217,11 @@ class RunRecords:
     def computed_trainings(self) -> dict[tuple[int, int], list[events.TrainingComputed]]:
         """The workers' results, by relay and base version."""
         return self._group_driver_rows(events.TrainingComputed)
+
+    @cached_property
+    def training_extensions(self) -> dict[tuple[int, int], list[events.TrainingExtended]]:
+        """By relay and base version."""
+        return self._group_driver_rows(events.TrainingExtended)
 
     def count_payload_bytes(self, key: PayloadKey) -> int:
         """Return the payload's size. With the user's codec, that is the size of a worker's result.

@@ -73,11 +73,27 @@ def iterate_credited_attempts(records: RunRecords) -> Iterator[tuple[int, Interv
 
 def _limit_period(records: RunRecords, relay: int, period: Interval, base_version: int) -> Interval:
     start_us, end_us = period
-    rows = records.computed_trainings.get((relay, base_version), ())
-    if (row := next((row for row in rows if row.time_us > start_us), None)) is None:
+    explained_us = _find_explained_duration_us(records, relay, period, base_version)
+    if explained_us is None:
         return period
-    explained_us = row.max_duration_us + _measure_pauses_us(records, relay, period)
+    explained_us += _measure_pauses_us(records, relay, period)
     return start_us, min(end_us, start_us + explained_us)
+
+
+def _find_explained_duration_us(
+    records: RunRecords, relay: int, period: Interval, base_version: int
+) -> int | None:
+    """Return the time of a training's timeouts and transfers, or None if the logs may lack it."""
+    (start_us, end_us), key = period, (relay, base_version)
+    results = [row for row in records.computed_trainings.get(key, ()) if row.time_us > start_us]
+    extensions = [
+        row for row in records.training_extensions.get(key, ()) if start_us <= row.time_us <= end_us
+    ]
+    planned_s = records.facts.max_training_duration_s
+    if not results and (planned_s is None or records.interruptions.has_relay_gap(relay, *period)):
+        return None
+    duration_us = results[0].max_duration_us if results else to_microseconds(planned_s or 0)
+    return max([duration_us, *(row.max_duration_us for row in extensions)])
 
 
 def _measure_pauses_us(records: RunRecords, relay: int, period: Interval) -> int:
