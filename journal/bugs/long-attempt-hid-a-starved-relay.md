@@ -18,7 +18,11 @@ The worker's row limited an attempt only if it was logged at or after the attemp
 
 The bound counts an attempt without its pauses, in both checkers. The first worker's row after an attempt's start limits it, in P4's cycle too.
 
-An attempt that a crash or the job's end interrupts before that row still counts in full, because no record tells it from a very slow first step.
+An attempt that a crash or the job's end interrupted before that row at first still counted in full, because no record told it from a very slow first step.
+The simulator now logs `TrainingExtended` when it starts or slows a sensor's transfer that will end later than the planned timeouts and the previous such row explain.
+Such an attempt counts up to its last row, or for `max_training_duration_s` of `run.json`. An ordinary training has no such row. A run that began without that key is judged as before.
+
+The planned timeouts are those of the fleet's slowest sensor, so one very slow sensor loosens this limit for every relay.
 
 ## Test
 
