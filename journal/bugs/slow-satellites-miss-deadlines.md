@@ -18,9 +18,10 @@ On the default constellation, a slowed aggregator, successor, replica or gateway
 
 ## Fix
 
-- **Witnesses.** A joint record supersedes an overdue write that has a failed replica. Once a quorum of one set has stored it, other replicas count with
+- **Witnesses.** A joint record supersedes an overdue write that has a failed replica. Once three satellites of either set have stored it, other replicas count with
   only its position and sets. A candidate's quorum contains one of those that counted, and a witness's vote makes it wait for a record that is
-  at least as high. That record exists on a quorum of one set, whose loss causes a cold start. An earlier verdict was that this takes seven replicas.
+  at least as high. The loss of all its copies causes a cold start, although each set may keep a quorum. An earlier verdict was that this takes seven replicas.
+  The first version required the three copies within one set, so nothing committed if both sets had the same two lost replicas and slow one.
 - **Withdrawal.** A candidate sends a link test to five neighbours with its pre-vote, and withdraws if its queues are slow. Slow satellites campaign last.
 - Votes, witness messages and resignations overtake queued records. A late message of a term does not cancel its resignation.
 - A gateway that is known to be slow gets a version in 32 parts, and tells its relays to prefer another.
@@ -44,8 +45,6 @@ any of these changes, but misses F1, which it met.
 
 ## Open
 
-- **Both sets of a joint record have the same two lost replicas and slow one.** Three copies across the two sets would be as safe, but
-  the coordinator would have to make a cold start when those three are lost, although each set has a quorum. No random job missed a deadline this way.
 - **Every copy of the newest record is lost or slow** (1 of 50 jobs with two slow satellites and one loss). The version and its state
   must then cross a slow link, in any protocol with three copies.
 - **The aggregator is slowed as it commits the first upload after a gap** (3 of 110 variants of `aggregator_fault_after_gap` miss rule 2 so, by 7 to 16 s).
@@ -57,6 +56,6 @@ any of these changes, but misses F1, which it met.
 
 ## Test
 
-tests/protocol/test_impaired_satellites.py and test_slow_gateways.py have the directed tests, and an expected failure for the joint record.
+tests/protocol/test_impaired_satellites.py and test_slow_gateways.py have the directed tests.
 test_missed_deadlines.py has the four cases and `uploads_share_slow_gateway`; that one and `aggregator_fault_after_gap` are expected to fail. The mutations `candidate_ignores_witness` and
 `witness_replaces_every_copy` guard the witnesses. No test shows the priority of votes by itself.

@@ -10,6 +10,7 @@ from tests.protocol.harness import (
     run_job,
 )
 from tests.seeded.test_rules import FIRST_MEMBERS, Constellation, create_submission
+from tests.simulation.test_drain import start_trial
 
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.consensus.peers import PeerMonitor
@@ -18,10 +19,11 @@ from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.consensus.stall import StallDetector
 from orbitsplit.protocol.consensus.transfer import split_blobs
+from orbitsplit.protocol.observations import WitnessesRequested
 from orbitsplit.records import events
 from orbitsplit.simulation.cold_start import create_first_write
 from orbitsplit.simulation.world import build_world
-from orbitsplit.units import SECOND_US
+from orbitsplit.units import NEVER_US, SECOND_US
 
 TERM = Term(0, 1, 0, 0)
 LARGE_MODEL = {"model.conv_channels": [16, 64]}
@@ -90,7 +92,6 @@ def test_witness_elects_no_candidate_that_lacks_the_confirmed_record(world):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="neither replica set has three satellites that can store")
 def test_change_of_replicas_ends_if_both_sets_have_two_lost_replicas_and_a_slow_one(world):
     constellation = Constellation(world)
     constellation.run_for(2)
@@ -224,3 +225,18 @@ def test_holder_is_slow_only_if_it_fails_every_repeat_of_its_test(world, write, 
 
 def test_holder_is_not_found_slow_if_lost_satellites_leave_too_few_successors(world, write):
     assert not run_holder_tests(world, write, None, {*range(2, 12)} - {7})
+
+
+def test_loss_of_every_copy_of_a_witnessed_record_causes_a_cold_start(tmp_path):
+    """Each replica set keeps a quorum, which would wait for that record for ever."""
+    _, simulation = start_trial(create_ring_scenario(tmp_path))
+    while simulation.progress.confirmed is None:
+        simulation.run_slot()
+    position = simulation.progress.confirmed.position
+    others = sorted(set(range(12)) - set(simulation.progress.list_replicas()))[:3]
+    holders = tuple(Member(satellite, 0) for satellite in others)
+    simulation._handle_observation(WitnessesRequested(simulation.now_us, position, holders))
+    simulation.crash_unplanned(others[:2])
+    assert simulation._cold_start_us == NEVER_US
+    simulation.crash_unplanned(others[2:])
+    assert simulation._cold_start_us != NEVER_US

@@ -75,7 +75,7 @@ MUTATIONS = {
     ),
     "witness_replaces_every_copy": (
         "protocol/consensus/replication.py",
-        "if self.record.has_single_quorum(self._list_current()):",
+        "if has_enough_copies(holders):",
         "if True:",
     ),
     "restarted_replica_counts": (

@@ -25,6 +25,13 @@ class WriteObserved(Row, tag=100):
     close_us: int
 
 
+class WitnessesRequested(Row, tag=110):
+    """From now on, an election may need the record at `position` from one of `holders`."""
+
+    position: Position
+    holders: tuple[Member, ...]
+
+
 class SuccessorChosen(Row, tag=101):
     satellite: int
     successor: int
@@ -84,7 +91,7 @@ class UploadAdvanced(Row, tag=109):
 
 
 Observation = (
-    HandoffStarted | HandoffArrived | TermStarted | ReplicasChanged | WriteObserved
+    HandoffStarted | HandoffArrived | TermStarted | ReplicasChanged | WriteObserved | WitnessesRequested
     | SuccessorChosen | CommitStarted | VersionPublished | OutcomesReleased | RelayObserved
     | PayloadCreated | CorruptionDetected | CopiesMissing | SensorsDepleted | UploadAdvanced
 )  # fmt: skip

@@ -270,7 +270,7 @@ class Simulation:
         elif isinstance(observation, o.CorruptionDetected):
             if observation.satellite not in self.supervisor.down_until_us:
                 self.crash_unplanned([observation.satellite])
-        elif isinstance(observation, o.WriteObserved):
+        elif isinstance(observation, o.WriteObserved | o.WitnessesRequested):
             self._schedule_cold_start_if_quorum_lost()
         elif isinstance(observation, o.VersionPublished):
             self._death_counts.clear()
@@ -335,10 +335,11 @@ class Simulation:
             )
 
     def _is_quorum_lost(self) -> bool:
+        """Return whether an election could lack votes, or every copy of a witnessed record."""
+        progress, is_alive = self.progress, self.supervisor.is_alive
         return any(
-            sum(map(self.supervisor.is_alive, members)) < QUORUM_SIZE
-            for members in self.progress.list_replica_sets()
-        )
+            sum(map(is_alive, members)) < QUORUM_SIZE for members in progress.list_replica_sets()
+        ) or not all(any(map(is_alive, holders)) for holders in progress.witnessed_holders.values())
 
     def _restart_fleet(self) -> None:
         names = self.world.names

@@ -1,7 +1,7 @@
 """What the observer knows of a job from the nodes' observations."""
 
 from orbitsplit.protocol import observations as o
-from orbitsplit.protocol.consensus.record import NO_POSITION, Member, Record
+from orbitsplit.protocol.consensus.record import NO_POSITION, Member, Position, Record
 
 
 class Progress:
@@ -10,6 +10,8 @@ class Progress:
         self.confirmed: o.WriteObserved | None = None  # the highest that reached a quorum
         # Those above `confirmed`. A candidate may adopt any of them, not only the highest.
         self.unconfirmed: list[o.WriteObserved] = []
+        # By position from `confirmed` on: the replicas that have stored a record with witnesses.
+        self.witnessed_holders: dict[Position, tuple[Member, ...]] = {}
         self.relay_activities: dict[int, str] = {}
         # By relay: when its activity last changed, or its upload last reached a new size.
         self.relay_progress_us: dict[int, int] = {}
@@ -42,6 +44,14 @@ class Progress:
                     for write in (*self.unconfirmed, observation)
                     if write.position > confirmed
                 ]
+                self.witnessed_holders = {
+                    position: holders
+                    for position, holders in self.witnessed_holders.items()
+                    if position >= confirmed
+                }
+            case o.WitnessesRequested():
+                if self.confirmed is None or observation.position >= self.confirmed.position:
+                    self.witnessed_holders[observation.position] = observation.holders
             case o.SuccessorChosen():
                 self._successors[observation.satellite] = observation.successor
             case o.OutcomesReleased():
@@ -54,7 +64,7 @@ class Progress:
 
     def start_epoch(self, now_us: int, record: Record) -> None:
         """Replace the observed writes by `record`, which a start or a cold start installs."""
-        self.confirmed = None
+        self.confirmed, self.witnessed_holders = None, {}
         self.started = o.WriteObserved(
             now_us, record.get_position(), False, record.members, (), (), -1, 0, 0
         )

@@ -144,13 +144,6 @@ class Record(Value, frozen=True):
             if members
         )
 
-    def has_single_quorum(self, voters: Collection[Member]) -> bool:
-        """Return whether `voters` hold a quorum of at least one of the replica sets."""
-        return any(
-            len(set(members).intersection(voters)) >= QUORUM_SIZE
-            for members in (self.members, self.old_members)
-        )
-
     def list_blob_digests(self) -> list[bytes]:
         state = self.round
         digests = [state.state_digest, state.merged_sum_digest, state.open_sum_digest]
@@ -194,6 +187,11 @@ def strip_digest(stored: bytes | None) -> bytes | None:
     if stored is None or compute_digest(stored[32:]) != stored[:32]:
         return None
     return stored[32:]
+
+
+def has_enough_copies(holders: Collection[Member]) -> bool:
+    """Return whether a record on `holders`, of either replica set, survives two losses."""
+    return len({member.satellite for member in holders}) >= QUORUM_SIZE
 
 
 def get_domain(satellite: int) -> int:

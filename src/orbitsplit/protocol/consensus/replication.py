@@ -4,15 +4,21 @@ A record is control traffic, and only the blobs that a replica lacks are bulk. A
 bulk transfer outstanding, so one that lags skips the sums that were superseded meanwhile.
 
 A joint record needs a quorum of both replica sets, and a slow replica may be unable to receive it.
-Once a quorum of one set has stored it, a replica may count as a *witness* instead: it only keeps the
-record's position and sets, and its votes then make a candidate wait for that quorum's record.
+Once three replicas of either set have stored it, another may count as a *witness* instead: it only
+keeps the record's position and sets, and its votes then make a candidate wait for one of those copies.
 """
 
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from orbitsplit.protocol.consensus.peers import PeerMonitor
-from orbitsplit.protocol.consensus.record import NO_POSITION, Member, Position, Record
+from orbitsplit.protocol.consensus.record import (
+    NO_POSITION,
+    Member,
+    Position,
+    Record,
+    has_enough_copies,
+)
 from orbitsplit.protocol.consensus.succession import get_mechanism
 from orbitsplit.protocol.consensus.transfer import split_blobs
 from orbitsplit.protocol.context import NodeContext
@@ -28,6 +34,7 @@ from orbitsplit.protocol.messages import (
     Write,
 )
 from orbitsplit.protocol.network import Network
+from orbitsplit.protocol.observations import WitnessesRequested
 from orbitsplit.units import compute_transmission_us
 
 MAX_SLOWDOWN = 3  # of a transfer, against its planned duration
@@ -107,9 +114,13 @@ class Replicator:
         return [member for member in self._replicas if member not in current]
 
     def request_witnesses(self) -> None:
-        """Ask the lagging replicas, unless a takeover could find no quorum that has the record."""
-        if self.record.has_single_quorum(self._list_current()):
-            self._context.count_branch("witnesses_requested")
+        """Ask the lagging replicas, unless two losses could leave no copy of the record."""
+        context, holders = self._context, tuple(self._list_current())
+        if has_enough_copies(holders):
+            context.count_branch("witnesses_requested")
+            context.emit_observation(
+                WitnessesRequested(context.now_us, self.record.get_position(), holders)
+            )
             satellites = {item.satellite for item in set(self.list_lagging()) - self._witnesses}
             self._network.multicast(satellites, WitnessRequest(self.record.strip_state()), "urgent")
 
@@ -194,7 +205,7 @@ class Replicator:
                 continue
             # This satellite stores last. Otherwise a takeover could adopt a record whose blobs
             # are only here, behind the very links that stalled the write.
-            if member == self._own_member and not self.record.has_single_quorum(
+            if member == self._own_member and not has_enough_copies(
                 [member, *self._list_current()]
             ):
                 continue

@@ -12,7 +12,7 @@ holder must fail three.
 """
 
 from orbitsplit.protocol.consensus.peers import MAX_PROBE_COUNT, PeerMonitor
-from orbitsplit.protocol.consensus.record import QUORUM_SIZE, Member
+from orbitsplit.protocol.consensus.record import QUORUM_SIZE, Member, has_enough_copies
 from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import LinkTest, LinkTestReply
@@ -148,7 +148,7 @@ class StallDetector:
             for satellite, _ in record.members
         ):
             timeout_us += (MAX_PROBE_COUNT + 2) * self._context.timing.control_round_trip_us
-        return not record.has_single_quorum(voters.difference(replicator.list_stalled(timeout_us)))
+        return not has_enough_copies(voters.difference(replicator.list_stalled(timeout_us)))
 
     def _get_timeout_us(self) -> int:
         return self._context.timing.stall_timeout_us << self.stall_count
