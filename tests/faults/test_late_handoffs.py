@@ -1,18 +1,9 @@
-"""An open miss of F1, on contacts that fail unforeseeably."""
+"""F1 on contacts that fail unforeseeably."""
 
-import pytest
 from tests.faults.geometries import draw_overrides, run_geometry
 
 
-class LateHandoffError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=LateHandoffError, reason="the successor is admitted late")
 def test_handoff_precedes_the_setting_although_contacts_fail(tmp_path):
     overrides = {"links.contact_failure_fraction": 0.2, "links.contact_early_end_fraction": 0.1}
     result = run_geometry(draw_overrides(1_000_092_148) | overrides, tmp_path)
-    assert result["refusal"] is None
-    assert all(problem.startswith("F1") for problem in result["problems"]), result
-    if result["problems"]:
-        raise LateHandoffError(result["problems"])
+    assert result == {"refusal": None, "problems": []}

@@ -1,6 +1,5 @@
 """Successors that are lost just before their offer, which is 30 s before the setting at 360 s."""
 
-import pytest
 from tests.protocol.harness import create_ring_scenario, create_trial
 from tests.seeded.promises import select_rows
 
@@ -15,7 +14,6 @@ def run_with_crash(directory, crash_s, targets):
     return select_rows(trial.events, events.TermStarted)
 
 
-@pytest.mark.xfail(strict=True, reason="the third candidate is admitted after the setting")
 def test_replica_takes_over_before_the_setting_if_two_successors_are_lost(tmp_path):
     terms = run_with_crash(tmp_path, 325, ["satellite-3", "satellite-4"])
     fallback, following = [term for term in terms if term.time_us > 325 * SECOND_US][:2]

@@ -100,6 +100,10 @@ class Aggregator:
         self._is_writing = self._has_near_quorum = False
         self._is_dirty = False  # the ledger, or a nonce, needs a write
         self._write_started_us = self._next_write_us = 0
+        if self._succession.pass_end_us > context.now_us:
+            fallback_us = self._succession.get_fallback_us()
+            poll_us = fallback_us - 3 * context.timing.control_round_trip_us // 2
+            context.set_timer(self._poll_replicas, max(poll_us, context.now_us))
         # The adopted record is written back under this term before anything else.
         self._write_record(
             replace(
@@ -109,7 +113,11 @@ class Aggregator:
 
     def cancel_timers(self) -> None:
         self._context.cancel_timers(
-            self._handle_tick, self._advance_round, self._handle_overdue_write
+            self._handle_tick,
+            self._advance_round,
+            self._handle_overdue_write,
+            self._poll_replicas,
+            self._force_handoff,
         )
 
     def handle_upload_part(self, gateway: int, part: UploadPart) -> None:
@@ -484,6 +492,35 @@ class Aggregator:
         write_count = 1 if self._replicator.is_stored_by(succession.successor.satellite) else 2
         duration_us = write_count * timing.write_us + 2 * timing.control_round_trip_us
         return write_us + duration_us > succession.pass_end_us
+
+    def _poll_replicas(self) -> None:
+        """Find out which replicas could be the fallback, because the handoff has not ended."""
+        context, succession = self._context, self._succession
+        self._replicator.send_heartbeat()
+        context.set_timer(self._force_handoff, max(succession.get_fallback_us(), context.now_us))
+
+    def _force_handoff(self) -> None:
+        """Offer the term to a replica that has the record, even during a write that is no commit."""
+        context, succession, replicator = self._context, self._succession, self._replicator
+        if context.now_us >= succession.pass_end_us:
+            return
+        context.set_timer(self._force_handoff, context.now_us + context.timing.slot_us)
+        record, confirmed, monitor = replicator.record, self.responder.confirmed, self._monitor
+        if confirmed is None or confirmed.round.versions[-1] != record.round.versions[-1]:
+            return
+        if self._ledger.manifest and not self._has_handoff():
+            return
+        ready = [
+            satellite
+            for satellite in self._network.list_by_distance()
+            if satellite in dict(record.members)
+            and replicator.is_stored_by(satellite)
+            and monitor.is_responsive(satellite)
+            and not monitor.is_suspected(satellite)
+        ]
+        if succession.choose_fallback(ready):
+            succession.has_flushed = True
+            self._offer_handoff()
 
     def _offer_handoff(self) -> None:
         """Tell the successor to take over. It has the last record, so it needs no bulk transfer."""

@@ -19,6 +19,7 @@ from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Member, Position, Record, Term
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.consensus.stall import create_link_test
+from orbitsplit.protocol.consensus.succession import list_setting_satellites
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
@@ -287,6 +288,10 @@ class Election:
         # The silent aggregator and the last candidate go last, because either may be dead.
         silent = (record.term.satellite, self._replica.current_term.satellite)
         others = [member for member in record.list_voters() if member.satellite not in silent]
+        timing = self._context.timing
+        term_us = time_us + timing.takeover_us - timing.failure_timeout_us
+        setting = list_setting_satellites(self._context.environment, time_us, term_us)
+        others.sort(key=lambda other: other.satellite in setting)  # Their handoff would be late.
         member, slow = self._replica.member, self._network.list_slow_satellites()
         rank = others.index(member) if member in others else len(others)
         rank -= sum(other.satellite in slow for other in others[:rank])
@@ -296,9 +301,7 @@ class Election:
             )  # also after the voters of a joint record that it did not store
         elif member.satellite in slow:
             rank += len(others)
-        self._context.set_timer(
-            self._handle_timeout, time_us + rank * self._context.timing.rank_delay_us
-        )
+        self._context.set_timer(self._handle_timeout, time_us + rank * timing.rank_delay_us)
 
     def _handle_timeout(self) -> None:
         campaign = self._campaign

@@ -1,5 +1,10 @@
-"""When an aggregator sets, and which satellite receives the handoff."""
+"""When an aggregator sets, and which satellite receives the handoff.
 
+If the successor has not taken over shortly before the setting, a replica that has the record is
+the *fallback*. It needs no change of replicas and no blob, and hands off in its turn.
+"""
+
+from collections.abc import Collection
 from itertools import filterfalse, takewhile
 
 from orbitsplit.contacts.plan import RegionPass
@@ -13,6 +18,7 @@ from orbitsplit.units import NEVER_US, SECOND_US, compute_transmission_us, to_se
 
 NO_REGION = -1
 CANDIDATE_COUNT = 3  # probed together, because two may be lost
+MIN_OFFER_COUNT = 3  # unanswered, before the fallback replaces their successor
 SUCCESSOR_SEARCH_US = 4 * 3600 * SECOND_US  # within the blocks that a contact plan retains
 
 
@@ -50,6 +56,13 @@ def rank_passes(environment: Environment, set_us: int, delay_us: int = 0) -> lis
     )
 
 
+def list_setting_satellites(environment: Environment, start_us: int, term_us: int) -> set[int]:
+    """Return the satellites that set after `start_us`, but too soon to hand off a term of `term_us`."""
+    end_us = term_us + environment.timing.handoff_lead_us
+    passes = environment.plan.list_region_passes(start_us, end_us)
+    return {entry.satellite for entry in passes if entry.end_us <= end_us}
+
+
 def find_handoff_us(environment: Environment, now_us: int, pass_end_us: int) -> int:
     """Return the latest start of a handoff that no planned partition interrupts.
 
@@ -76,7 +89,7 @@ class Succession:
         self.resend_us = 0  # of an offer that may have been lost
         self.has_flushed = False  # the last write for this successor has begun
         self.upload_end_us = 0  # of the last upload that the handoff would interrupt
-        if handoff:
+        if handoff and handoff.anchor_region != NO_REGION:
             self.anchor_region, self.pass_end_us = handoff.anchor_region, handoff.pass_end_us
         else:
             now_us = context.now_us
@@ -114,6 +127,36 @@ class Succession:
                 SuccessorChosen(now_us, context.node, self.successor.satellite)
             )
             self._probe_candidates()
+
+    def get_fallback_us(self) -> int:
+        """Return the last time at which an offer can start a term before the setting."""
+        return self.pass_end_us - 2 * self._context.timing.control_round_trip_us
+
+    def choose_fallback(self, ready: Collection[int]) -> bool:
+        """Return whether the successor is one of `ready` or has an offer, after any replacement.
+
+        `ready` are the replicas that answer and have the record, nearest first.
+        """
+        context, successor = self._context, self.successor
+        now_us, timing = context.now_us, context.timing
+        if successor is None:
+            return False
+        if self._offered_us is None:
+            if successor.satellite in ready:
+                return True
+        elif now_us < self._offered_us + MIN_OFFER_COUNT * timing.control_round_trip_us:
+            return True
+        setting = list_setting_satellites(context.environment, now_us, self.pass_end_us)
+        others = [item for item in ready if item not in setting and item != successor.satellite]
+        if not others:
+            return self.is_offered()
+        context.count_branch("fallback_successor")
+        if self.is_offered():
+            self._monitor.suspect_satellite(successor.satellite)
+        self.successor = RegionPass(others[0], NO_REGION, now_us, self.pass_end_us, 0)
+        self._candidates, self._offered_us, self.resend_us = others[:1], None, 0
+        context.emit_observation(SuccessorChosen(now_us, context.node, others[0]))
+        return True
 
     def get_handoff_us(self) -> int:
         """Return when the handoff begins; NEVER_US without a successor."""
