@@ -14,8 +14,14 @@ The search for a rare deadline repeats every step of a model whose code names a 
 
 ## Fix
 
-Open, and not attempted. Repeating only a sample would again miss a deadline that acts in one step.
+The names are now taken from each function without its logging statements (`learning/models/logging_statements.py`): calls such as `print`, `write` and `sleep` whose result is discarded,
+the assignments of local variables that only those read, and blocks that are then empty. A layer's constructor is no part of a pass. Whatever is not recognized still has every step repeated, and
+one step in 16 is repeated in any case, so the analysis decides only the cost and how early a clock is found.
+
+Repeating only a sample would again miss a deadline that acts in one step. Readings of a `float` subclass that notes comparisons were rejected: the job's own pass would get another type, and native code reads it unobserved.
+
+A layer that keeps a time in an attribute, as to limit the rate of its log, has changed its state, so each of its passes still runs twice.
 
 ## Test
 
-`tests/learning/test_timestamped_steps.py`, an expected failure.
+`tests/learning/test_timestamped_steps.py`.

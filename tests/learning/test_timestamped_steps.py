@@ -1,9 +1,15 @@
 """A layer that only logs the time should cost no more steps than one that logs a constant."""
 
+import textwrap
+
 import pytest
 from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
+from tests.experiment.studies import MODEL_SETTINGS, format_model, write_study
+from tests.plugins.test_rare_effects import set_deadline
 
-from orbitsplit import run_job
+from orbitsplit import load_scenario, run_job
+from orbitsplit.errors import JobError
+from orbitsplit.simulation.world import build_world
 
 MODEL = """
 {imports}
@@ -33,10 +39,75 @@ def count_steps(directory, imports, value):
     return len(log_path.read_text().splitlines())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="every step of code that names a clock is repeated"
-)
 def test_timestamp_adds_few_steps(tmp_path):
     plain_count = count_steps(tmp_path / "plain", "", "0")
     timed_count = count_steps(tmp_path / "timed", "import time", "time.time()")
     assert timed_count < 1.25 * plain_count
+
+
+HEADER = """
+import json, logging, os, time
+from datetime import datetime
+from time import perf_counter as read_time
+
+def format_time():
+    return datetime.now().isoformat()
+
+def is_late():
+    return time.time() > float(os.getenv("DEADLINE", "inf"))
+"""
+LOGGING_BODIES = {
+    "sleep": "time.sleep(0)",
+    "busy_wait": "end = time.monotonic() + 1e-5\nwhile time.monotonic() < end:\n    pass",
+    "duration": "start = read_time()\ninputs = inputs + 0\nlogging.info('%f', read_time() - start)",
+    "since_construction": "print(time.time() - self.start_s)",
+    "helper": "row = {'time': format_time(), 'pid': os.getpid()}\nprint(json.dumps(row))",
+    "file": "with open(os.devnull, 'a') as stream:\n    stream.write(f'{time.time()}')",
+    "local_import": "import time as clock\nif is_late():\n    print(clock.time())",
+    "finally": "try:\n    inputs = inputs + 0\nfinally:\n    print(time.time())",
+}
+DEPENDENT_BODIES = {
+    "logged_too": "late = is_late()\nprint(late)\ngain = 1 + late\ninputs = inputs * gain",
+    "early_return": "if is_late():\n    print('late')\n    return inputs * 2",
+    "in_place": "inputs = inputs.clone()\nif is_late():\n    inputs.mul_(2)",
+    "alias": "inputs = alias = inputs.clone()\nalias *= 1 + is_late()",
+    "element": "inputs = alias = inputs.clone()\nalias[0] = is_late()",
+    "loop": "for _ in range(is_late()):\n    inputs = inputs * 2",
+    "walrus": "print(late := is_late())\ninputs = inputs * (1 + late)",
+    "closure": "late = is_late()\ninputs = (lambda: inputs * (1 + late))()",
+    "exception": "try:\n    _ = 1 / (1 - is_late())\nexcept ArithmeticError:\n    return inputs * 2",
+}
+
+
+def build_learner(directory, body):
+    body = f"print('pass')\n{body}\nreturn inputs"
+    source = (
+        format_model(HEADER, "1")
+        .replace("        return inputs * self.gain", textwrap.indent(body, " " * 8))
+        .replace("self.gain = gain", "self.start_s = time.time()")
+    )
+    write_study(directory, MODEL_SETTINGS, {"model.py": source})
+    return build_world(load_scenario(directory / "scenario.toml")).learner
+
+
+def run_forward_pass(learner, seed):
+    invitation = learner.start_back(learner.initial_version, 0).invitation
+    learner.start_front(invitation, 0, seed).forward()
+
+
+@pytest.mark.parametrize("kind", LOGGING_BODIES)
+def test_layer_that_only_logs_or_waits_is_repeated_in_a_sample(tmp_path, capsys, kind):
+    learner = build_learner(tmp_path, LOGGING_BODIES[kind])
+    capsys.readouterr()
+    for seed in range(32):
+        run_forward_pass(learner, seed)
+    assert 32 <= capsys.readouterr().out.splitlines().count("pass") < 40
+
+
+@pytest.mark.parametrize("kind", DEPENDENT_BODIES)
+def test_clock_that_reaches_the_result_is_found_in_every_step(tmp_path, monkeypatch, kind):
+    learner = build_learner(tmp_path, DEPENDENT_BODIES[kind])
+    set_deadline(monkeypatch)
+    for seed in range(4):
+        with pytest.raises(JobError, match="gave two results"):
+            run_forward_pass(learner, seed)

@@ -1,13 +1,17 @@
 """The stage of a user's own code, which finds state outside the `state_dict` while the job runs."""
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from types import CodeType
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
+import torch
+from torch import nn
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.models.logging_statements import list_result_names
 from orbitsplit.learning.models.stages import Batch
 from orbitsplit.learning.models.torch_reference import (
     GRADIENT_TOLERANCE,
@@ -22,7 +26,7 @@ from orbitsplit.scenario.input_guard import watch_call
 
 STATE_TOLERANCE = 1e-4  # of a tensor's norm. A cached value may be rounded unlike a computed one.
 REPETITION_PERIOD = 16  # A half's seed advances by an odd number, so one step in 16 is repeated.
-# Each pass is repeated if the layers' code uses one of these names.
+# Each pass is repeated if the layers' code uses one of these names for more than a log.
 _UNREPEATABLE_NAMES = CLOCK_NAMES | {
     *("default_rng", "RandomState", "SeedSequence", "PCG64", "MT19937", "Philox", "SFC64"),
     *("Random", "SystemRandom", "seed", "urandom", "secrets", "uuid1", "uuid4", "getpid"),
@@ -50,14 +54,30 @@ def _watch_pass() -> Iterator[None]:
         raise JobError(str(error)) from error
 
 
+def _find_result_names(
+    modules: Sequence[tuple[str, nn.Module]], tensors: Iterable[torch.Tensor]
+) -> set[str]:
+    """Return the names that the code of a pass uses for more than a log."""
+    constructors = {
+        getattr(vars(kind).get("__init__"), "__code__", None)
+        for _, module in modules
+        for kind in type(module).__mro__
+    }
+
+    def list_used_names(code: CodeType) -> list[str]:
+        return [] if code in constructors else list_result_names(code)
+
+    return StateSnapshot(modules, tensors, list_used_names).names
+
+
 class GuardedStage(TorchStage):
     """Computes each pass from the state that its modules had at construction.
 
     So no result depends on what a process computed earlier. PyTorch would instead carry the state
     from pass to pass. While the two states differ, each pass runs on both, and different results
     raise `JobError`. A cache or a temporary value therefore costs time, but is accepted. Some
-    passes of the user's code run twice in any case, and all if it names a clock or a generator that
-    may be unseeded. The pass on the carried state reads a `PausedClock`.
+    passes of the user's code run twice in any case, and all if its result may use a clock or an
+    unseeded generator. The pass on the carried state reads a `PausedClock`.
     """
 
     def __init__(self, *arguments: Any) -> None:
@@ -70,10 +90,14 @@ class GuardedStage(TorchStage):
             for prefix, module in modules
             if is_custom(module)
         ]
-        self._snapshot = StateSnapshot(modules, self._model.state_dict(keep_vars=True).values())
+        tensors = self._model.state_dict(keep_vars=True).values()
+        self._snapshot = StateSnapshot(modules, tensors)
         self._clock: PausedClock | None = PausedClock()
         self._evaluation_count = 0
-        is_suspect = not self._snapshot.names.isdisjoint(_UNREPEATABLE_NAMES)
+        is_suspect = not (
+            self._snapshot.names.isdisjoint(_UNREPEATABLE_NAMES)
+            or _find_result_names(modules, tensors).isdisjoint(_UNREPEATABLE_NAMES)
+        )
         self._repetition_period = 1 if is_suspect else REPETITION_PERIOD
 
     @_watch_pass()

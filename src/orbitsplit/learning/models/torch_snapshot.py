@@ -50,11 +50,18 @@ class _Variable(NamedTuple):
 
 
 class StateSnapshot:
-    """The state of the (prefix, module) pairs `modules` now, without `tensors`."""
+    """The state of the (prefix, module) pairs `modules` now, without `tensors`.
+
+    It covers the global variables that `list_used_names` returns for each reachable function.
+    """
 
     def __init__(
-        self, modules: Sequence[tuple[str, nn.Module]], tensors: Iterable[torch.Tensor]
+        self,
+        modules: Sequence[tuple[str, nn.Module]],
+        tensors: Iterable[torch.Tensor],
+        list_used_names: Callable[[types.CodeType], list[str]] = list_names,
     ) -> None:
+        self._list_used_names = list_used_names
         self.namespaces: dict[int, dict[str, Any]] = {}  # of the user's reachable functions, by id
         self.names: set[str] = set()  # that those use, and of the libraries' callables among them
         self._variables: list[_Variable] = []
@@ -183,7 +190,7 @@ class StateSnapshot:
 
     def _add_globals(self, function: types.FunctionType) -> None:
         """Add the variables that `function` names, in its module and in those that it refers to."""
-        names, namespaces = set(list_names(function.__code__)), [function.__globals__]
+        names, namespaces = set(self._list_used_names(function.__code__)), [function.__globals__]
         for namespace in namespaces:
             if _is_user_namespace(namespace):
                 self.namespaces[id(namespace)] = namespace
