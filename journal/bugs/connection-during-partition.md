@@ -15,8 +15,8 @@ The root fenced a machine after one such attempt.
 
 ## Fix
 
-A host keeps its frames and connects again, until the root declares the peer dead. The root tries until its timeout. A refusal stays final, since it is how a dead process answers,
-so a firewall that rejects instead of dropping is no partition.
+A host keeps its frames and connects again, until the root declares the peer dead. The root tries until its timeout. A refusal stayed final,
+which needed [another fix](rejected-connection.md).
 
 ## Test
 

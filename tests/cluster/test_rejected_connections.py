@@ -10,10 +10,7 @@ from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.reachability import Reachability
 from orbitsplit.backends.frames import EnvelopeBatch
 
-OPEN = pytest.mark.xfail(strict=True, reason="a refusal is taken for a dead host")
 
-
-@OPEN
 @pytest.mark.parametrize("error_number", [errno.ECONNREFUSED, errno.EACCES, errno.EPERM])
 def test_frames_wait_for_a_live_host(hosts, monkeypatch, error_number):  # noqa: F811
     peers, poller, frames = hosts
@@ -25,7 +22,6 @@ def test_frames_wait_for_a_live_host(hosts, monkeypatch, error_number):  # noqa:
     assert [frame.token for frame in frames] == list(range(5))
 
 
-@OPEN
 def test_machine_that_refuses_every_connection_is_unreachable():
     with wire.create_listener("127.0.0.1") as listener:
         addresses = {1: listener.getsockname()}

@@ -64,8 +64,8 @@ def test_frames_to_a_dead_host_are_dropped(hosts, monkeypatch, error_number):
     fail_connections(monkeypatch, 10**6, error_number)
     peers.send_frame(1, EnvelopeBatch(job=0, token=0, envelopes=[]))
     poller.dispatch_events(0)
-    if error_number == errno.EHOSTUNREACH:
-        peers.handle_change(1, is_alive=False)
+    assert peers.has_backlog()
+    peers.handle_change(1, is_alive=False)
     assert not peers.has_backlog()
 
 

@@ -48,10 +48,10 @@ def _start_attempt(address: tuple[str, int]) -> tuple[socket.socket, int]:
 
 
 def _finish_attempt(stream: socket.socket, error_number: int) -> bool:
-    """Return whether the machine has answered. A refusal or a reset is an answer too."""
+    """Return whether the machine has answered. A refusal may come from a firewall."""
     with stream:
         poll = select.poll()
         poll.register(stream, select.POLLOUT)
         if error_number == errno.EINPROGRESS and poll.poll(0):
             error_number = stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
-    return error_number in (0, errno.ECONNREFUSED, errno.ECONNRESET, errno.EPIPE)
+    return error_number in (0, errno.ECONNRESET, errno.EPIPE)

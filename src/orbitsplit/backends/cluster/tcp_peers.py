@@ -20,6 +20,8 @@ from orbitsplit.backends.peers import PeerHandler, Peers, decode_peer_frame
 from orbitsplit.backends.transport import Buffer, Connection, InvalidFrameError, Poller
 
 MAX_UNADMITTED_COUNT = 1024
+# A firewall can refuse a connection to a live host, so only the root declares a host dead.
+_RETRIED_ERRORS = wire.UNREACHABLE_ERRORS | {errno.ECONNREFUSED, errno.EACCES, errno.EPERM}
 
 
 class OutgoingConnection(Connection):
@@ -49,7 +51,7 @@ class OutgoingConnection(Connection):
         error_number, self._connect_error = self._connect_error, None
         if error_number == errno.EINPROGRESS:
             error_number = self._stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
-        if error_number in wire.UNREACHABLE_ERRORS:
+        if error_number in _RETRIED_ERRORS:
             backlog = list(self.backlog)
             self.close()
             time.sleep(wire.RETRY_INTERVAL_S)
