@@ -1,0 +1,84 @@
+"""The commands read a job whose records are on a worker from the copy of its last checkpoint."""
+
+import json
+import shutil
+import subprocess
+import sys
+
+import pytest
+from tests.experiment.interruptions import read_versions, run_until_killed
+from tests.experiment.releases import read_file_states, resume_run, unpack_directory
+from tests.experiment.test_received_records import send_checkpoint
+
+from orbitsplit import load_run, verify_run, write_report
+from orbitsplit.backends.recovery import recover_versions
+from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
+from orbitsplit.experiment.output_directory import lock_directory
+
+OPEN = pytest.mark.xfail(strict=True, reason="no command reads a checkpoint's copy")
+
+
+@pytest.fixture(scope="module")
+def worker_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("worker") / "run"
+    run_until_killed(directory, 2500, [1100], overrides={"stop.max_versions": 20})
+    return directory
+
+
+@pytest.fixture
+def directory(worker_directory, tmp_path):
+    """Return the launcher's directory, whose status and metrics are ahead of the checkpoint."""
+    (directory := tmp_path / "live").mkdir()
+    for name in ("inputs.json", "scenario.toml", "status.json", "metrics.csv"):
+        shutil.copy(worker_directory / name, directory)
+    send_checkpoint(worker_directory, directory)
+    with lock_directory(directory):
+        yield directory
+
+
+def run_command(*arguments):
+    command = [sys.executable, "-m", "orbitsplit", *arguments]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+@OPEN
+def test_verify_judges_the_copy_and_changes_nothing(directory):
+    files = read_file_states(directory)
+    verdict = verify_run(directory)
+    assert verdict.passed
+    assert verdict.path == str(directory)
+    assert json.loads(run_command("verify", directory, "--json")) == verdict.to_dict()
+    assert read_file_states(directory) == files
+
+
+@OPEN
+def test_report_shows_the_copied_versions(directory):
+    page = write_report(directory).read_text()
+    assert "Job live" in page
+    assert "running" in page
+    rows = (directory / "figures/recall_by_time.csv").read_text().splitlines()
+    assert len(rows) - 1 == count_copied_versions(directory)
+    assert not (directory / "run.json").exists()
+
+
+@OPEN
+def test_history_and_recover_read_the_copy(directory, worker_directory, tmp_path):
+    rows = run_command("history", directory).splitlines()
+    assert rows
+    assert set(rows) < set(run_command("history", worker_directory).splitlines())
+    run_command("recover", directory, "--output", tmp_path / "recovered/versions")
+    versions = read_versions(tmp_path / "recovered")
+    assert len(versions) == 2 * count_copied_versions(directory)
+    assert versions.items() <= read_versions(worker_directory).items()
+
+
+@OPEN
+def test_superseded_copy_is_recovered(tmp_path):
+    worker = unpack_directory(3, "interrupted", tmp_path / "worker")
+    directory = shutil.copytree(worker, tmp_path / "run")
+    shutil.rmtree(directory / "checkpoints")
+    send_checkpoint(worker, directory)
+    resume_run(directory)
+    superseded = load_run(directory / "superseded/1")
+    assert recover_versions(superseded.path, tmp_path / "recovered/versions") > 1
+    assert read_versions(tmp_path / "recovered") == read_versions(superseded.path)
