@@ -1,0 +1,101 @@
+"""The order of a set of strings differs between interpreters, unless PYTHONHASHSEED fixes it."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
+
+from orbitsplit import run_job
+
+CODE = """
+import string
+import torch
+from torch import nn
+
+def list_factors():
+    return [ord(letter) - ord("m") for letter in set(string.ascii_lowercase)]
+
+class Scaling(nn.Module):
+    def __init__(self, is_sorted):
+        super().__init__()
+        self.factors = sorted(list_factors()) if is_sorted else list_factors()
+    def forward(self, values):
+        return values * torch.tensor(self.factors) / 13
+
+def create_model(input_shape, class_count, is_sorted=False):
+    head = nn.Linear(26, class_count)
+    nn.init.zeros_(head.weight)
+    pooling = nn.AdaptiveMaxPool2d(1), nn.Flatten()
+    return nn.Sequential(nn.Conv2d(input_shape[0], 26, 3), *pooling, Scaling(is_sorted), head)
+
+class Strategy:
+    def create_state(self, parameters):
+        return {}
+    def update_parameters(self, parameters, mean_change, state, summary):
+        step = 1 + sum(index * factor for index, factor in enumerate(list_factors())) / 1e4
+        return {name: value + step * mean_change[name] for name, value in parameters.items()}, state
+"""
+XFAIL = pytest.mark.xfail(strict=True, reason="the hash seed is not fixed")
+
+
+def run_with_hash_seed(directory, hash_seed, is_sorted=False):
+    (directory / "code_with_sets.py").write_text(CODE)
+    overrides = {
+        "model.factory": f"{directory / 'code_with_sets.py'}:create_model",
+        "model.arguments.is_sorted": is_sorted,
+        "strategy.factory": f"{directory / 'code_with_sets.py'}:Strategy",
+        "stop.max_versions": 2,
+    }
+    options = {"overrides": overrides, "process_limit": 1, "report": False}
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONHASHSEED", hash_seed)
+        return run_job(TINY_SCENARIO_PATH, directory / "run", **options)
+
+
+def run_python(*arguments, hash_seed="random"):
+    command = [sys.executable, *map(str, arguments)]
+    environment = os.environ | {"PYTHONHASHSEED": hash_seed}
+    return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+
+
+def load_in_new_interpreter(run, hash_seed):
+    code = "import sys, orbitsplit; orbitsplit.load_run(sys.argv[1]).load_model()"
+    return run_python("-c", code, run.path, hash_seed=hash_seed)
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory):
+    return run_with_hash_seed(tmp_path_factory.mktemp("sets"), "1")
+
+
+@XFAIL
+def test_job_does_not_depend_on_the_hash_seed_of_its_caller(run, tmp_path):
+    assert run_with_hash_seed(tmp_path, "2").summary["final_digest"] == run.summary["final_digest"]
+
+
+@XFAIL
+def test_verify_recomputes_versions_with_the_hash_seed_of_the_job(run):
+    result = run_python("-m", "orbitsplit", "verify", run.path)
+    assert result.returncode == 0 and "P2 ok" in result.stdout, result.stdout + result.stderr
+
+
+@XFAIL
+def test_evaluate_loads_the_model_of_the_job(run):
+    result = run_python("-m", "orbitsplit", "evaluate", run.path, "--json")
+    expected_loss = run.training_metrics[-1]["loss"]
+    assert json.loads(result.stdout)["loss"] == pytest.approx(expected_loss, rel=1e-4)
+
+
+@XFAIL
+def test_load_model_refuses_another_model_than_that_of_the_job(run):
+    result = load_in_new_interpreter(run, "2")
+    assert result.returncode == 1 and "PYTHONHASHSEED=0" in result.stderr
+    assert load_in_new_interpreter(run, "0").returncode == 0
+
+
+def test_model_that_sorts_its_set_loads_with_any_hash_seed(tmp_path):
+    run = run_with_hash_seed(tmp_path, "1", is_sorted=True)
+    assert load_in_new_interpreter(run, "2").returncode == 0
