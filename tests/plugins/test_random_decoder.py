@@ -1,7 +1,6 @@
 """An update codec's decoder draws other random values for each payload."""
 
 import numpy as np
-import pytest
 import safetensors.numpy
 from msgspec.structs import replace
 
@@ -32,7 +31,6 @@ def decode_changes(directory, changes, former_format_version=None):
     return [codec.decode_values(payload).tolist() for payload in payloads]
 
 
-@pytest.mark.xfail(strict=True, reason="the decoder's seed is constant")
 def test_noise_depends_on_the_payload(tmp_path):
     first, second, repeated = decode_changes(tmp_path, [1, 2, 1])
     assert first == repeated != second

@@ -220,8 +220,9 @@ class Merger:
         training, sizes = scenario.training, self._format.segment_sizes
         if factory := find_plugin(scenario, "training.update_codec_"):
             names, scale = self.parameter_names, 2.0 ** training.get_fixed_point_bits()
+            is_former = scenario.former_format_version is not None
             return PluginPayloadCodec(
-                factory, self.layout, names, self.word_count, scale, self.aliases
+                factory, self.layout, names, self.word_count, scale, self.aliases, is_former
             )
         if training.update_bits == 32:
             return Int32PayloadCodec(sizes)

@@ -5,6 +5,7 @@ import itertools
 import math
 import operator
 import struct
+import zlib
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -121,12 +122,14 @@ class PluginPayloadCodec:
         word_count: int,
         scale: float,
         aliases: Mapping[str, str],
+        is_former: bool,
     ) -> None:
         """`names` are the parameters in `layout`, whose words are `scale` times their change.
 
-        Each of `aliases` repeats the bytes and the words of the name that it maps to.
+        Each of `aliases` repeats the bytes and the words of the name that it maps to. The stored
+        payloads of a job that `is_former` have the checksums of a decoder with a constant seed.
         """
-        self._aliases = aliases
+        self._aliases, self._is_former = aliases, is_former
         self._factory, self._layout, self._names, self._scale = factory, layout, names, scale
         self._limits = count_encoded_bytes(factory, [layout.shapes[name] for name in names])
         self._is_plain = np.ones(word_count, bool)
@@ -165,7 +168,8 @@ class PluginPayloadCodec:
             return words
         lengths = np.frombuffer(body, "<u4", len(self._names)).tolist()
         offsets = list(itertools.accumulate(lengths, initial=4 * len(lengths)))
-        instance = PluginInstance(self._factory, 0, role="decoder")
+        seed = 0 if self._is_former else zlib.crc32(body)
+        instance = PluginInstance(self._factory, seed, role="decoder")
         for name, (start, end) in zip(self._names, itertools.pairwise(offsets), strict=True):
             if name in self._aliases:
                 continue
