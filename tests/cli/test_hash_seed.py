@@ -38,7 +38,6 @@ class Strategy:
         step = 1 + sum(index * factor for index, factor in enumerate(list_factors())) / 1e4
         return {name: value + step * mean_change[name] for name, value in parameters.items()}, state
 """
-XFAIL = pytest.mark.xfail(strict=True, reason="the hash seed is not fixed")
 
 
 def run_with_hash_seed(directory, hash_seed, is_sorted=False):
@@ -71,25 +70,21 @@ def run(tmp_path_factory):
     return run_with_hash_seed(tmp_path_factory.mktemp("sets"), "1")
 
 
-@XFAIL
 def test_job_does_not_depend_on_the_hash_seed_of_its_caller(run, tmp_path):
     assert run_with_hash_seed(tmp_path, "2").summary["final_digest"] == run.summary["final_digest"]
 
 
-@XFAIL
 def test_verify_recomputes_versions_with_the_hash_seed_of_the_job(run):
     result = run_python("-m", "orbitsplit", "verify", run.path)
     assert result.returncode == 0 and "P2 ok" in result.stdout, result.stdout + result.stderr
 
 
-@XFAIL
 def test_evaluate_loads_the_model_of_the_job(run):
     result = run_python("-m", "orbitsplit", "evaluate", run.path, "--json")
     expected_loss = run.training_metrics[-1]["loss"]
     assert json.loads(result.stdout)["loss"] == pytest.approx(expected_loss, rel=1e-4)
 
 
-@XFAIL
 def test_load_model_refuses_another_model_than_that_of_the_job(run):
     result = load_in_new_interpreter(run, "2")
     assert result.returncode == 1 and "PYTHONHASHSEED=0" in result.stderr

@@ -30,6 +30,7 @@ from orbitsplit.cli.parameters import (
     VerifyFlag,
 )
 from orbitsplit.errors import InputError, JobError
+from orbitsplit.hash_seed import restart_with_job_hash_seed
 from orbitsplit.system_limits import open_standard_streams
 
 if TYPE_CHECKING:
@@ -298,6 +299,8 @@ def _exit_with_error(error: Exception, exit_status: ExitStatus) -> NoReturn:
 
 
 def main() -> None:
+    if sys.argv[1:2] in (["evaluate"], ["predict"], ["export"]):  # They call `model.factory` here.
+        restart_with_job_hash_seed()
     open_standard_streams()
     for signal_number in (signal.SIGINT, signal.SIGTERM):  # Pre-emption cleans up like Ctrl-C.
         signal.signal(signal_number, signal.default_int_handler)

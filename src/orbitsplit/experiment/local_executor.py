@@ -35,11 +35,12 @@ from orbitsplit.experiment.fork_server import (
     TaskEnded,
     TaskStarted,
 )
+from orbitsplit.hash_seed import JOB_HASH_ENVIRONMENT
 from orbitsplit.records.layout import STATUS_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.system_limits import MAX_SHARED_JOB_COUNT, open_standard_streams
 
-SERVER_ENVIRONMENT = {
+SERVER_ENVIRONMENT = JOB_HASH_ENVIRONMENT | {
     # Every process computes on one thread, which also makes forking safe.
     "OMP_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",

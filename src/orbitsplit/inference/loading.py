@@ -14,9 +14,11 @@ from torch import nn
 from orbitsplit.data.datasets import load_dataset, standardize_images
 from orbitsplit.data.preprocessing import Preprocessing, describe_preprocessing
 from orbitsplit.errors import InputError, format_user_error
+from orbitsplit.hash_seed import has_job_hash_seed
 from orbitsplit.inference.pickling import register_reducers
 from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.learning.models.torch_bindings import load_state
+from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint, is_other_function
 from orbitsplit.learning.process_settings import (
     ProcessSettings,
     isolate_caller,
@@ -135,10 +137,20 @@ def _build_model(
         guard = _create_guard(run, settings, factory)
         settings, seed = guard.scenario.model, run.settings["seed"]
         keeps_float64 = "former_format_version" not in run.settings
+        arguments = settings, input_shape, class_count, seed, keeps_float64
+        expected = run.info.get("model_fingerprint")
         with guard.guard_factories():
-            model = torch_model.create_user_module(
-                settings, input_shape, class_count, seed, keeps_float64
-            )
+            if expected and factory is None and not has_job_hash_seed():
+                actual = compute_fingerprint(
+                    torch_model.create_user_module(*arguments), input_shape
+                )
+                if is_other_function(actual, expected):
+                    raise InputError(
+                        f"model.factory = {settings.factory!r} gives another model here than in "
+                        f"{run.path}, probably because it iterates over a set of strings. Start "
+                        "Python with PYTHONHASHSEED=0, which gives the job's order"
+                    )
+            model = torch_model.create_user_module(*arguments)
         if (process_settings := read_process_settings()) != ProcessSettings():
             discard_reusable_sources()  # The next call needs the top level's effect too.
     try:

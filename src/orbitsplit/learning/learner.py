@@ -97,7 +97,7 @@ class Learner:
         self._model = model.bind_frozen_tensors(self.version_format.view_frozen_tensors())
         self._unbound_model = model
         self._pickled_model: Array | None = None  # of a user's model, in a copy
-        self.buffer_names = model.buffer_names
+        self.buffer_names, self.model_fingerprint = model.buffer_names, model.fingerprint
         self.wide_buffer_names, self.fine_buffer_names = select_buffer_words(
             scenario, model, tensors
         )

@@ -8,6 +8,7 @@ from operator import attrgetter
 from pathlib import Path
 
 from orbitsplit.errors import InputError
+from orbitsplit.hash_seed import call_with_job_hash_seed, has_job_hash_seed
 from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import RUN_FILE, VERSION_DIRECTORY
 from orbitsplit.records.run import Run, is_sweep_directory, list_defined_job_directories
@@ -60,7 +61,19 @@ def verify_run(
     With `exact`, large matrices are recomputed too, which takes as long as it did in the job.
     Without `runs_code`, no file that the run names is executed, and P2 omits what needs one.
     """
-    return apply_to_snapshot(path, lambda run: _judge_run(run, os.fspath(path), exact, runs_code))
+    path = os.fspath(path)
+    verdict = _judge_snapshot(path, exact, runs_code)
+    if verdict.get_check("P2").passed or not runs_code or has_job_hash_seed():
+        return verdict
+    settings = Run(Path(path)).settings
+    if not any(key.endswith("factory") for key in (*settings["strategy"], *settings["training"])):
+        return verdict
+    # A plug-in that iterates over a set repeats the job's versions only with the job's hash seed.
+    return call_with_job_hash_seed(partial(_judge_snapshot, path, exact, runs_code))
+
+
+def _judge_snapshot(path: str, exact: bool, runs_code: bool) -> Verdict:
+    return apply_to_snapshot(path, lambda run: _judge_run(run, path, exact, runs_code))
 
 
 def _judge_run(run: Run, path: str, exact: bool, runs_code: bool) -> Verdict:

@@ -88,6 +88,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "frozen_names": learner.version_format.frozen_names,
         "parameter_aliases": learner.aliases,
         "model": learner.describe_model(),
+        "model_fingerprint": list(learner.model_fingerprint),
         "training_duration_s": to_seconds(
             max(phase.timing.training_us for phase in (world, *world.phases))
         ),

@@ -310,6 +310,7 @@ class SplitModel:
     untrained_parameter_names: Sequence[str] = ()
     constant_buffer_names: Sequence[str] = ()  # that no step of the check has changed
     flop_counts: tuple[FlopCount, FlopCount] = (FlopCount(), FlopCount())  # of front and back
+    fingerprint: Sequence[float] = ()  # of a user's model, from `compute_fingerprint`
 
     def __post_init__(self) -> None:
         for previous, stage in itertools.pairwise(self.front.stages + self.back.stages):

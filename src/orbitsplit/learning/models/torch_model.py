@@ -20,6 +20,7 @@ from orbitsplit.learning.models.flops import count_former_flops
 from orbitsplit.learning.models.forward_interpreter import derive_graph
 from orbitsplit.learning.models.stages import Chain, Division, SplitModel
 from orbitsplit.learning.models.torch_bindings import load_state
+from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint
 from orbitsplit.learning.models.torch_flops import record_matrix_layers
 from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_layers import Layer
@@ -122,7 +123,10 @@ def split_user_model(
     )
     constant_names = list(filter(reference.is_constant, model.buffer_names))
     return dataclasses.replace(
-        model, flop_counts=(front, back), constant_buffer_names=constant_names
+        model,
+        flop_counts=(front, back),
+        constant_buffer_names=constant_names,
+        fingerprint=compute_fingerprint(create_module(None), input_shape),
     )
 
 

@@ -1,0 +1,47 @@
+"""The user's code may iterate over a set of strings, whose order depends on Python's hash seed."""
+
+import os
+import pickle
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+from orbitsplit.errors import JobError
+
+JOB_HASH_ENVIRONMENT = {"PYTHONHASHSEED": "0"}
+
+_Result = TypeVar("_Result")
+
+
+def has_job_hash_seed() -> bool:
+    return not sys.flags.hash_randomization
+
+
+def restart_with_job_hash_seed() -> None:
+    """Execute this process's command again, unless its environment fixes a hash seed."""
+    if not os.environ.get("PYTHONHASHSEED", "").isdecimal():
+        command = [sys.executable, *sys.orig_argv[1:]]
+        os.execve(sys.executable, command, os.environ | JOB_HASH_ENVIRONMENT)
+
+
+def call_with_job_hash_seed(function: Callable[[], _Result]) -> _Result:
+    """Return the result of `function` in a new interpreter. Both must be picklable."""
+    module_path = os.pathsep.join(map(os.path.abspath, sys.path))
+    with tempfile.NamedTemporaryFile() as result_file:
+        process = subprocess.run(
+            [sys.executable, "-P", "-m", __name__, result_file.name],
+            input=pickle.dumps(function),
+            env=os.environ | JOB_HASH_ENVIRONMENT | {"PYTHONPATH": module_path},
+            check=False,
+        )
+        if process.returncode:
+            raise JobError(f"the process for {function} ended with status {process.returncode}")
+        result: _Result = pickle.load(result_file)
+    return result
+
+
+if __name__ == "__main__":
+    Path(sys.argv[1]).write_bytes(pickle.dumps(pickle.load(sys.stdin.buffer)()))
