@@ -97,3 +97,12 @@ def test_replay_does_not_fill_a_gap_with_other_versions(tmp_path):
     summary = resume_run(directory, overrides | {"stop.max_versions": 6}, verify=False).summary
     assert "did not reproduce version 1, and versions/ lacks versions [1, 2]" in summary["reason"]
     assert read_versions(directory) == versions
+
+
+@pytest.mark.xfail(strict=True, reason="a damaged version is kept")
+def test_extension_restores_a_damaged_version_before_its_checkpoint(sources, tmp_path):
+    directory = shutil.copytree(sources / "short", tmp_path / "run")
+    path = load_run(directory).get_version_path(1)
+    path.write_bytes(path.read_bytes()[:-4] + b"XXXX")
+    assert resume_run(directory, {"stop.max_versions": 6}).verdict.passed
+    assert_same_record(directory, sources / "long")
