@@ -99,7 +99,6 @@ def test_replay_does_not_fill_a_gap_with_other_versions(tmp_path):
     assert read_versions(directory) == versions
 
 
-@pytest.mark.xfail(strict=True, reason="a damaged version is kept")
 def test_extension_restores_a_damaged_version_before_its_checkpoint(sources, tmp_path):
     directory = shutil.copytree(sources / "short", tmp_path / "run")
     path = load_run(directory).get_version_path(1)

@@ -214,7 +214,6 @@ def test_results_name_each_fork_and_the_earlier_optimizer(source, tmp_path):
     assert "fork_version" in (run.path / "figures/recall_by_time.csv").read_text()
 
 
-@pytest.mark.xfail(strict=True, reason="the time limit is not compared")
 def test_version_after_the_time_limit_is_refused(source, tmp_path):
     overrides = {"stop.max_time_s": source.read_commit_times_s()[FORK_VERSION] - 5}
     with pytest.raises(InputError, match=r"after stop\.max_time_s"):

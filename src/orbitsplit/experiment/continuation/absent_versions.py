@@ -1,4 +1,4 @@
-"""Versions that a client saw, but whose files the user has since deleted from `versions/`."""
+"""Versions that a client saw, but whose files in `versions/` are deleted or damaged."""
 
 import contextlib
 import shutil
@@ -11,6 +11,7 @@ from orbitsplit.experiment.continuation.rewind import count_seen_versions
 from orbitsplit.records.files import sync_directory
 from orbitsplit.records.layout import VERSION_DIRECTORY
 from orbitsplit.records.run import Run
+from orbitsplit.scenario.file_digests import hash_if_readable
 
 
 def restore_absent_versions(run_directory: Path) -> None:
@@ -18,7 +19,8 @@ def restore_absent_versions(run_directory: Path) -> None:
     run = Run(run_directory)
     model_paths = map(run.get_version_path, range(count_seen_versions(run)))
     paths = [path for model in model_paths for path in (model, model.with_suffix(".json"))]
-    if not (absent_paths := [path for path in paths if not path.exists()]):
+    damaged_paths = _find_damaged_paths(run) if paths else set()
+    if not (absent_paths := [path for path in paths if path in damaged_paths or not path.exists()]):
         return
     staging = create_staging_directory(run_directory)
     with contextlib.suppress(InputError, JobError):  # It has written the other versions.
@@ -28,3 +30,15 @@ def restore_absent_versions(run_directory: Path) -> None:
             shutil.move(staging / path.name, path)
     sync_directory(run_directory / VERSION_DIRECTORY)
     shutil.rmtree(staging)
+
+
+def _find_damaged_paths(run: Run) -> set[Path]:
+    """Return both files of each version whose manifest is unreadable or has another digest."""
+    paths = set()
+    for manifest_path in run.list_manifest_paths():
+        path = manifest_path.with_suffix(".safetensors")
+        with contextlib.suppress(InputError):
+            if hash_if_readable(path) == run.read_manifest(int(path.stem)).get("digest"):
+                continue
+        paths |= {path, manifest_path}
+    return paths

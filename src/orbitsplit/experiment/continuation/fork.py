@@ -113,7 +113,8 @@ def _check_version(source: Run, version: int, scenario: Scenario) -> None:
             "run its scenario.toml again, and fork that"
         )
     stop_s = source.read_stop_time_s() or math.inf
-    early_count = sum(time_s < stop_s for time_s in source.read_commit_times_s().values())
+    commit_times_s = source.read_commit_times_s()
+    early_count = sum(time_s < stop_s for time_s in commit_times_s.values())
     # The final version may have committed at the time of the stop, or may not be evaluated yet.
     final_version = max(early_count - 1, source.final_version or -1)
     if not 0 <= version <= final_version:
@@ -123,6 +124,11 @@ def _check_version(source: Run, version: int, scenario: Scenario) -> None:
     if version > scenario.stop.max_versions:
         raise InputError(
             f"--at-version {version} exceeds stop.max_versions = {scenario.stop.max_versions}"
+        )
+    max_time_s = scenario.stop.max_time_s
+    if version and max_time_s and (time_s := commit_times_s.get(version, 0)) > max_time_s:
+        raise InputError(
+            f"--at-version {version} committed at {time_s:g} s, after stop.max_time_s = {max_time_s:g}"
         )
 
 
