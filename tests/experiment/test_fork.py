@@ -169,7 +169,8 @@ def test_fork_is_extended_and_forked_again(source, tmp_path):
         ({}, 7, "--at-version 7: expected a version of .* from 0 to 6"),
         ({}, None, "must be given together"),
         ({"stop.max_versions": 2}, 3, "exceeds stop.max_versions = 2"),
-        ({"stop.max_time_s": 700}, 5, "the replay did not reproduce version"),
+        ({"stop.max_time_s": 700}, 5, "version 5 committed at .* after stop.max_time_s = 700"),
+        ({"stop.target_macro_recall": 0.01}, 5, "the replay did not reproduce version"),
     ],
 )
 def test_impossible_fork_is_refused_and_leaves_nothing(
