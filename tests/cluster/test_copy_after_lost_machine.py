@@ -12,14 +12,16 @@ from tests.cluster.loopback import (
     wait_until,
 )
 
-WITHOUT_CHECKPOINT = pytest.param(
+from orbitsplit.records import layout
+
+WITHOUT_REPLAY = pytest.param(
     False, marks=pytest.mark.xfail(strict=True, reason="the copy makes a cold start without disks")
 )
 
 
-@pytest.mark.parametrize("has_checkpoint", [True, WITHOUT_CHECKPOINT])
+@pytest.mark.parametrize("can_replay", [True, WITHOUT_REPLAY])
 def test_copy_continues_after_its_original(
-    cluster, scenario_path, version_gate, tmp_path, has_checkpoint
+    cluster, scenario_path, version_gate, tmp_path, can_replay
 ):
     def start_job(name):
         options = ["--resume", "--processes=6", "--set=runtime.checkpoint_interval_s=1e6"]
@@ -40,9 +42,15 @@ def test_copy_continues_after_its_original(
     wait_until(lambda: not any(psutil.Process(worker.pid).children() for worker in cluster.workers))
     version_gate.allow_versions()
     shutil.copytree(tmp_path / "run", tmp_path / "copy")
-    if not has_checkpoint:  # as after an upgrade
+    if not can_replay:  # as after an upgrade; a replay from time 0 can succeed by chance
         shutil.rmtree(tmp_path / "copy/checkpoints")
+        divergence_path = tmp_path / "copy" / layout.DIVERGENCE_FILE
+        divergence_path.parent.mkdir(exist_ok=True)
+        divergence_path.write_text("the replay did not reproduce version 3")
     assert [start_job(name).wait(WAIT_TIMEOUT_S) for name in ("run", "copy")] == [0, 0]
     summaries = [read_json(tmp_path / name / "summary.json") for name in ("run", "copy")]
     assert summaries[0]["unplanned_faults"]
-    assert summaries[0]["final_digest"] == summaries[1]["final_digest"]
+    if can_replay:
+        assert summaries[0]["final_digest"] == summaries[1]["final_digest"]
+    else:
+        assert (summaries[1]["status"], summaries[1]["cold_start_count"]) == ("finished", 1)
