@@ -7,16 +7,9 @@ from tests.simulation.test_drain import start_trial
 import orbitsplit
 from orbitsplit.records.events import ContributionAcknowledged, ContributionLost
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="P5: the drain counts contact at the planned rate, although the link is slowed",
-)
 
-
-@pytest.mark.parametrize("rate_factor", [0.1, pytest.param(0.001, marks=OPEN_BUG)])
-def test_drain_waits_for_an_upload_on_a_slowed_link(rate_factor):
-    fault = {"kind": "link_outage", "targets": ["relays"], "at_s": 60, "rate_factor": rate_factor}
+def list_outcome_types(rate_factor, target="relays"):
+    fault = {"kind": "link_outage", "targets": [target], "at_s": 60, "rate_factor": rate_factor}
     overrides = COMMON_SETTINGS | {
         "fleet.regions": [{"name": "r0", "latitude_deg": 0, "longitude_deg": 10, "relay_count": 1}],
         "constellation.satellite_count": 5,
@@ -35,5 +28,17 @@ def test_drain_waits_for_an_upload_on_a_slowed_link(rate_factor):
     trial, simulation = start_trial(orbitsplit.load_scenario(None, overrides))
     simulation.run()
     outcome_types = ContributionAcknowledged | ContributionLost
-    outcomes = [type(row) for row in trial.read_history() if isinstance(row, outcome_types)]
-    assert outcomes == [ContributionAcknowledged]
+    return [type(row) for row in trial.read_history() if isinstance(row, outcome_types)]
+
+
+@pytest.mark.parametrize("rate_factor", [0.1, 0.001])
+def test_drain_waits_for_an_upload_on_a_slowed_link(rate_factor):
+    assert list_outcome_types(rate_factor) == [ContributionAcknowledged]
+
+
+def test_drain_waits_for_an_upload_to_slowed_satellites():
+    assert list_outcome_types(0.001, "satellites") == [ContributionAcknowledged]
+
+
+def test_drain_ends_if_a_slowed_link_delivers_nothing():
+    assert list_outcome_types(1e-9) == [ContributionLost]

@@ -5,7 +5,8 @@ from dataclasses import dataclass
 
 from orbitsplit.protocol.archive.layout import compute_hop_us
 from orbitsplit.protocol.consensus.record import Member
-from orbitsplit.simulation.control import EndTrainings, pack_nodes
+from orbitsplit.simulation.conditions import Conditions
+from orbitsplit.simulation.control import EndTrainings, MoveSensors, pack_nodes
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.supervisor import Supervisor
 from orbitsplit.simulation.world import World
@@ -26,6 +27,7 @@ class ContactTotal:
     last_contact_us: int
     byte_count: float  # of two uploads, less what the contacts can carry
     spare_us: int = 0  # beyond the time for those uploads
+    slowed_us: int = NEVER_US  # the start of its first contact that a fault has slowed
 
 
 class Drain:
@@ -111,16 +113,24 @@ class Drain:
         return bool(nodes)
 
     def _is_awaiting_pass(self, now_us: int, since_us: int) -> bool:
-        """Return whether an undrained relay has had too little usable contact, and may get more."""
+        """Return whether an undrained relay has had too little usable contact, and may get more.
+
+        A slowed link that delivers no part within MAX_DRAIN_GAP_US counts as closed.
+        """
         plan, nodes = self._world.plan, list(self._iterate_undrained_nodes())
         end_us = plan.get_coverage_end_us()
         if self._drained_us != NEVER_US or (end_us is not None and now_us >= end_us):
             return False
-        totals = {node: self._count_contacts(node, since_us, now_us) for node in nodes}
+        conditions = Conditions(self._world)
+        for time_us, command in self._supervisor.command_log:
+            if not isinstance(command, MoveSensors):  # It would move them a second time.
+                conditions.apply_command(time_us, command)
+        totals = {node: self._count_contacts(node, conditions, since_us, now_us) for node in nodes}
         awaited = {
             node: total.last_contact_us
             for node, total in totals.items()
             if total.spare_us < 3 * plan.pass_window_us
+            and now_us - total.slowed_us < MAX_DRAIN_GAP_US
         }
         if any(now_us < last_us + MAX_DRAIN_GAP_US for last_us in awaited.values()):
             return True
@@ -129,11 +139,14 @@ class Drain:
         sources = plan.list_ground_contacts(now_us, end_us)["source"]
         return not awaited.keys().isdisjoint(sources.tolist())
 
-    def _count_contacts(self, node: int, since_us: int, now_us: int) -> ContactTotal:
+    def _count_contacts(
+        self, node: int, conditions: Conditions, since_us: int, now_us: int
+    ) -> ContactTotal:
         """Add the contacts of `node` since the last call to its total since `since_us`.
 
         The total begins again whenever the relay's work has advanced.
         A contact in a planned partition does not count: it may not reach the aggregator.
+        A slowed one counts in proportion to its rate, because its round trips are slower too.
         """
         world, total = self._world, self._contact_totals.get(node)
         relay = node - world.names.satellite_count
@@ -150,7 +163,11 @@ class Drain:
             others = set(range(world.plan.satellite_count)) - {satellite}
             routes = world.router.find_routes(satellite, others, start_us, 0, horizon_us=0)
             if len(routes) == len(others):
-                duration_us = end_us - start_us
+                # A link that a fault has closed for good must not prolong the drain.
+                factor = conditions.get_rate_factor(node, satellite) or 1.0
+                if factor < 1:
+                    total.slowed_us = min(total.slowed_us, start_us)
+                duration_us = int((end_us - start_us) * factor)
                 upload_us = compute_transmission_us(total.byte_count, float(contact["kbit_s"]))
                 total.spare_us += max(duration_us - upload_us, 0)
                 total.byte_count *= max(1 - duration_us / max(upload_us, 1), 0)

@@ -14,6 +14,9 @@ A part of a version or upload is delivered in segments as it crosses, under one 
 the bytes that had crossed when its contact ends. It replaces the link's earlier transfers, except
 those of the same upload, and those of a version that it continues.
 
+A slowed ground link queues no message or byte of an upload that is in its queue already, and a relay's
+repeat of an earlier request yields to its upload.
+
 A downlink checks a whole version against its digest, once for all of the relays that get those bytes.
 """
 
@@ -39,6 +42,7 @@ from orbitsplit.simulation.channel import Channel, Completion, Transfer
 from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
 from orbitsplit.simulation.link_quality import PERFECT_QUALITY, LinkQuality, get_link_quality
+from orbitsplit.simulation.repeated_messages import remove_queued_content
 from orbitsplit.simulation.selective_repeat import compute_frame_byte_count, draw_repeats
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
@@ -47,6 +51,7 @@ UNPOLLED_DOWNLOAD_COUNT = 4  # the first of a queue, so that some relays always 
 MIN_POLLED_RELAY_COUNT = 16  # In a smaller fleet, few events would share a poll's slot.
 SEGMENTS_PER_PASS_WINDOW = 32
 MIN_SEGMENT_BYTE_COUNT = 256
+REPEAT_PRIORITY = TRAFFIC_PRIORITIES["upload"] + 1
 Send = tuple[int, LinkMessage, TrafficKind]
 
 
@@ -111,6 +116,9 @@ class Links:
 
 
 class SatelliteLinks(Links):
+    # The last one of each type on each slowed uplink, with its source and the end of its contact.
+    _requests: tuple[tuple[int, int, LinkMessage], ...] = ()
+
     def __init__(self, world: World, conditions: Conditions, node: int, boot_us: int) -> None:
         super().__init__(world, conditions, node)
         links = world.scenario.links
@@ -166,6 +174,8 @@ class SatelliteLinks(Links):
                 if transfer is None:
                     self._report_undelivered(now_us, offer.peer, self._node, offer.message)
                 else:
+                    if offer.rate_factor < 1 and offer.kind == "control":
+                        self._demote_repeat(now_us, transfer)
                     self._queue_segments(self._uplink, offered_us, transfer)
         if self._uplink.next_event_us <= now_us:
             self._complete_transfers(now_us, self._uplink.advance_time(now_us))
@@ -248,7 +258,27 @@ class SatelliteLinks(Links):
             delayed = replace(packet, is_delayed=True)
             self._report_undelivered(now_us, self._node, transfer.destination, delayed)
 
+    def _demote_repeat(self, now_us: int, transfer: Transfer) -> None:
+        entry = (transfer.source, transfer.close_us, transfer.message)
+        if entry in self._requests:
+            transfer.priority = REPEAT_PRIORITY
+            return
+        others = [
+            (source, close_us, message)
+            for source, close_us, message in self._requests
+            if close_us > now_us
+            and (source, type(message)) != (transfer.source, type(transfer.message))
+        ]
+        self._requests = (*others, entry)
+
     def _queue_segments(self, channel: Channel, time_us: int, transfer: Transfer) -> None:
+        if transfer.link_kbit_s < transfer.planned_kbit_s:
+            others = channel.list_transfers(transfer.source, transfer.destination)
+            queued = [item.message for item in others if item.priority <= transfer.priority]
+            if not isinstance(transfer.message, VersionPart):
+                if (rest := remove_queued_content(transfer.message, queued)) is None:
+                    return
+                transfer.message, transfer.remaining_bytes = rest, measure_message(rest)
         part, segments = transfer.message, [transfer]
         if isinstance(part, VersionPart | UploadPart):
             others = channel.list_transfers(transfer.source, transfer.destination)
