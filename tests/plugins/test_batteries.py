@@ -181,3 +181,18 @@ def test_resume_is_exact_and_keeps_the_energy_model(tmp_path):
 def test_battery_below_one_round_is_refused(run_tiny):
     with pytest.raises(InputError, match=r"battery_wh = 1e-05 is below the 5.38e-05 Wh"):
         run_tiny("run", ENERGY | {"energy.battery_wh": 1e-5})
+
+
+@pytest.mark.xfail(strict=True, reason="the job waits for a sensor that can never train")
+@pytest.mark.parametrize(
+    ("kind", "target", "lost_count"),
+    [("crash", "sensor-0", 1), ("crash", "relay-0", 8), ("link_outage", "relay-0", 8)],
+)
+def test_job_ends_when_the_last_live_sensor_is_depleted(run_tiny, kind, target, lost_count):
+    fault = {"kind": kind, "at_s": 0, "targets": [target]}
+    run = run_tiny("run", ENERGY | {"mobility.mobile_fraction": 0, "faults": [fault]})
+    summary = run.summary
+    assert (summary["status"], summary["reason"]) == ("target_not_reached", "batteries_depleted")
+    assert summary["depleted_sensor_count"] == 48 - lost_count
+    verdict = verify_run(run.path)
+    assert verdict.passed, verdict.format_text()
