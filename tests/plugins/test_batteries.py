@@ -55,7 +55,7 @@ def depleted_run(tmp_path_factory, repository_directory):
         [*command, path, *settings], capture_output=True, text=True, check=False
     )
     assert result.returncode == 3, result.stdout + result.stderr
-    assert "every sensor's battery is depleted" in result.stdout
+    assert "every live sensor's battery is depleted" in result.stdout
     return orbitsplit.load_run(directory)
 
 
@@ -183,7 +183,6 @@ def test_battery_below_one_round_is_refused(run_tiny):
         run_tiny("run", ENERGY | {"energy.battery_wh": 1e-5})
 
 
-@pytest.mark.xfail(strict=True, reason="the job waits for a sensor that can never train")
 @pytest.mark.parametrize(
     ("kind", "target", "lost_count"),
     [("crash", "sensor-0", 1), ("crash", "relay-0", 8), ("link_outage", "relay-0", 8)],

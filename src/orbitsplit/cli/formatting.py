@@ -70,9 +70,7 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
             f"simulated {format_duration(summary['target_time_s'])}"
         )
     elif summary.get("reason") == BATTERIES_DEPLETED:
-        outcome = (
-            f"stopped at version {summary['version_count']}: every sensor's battery is depleted"
-        )
+        outcome = f"stopped at version {summary['version_count']}: every live sensor's battery is depleted"
     elif summary["status"] == "finished":
         outcome = "finished"
     else:

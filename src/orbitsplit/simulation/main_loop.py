@@ -20,6 +20,7 @@ from orbitsplit.simulation.cold_start import (
     create_first_write,
     find_highest_record,
 )
+from orbitsplit.simulation.depletion import DepletionMonitor
 from orbitsplit.simulation.drain import Drain
 from orbitsplit.simulation.faults import FaultSchedule, get_trigger
 from orbitsplit.simulation.liveness import LivenessMonitor
@@ -86,7 +87,7 @@ class Simulation:
         self._cold_start_us = NEVER_US
         self._fault_end_us = 0  # stalls are counted from here
         self._occurrence_counts: dict[int, int] = {}  # by fault index, since the last commit
-        self._depleted_sensors: set[int] = set()
+        self._depletion = DepletionMonitor(world)
         self._death_counts: dict[int, int] = {}
 
     def start(self, start_us: int, past_events: list[Row]) -> None:
@@ -101,6 +102,7 @@ class Simulation:
         self.faults.skip_fired(fired, start_us)
         active = [row for row in fired if row.end_us > start_us or row.kind == "move"]
         for row in active:
+            self._depletion.record_fault(row)
             self._await_fault_end(row)
             if row.kind in ("crash", "pause"):
                 self.supervisor.hold_nodes(row.nodes, row.end_us)
@@ -213,6 +215,7 @@ class Simulation:
         now_us = self.now_us
         if now_us >= min(self._check_us, self._get_timeout_us()):
             self._schedule_check()
+            self._stop_if_exhausted()  # A fault or a move can take the last sensor.
             since_us = max(self._fault_end_us, self._drain.empty_round_us)
             self._liveness.check_commit_gap(now_us, since_us, self._is_stopped)
         if now_us >= self._get_pending_stop_us():
@@ -226,6 +229,7 @@ class Simulation:
             self.supervisor.apply_commands(now_us, [control.StopTraining()])
         for row in self.faults.pop_due(now_us):
             self.observer.record_event(row)
+            self._depletion.record_fault(row)
             self._apply_fault(row)
             count = self._occurrence_counts.get(row.fault_index, 0)
             if count < MAX_AWAITED_OCCURRENCE_COUNT:
@@ -285,12 +289,13 @@ class Simulation:
             self.faults.handle_trigger(self.now_us, trigger)
 
     def _record_depletion(self, row: events.SensorsDepleted) -> None:
-        """Stop training once every sensor that holds a clip is depleted."""
-        if sensors := sorted(set(row.sensors) - self._depleted_sensors):
-            self._depleted_sensors.update(sensors)
+        if sensors := self._depletion.add_depleted(row.sensors):
             self.observer.record_event(events.SensorsDepleted(row.time_us, sensors))
-            if len(self._depleted_sensors) == (self.world.partition.clip_counts > 0).sum():
-                self.request_stop(events.BATTERIES_DEPLETED)
+            self._stop_if_exhausted()
+
+    def _stop_if_exhausted(self) -> None:
+        if self._depletion.is_exhausted(self.now_us):
+            self.request_stop(events.BATTERIES_DEPLETED)
 
     def replace_dead_hosts(self) -> list[str]:
         """Treat the nodes of each host that died as crashed. Return the state of each one's disks."""

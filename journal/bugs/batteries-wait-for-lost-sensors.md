@@ -1,0 +1,21 @@
+# A job with batteries waited for sensors that were lost for good
+
+## Found by
+
+The independent test of the operator's tools, as a lead.
+
+## Symptom
+
+With `energy.deplete_batteries` and one crash without an end, the job failed at `stop.max_commit_gap_s` after the last live battery was depleted.
+
+## Cause
+
+Training stopped only when every sensor with a clip was depleted. A lost sensor, or one behind a lost relay, never spends its charge.
+
+## Fix
+
+`simulation/depletion.py` also counts a sensor that a fault without an end has taken, and one that stays at such a relay. A sensor that a `move` fault has moved counts only by its own loss, because the coordinator does not know its relay. No cost without batteries.
+
+## Test
+
+`tests/plugins/test_batteries.py::test_job_ends_when_the_last_live_sensor_is_depleted`.

@@ -1,0 +1,48 @@
+"""Decides when the batteries have ended training."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from orbitsplit.records.events import FaultFired
+from orbitsplit.simulation.world import World
+from orbitsplit.units import NEVER_US
+
+
+class DepletionMonitor:
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._depleted_sensors: set[int] = set()
+        self._lost_nodes: set[int] = set()  # by a fault without an end
+        self._moved_nodes: set[int] = set()  # by a fault; only the hosts know their relays
+
+    def add_depleted(self, sensors: Iterable[int]) -> list[int]:
+        """Return those of `sensors` that were not known to be depleted."""
+        added = sorted(set(sensors) - self._depleted_sensors)
+        self._depleted_sensors.update(added)
+        return added
+
+    def record_fault(self, row: FaultFired) -> None:
+        if row.kind == "move":
+            self._moved_nodes.update(row.nodes)
+        elif row.end_us == NEVER_US and not row.rate_factor:
+            self._lost_nodes.update(row.nodes)
+
+    def is_exhausted(self, now_us: int) -> bool:
+        """Return whether a sensor is depleted, and every other one with a clip is too or is lost."""
+        if not self._depleted_sensors:
+            return False
+        return all(
+            sensor in self._depleted_sensors or self._is_lost(sensor, now_us)
+            for sensor in map(int, np.flatnonzero(self._world.partition.clip_counts))
+        )
+
+    def _is_lost(self, sensor: int, now_us: int) -> bool:
+        names = self._world.names
+        node = names.satellite_count + names.relay_count + sensor
+        if node in self._lost_nodes:
+            return True
+        if node in self._moved_nodes or not self._lost_nodes:
+            return False
+        relay, _, next_move_us = self._world.mobility.get_attachment(sensor, now_us)
+        return names.satellite_count + relay in self._lost_nodes and next_move_us == NEVER_US
