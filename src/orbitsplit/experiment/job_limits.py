@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import (
     Resources,
@@ -18,6 +20,7 @@ from orbitsplit.experiment.preview.costs import (
     measure_job_size,
 )
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT
+from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
 from orbitsplit.records.layout import REPLAYED_ENTRIES, RUN_FILE, find_record_root
 from orbitsplit.scenario.link_budget import check_crosslink_rate
 from orbitsplit.simulation.world import World
@@ -34,6 +37,35 @@ def check_training_duration(world: World) -> None:
             f"{world.sensors.kbit_s.min():g}), or lower round.step_timeout_s, "
             "training.steps_per_round or the step times"
         )
+
+
+def explain_short_step_timeout(world: World) -> str | None:
+    """Return a message if no sensor's first reply can arrive within `round.step_timeout_s`."""
+    scenario, sensors = world.scenario, world.sensors
+    if not scenario.round.step_timeout_s:
+        return None
+    if any(entry.region for entry in scenario.links.impairments):  # Others may have less latency.
+        scenario = replace(scenario, links=replace(scenario.links, impairments=()))
+    first_us = min(
+        compute_step_durations(scenario, world.learner, kbit_s, step_us).first_us
+        for kbit_s, step_us in set(
+            zip(sensors.kbit_s.tolist(), sensors.step_us.tolist(), strict=True)
+        )
+    )
+    if first_us <= compute_step_timeout_us(scenario, first_us):
+        return None
+    return (
+        f"no step can complete within round.step_timeout_s = {scenario.round.step_timeout_s:g}, "
+        f"because the fastest sensor's first reply takes {first_us / SECOND_US:g} s; raise or "
+        "remove that timeout"
+    )
+
+
+def check_new_job(world: World) -> None:
+    """Raise InputError if the job could never commit a version. A run that has begun may finish."""
+    if reason := explain_short_step_timeout(world):
+        raise InputError(reason)
+    check_crosslinks(world)
 
 
 def check_replica_set(world: World) -> None:
@@ -94,8 +126,8 @@ def _count_replay_bytes(directory: Path) -> int:
 def fit_job(world: World, task: Task, machine: Resources) -> int:
     """Return how many node processes the job may start. Raise InputError if it cannot fit."""
     check_training_duration(world)
-    if not Path(task.directory, RUN_FILE).exists():  # a run that has begun may finish
-        check_crosslinks(world)
+    if not Path(task.directory, RUN_FILE).exists():
+        check_new_job(world)
     if task.encoded_agents:  # The nodes are on the cluster's machines.
         return limit_process_count(task.process_limit)
     directory, size = Path(task.directory), measure_job_size(world)

@@ -33,8 +33,8 @@ from orbitsplit.experiment.continuation.inspection import inspect_job
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.experiment.job_limits import (
-    check_crosslinks,
     check_job_disk,
+    check_new_job,
     check_training_duration,
     fit_job,
 )
@@ -139,8 +139,8 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         case "check":
             world = build_isolated_world(_load_guarded_scenario(task), Path(task.cache_directory))
             check_training_duration(world)
-            if not (task.resume or task.stored_directory):  # a run that has begun may finish
-                check_crosslinks(world)
+            if not (task.resume or task.stored_directory):
+                check_new_job(world)
             size = msgspec.structs.replace(
                 measure_job_size(world), runs_user_code=runs_user_code(world)
             )

@@ -8,7 +8,7 @@ import numpy as np
 from orbitsplit.contacts.rows import Rows
 from orbitsplit.data.skew import summarize_skew
 from orbitsplit.experiment.capacity import Resources, measure_machine
-from orbitsplit.experiment.job_limits import check_training_duration
+from orbitsplit.experiment.job_limits import check_training_duration, explain_short_step_timeout
 from orbitsplit.experiment.preview.contacts import (
     RelayCycles,
     choose_horizon_us,
@@ -143,6 +143,8 @@ def _assess_promise(
             f"{to_seconds(takeover_us):,.0f} s exceed 3W = {3 * window_s:,.0f} s; raise "
             "links.crosslink_kbit_s, lower links.slot_ms or use a smaller model"
         )
+    if reason := explain_short_step_timeout(world):
+        reasons.append(reason)
     if cycles.covered_interval_fraction == 0:
         reasons.append(
             f"half of the relays never have contact within one window of {window_s:,.0f} s, so "
