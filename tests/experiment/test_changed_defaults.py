@@ -11,12 +11,10 @@ from orbitsplit.experiment.continuation.defaults import apply_former_defaults, g
 from orbitsplit.experiment.inputs import describe_settings
 from orbitsplit.scenario.sections.learning import FORMER_STEP_RATES
 
-OPEN = pytest.mark.xfail(strict=True, reason="a format implies its step rates")
 # The first builds of format 4 had these defaults.
 FORMER_RATES = {f"training.{name}": rate for name, rate in FORMER_STEP_RATES.items()}
 
 
-@OPEN
 @pytest.mark.parametrize("assigned", [{}, {"training.sensor_mflop_s": 2.0}], ids=str)
 def test_sweep_of_format_4_keeps_its_step_rates(tmp_path, assigned):
     resume_sweep(tmp_path / "sweep", FORMER_RATES | assigned)
@@ -26,7 +24,6 @@ def test_sweep_of_format_4_keeps_its_step_rates(tmp_path, assigned):
     assert jobs[0].scenario.training == jobs[1].scenario.training
 
 
-@OPEN
 def test_run_with_one_assigned_rate_keeps_the_other(tmp_path):
     assigned = {"training.sensor_mflop_s": 2.0}
     resume_run(tmp_path / "run", FORMER_RATES | assigned)

@@ -20,6 +20,7 @@ from orbitsplit.experiment.capacity import (
 from orbitsplit.experiment.continuation.defaults import (
     apply_former_defaults,
     get_format_defaults,
+    infer_step_rate_defaults,
     inherit_format_version,
 )
 from orbitsplit.experiment.job_reuse import copy_job, find_duplicates, locate_stored_jobs
@@ -185,6 +186,7 @@ def _load_jobs(
     else:
         sweep = read_sweep(Path(sweep), overrides, record.list_former_inputs())
     defaults = get_format_defaults(record.format_version)
+    defaults |= infer_step_rate_defaults([job.inputs for job in record.jobs.values()])
     scenarios = [
         apply_former_defaults(job.scenario, defaults, job.assigned_keys, directory)
         for job in sweep.jobs

@@ -52,11 +52,10 @@ def read_former_defaults(directory: Path) -> FormerDefaults:
     except InputError:
         return frozenset()
     defaults = defaults or get_format_defaults(_infer_defaults_version(run))
-    rates = {name: run.settings.get("training", {}).get(name) for name in FORMER_STEP_RATES}
-    if rates == FORMER_STEP_RATES:
-        defaults |= {"step_rates"}
-    elif any(rate == getattr(Training(), name) for name, rate in rates.items()):
+    training = run.settings.get("training", {})
+    if any(training.get(name) == getattr(Training(), name) for name in FORMER_STEP_RATES):
         defaults -= {"step_rates"}  # Without run.json, format 4 is inferred as 3.
+    defaults |= infer_step_rate_defaults([dict(flatten_table(training, "training."))])
     distance_km = run.settings.get("mobility", {}).get("max_distance_km", UNLIMITED_DISTANCE_KM)
     if distance_km != UNLIMITED_DISTANCE_KM:
         defaults -= {"unlimited_moves"}
@@ -68,6 +67,21 @@ def read_former_defaults(directory: Path) -> FormerDefaults:
         if run.info.get("stop_split") == "validation":  # Format 3 did not keep the split.
             return defaults - {"test_split"}
     return defaults
+
+
+def infer_step_rate_defaults(job_inputs: Collection[Mapping[str, str]]) -> FormerDefaults:
+    """Return "step_rates" if the jobs have a former rate, and no current default. Format 4 has both."""
+
+    def has_rate(rates: Mapping[str, float]) -> bool:
+        return any(
+            inputs.get(f"training.{name}") == json.dumps(rate)
+            for inputs in job_inputs
+            for name, rate in rates.items()
+        )
+
+    current_rates = {name: getattr(Training(), name) for name in FORMER_STEP_RATES}
+    is_former = has_rate(FORMER_STEP_RATES) and not has_rate(current_rates)
+    return frozenset(("step_rates",) if is_former else ())
 
 
 def apply_former_defaults(
