@@ -1,0 +1,83 @@
+"""Files that a worker's code writes, if the worker has the launcher's file system."""
+
+import sqlite3
+
+import pytest
+from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_study
+
+pytestmark = pytest.mark.xfail(strict=True, reason="the worker writes to its mirror")
+DIRECTORIES = ["'{study}'", "'.'", "os.path.dirname(__file__)"]
+# Only a worker writes, because the trial round's strategy sees no version 3.
+EXISTING_FILES = """
+import os, sqlite3
+DIRECTORY = Path({directory})
+DATABASE = sqlite3.connect(DIRECTORY / "early.db", timeout=600)
+ORIGINAL = (DIRECTORY / "read.log").read_text()
+
+def write_logs():
+    with DATABASE:
+        DATABASE.execute("insert into versions values (3)")
+    with open(DIRECTORY / "read.log", "a") as stream:
+        stream.write("3")
+"""
+NEW_FILES = """
+import os, sqlite3, torch
+DIRECTORY = Path({directory})
+
+def write_logs():
+    with open(DIRECTORY / "logs/calls.log", "a") as stream:
+        stream.write("3")
+    with sqlite3.connect(DIRECTORY / "late.db", timeout=600) as database:
+        database.execute("create table if not exists versions (version)")
+        database.execute("insert into versions values (3)")
+    os.makedirs(DIRECTORY / "states/late", exist_ok=True)
+    torch.save(3, DIRECTORY / "states/late/state.pt")
+"""
+REPLACEMENT = """
+import os, sqlite3
+PATH = Path({directory}) / "early.db"
+ORIGINAL = PATH.read_bytes()
+
+def write_logs():
+    PATH.unlink()
+    sqlite3.connect(PATH).execute("create table results as select 3")
+"""
+
+
+def run_sweep(cluster, study, header, directory, seeds):
+    header = header.format(directory=directory.format(study=study))
+    files = {
+        "strategy.py": format_strategy(header, gain="(summary.version != 3 or write_logs() or 1)"),
+        "sweep.toml": f'base = "scenario.toml"\ngrid.seed = {seeds}',
+        "read.log": "0",
+        "logs/notes.txt": "",
+    }
+    write_study(study, STRATEGY_SETTINGS, files)
+    sqlite3.connect(study / "early.db").execute("create table versions (version)")
+    arguments = ("sweep", "sweep.toml", "--processes=1", "--output=out")
+    assert cluster.start_command(*arguments, "--set=stop.max_versions=3", cwd=study).wait() == 0
+
+
+def count_rows(path, table):
+    return len(sqlite3.connect(path).execute(f"select * from {table}").fetchall())
+
+
+@pytest.mark.parametrize("directory", DIRECTORIES)
+def test_writes_of_all_jobs_reach_existing_files(cluster, tmp_path, directory):
+    run_sweep(cluster, study := tmp_path / "study", EXISTING_FILES, directory, [1, 2, 3])
+    assert (row_count := count_rows(study / "early.db", "versions")) >= 3
+    assert (study / "read.log").read_text() == "0" + "3" * row_count
+
+
+@pytest.mark.parametrize("directory", DIRECTORIES[1:])
+def test_new_files_of_all_jobs_are_kept(cluster, tmp_path, directory):
+    run_sweep(cluster, study := tmp_path / "study", NEW_FILES, directory, [1, 2, 3])
+    assert (row_count := count_rows(study / "late.db", "versions")) >= 3
+    assert (study / "logs/calls.log").read_text() == "3" * row_count
+    assert (study / "states/late/state.pt").stat().st_size
+
+
+@pytest.mark.parametrize("directory", DIRECTORIES[:2])
+def test_rows_reach_a_database_that_replaces_a_removed_input(cluster, tmp_path, directory):
+    run_sweep(cluster, study := tmp_path / "study", REPLACEMENT, directory, [1])
+    assert count_rows(study / "early.db", "results") == 1
