@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import textwrap
+from unittest import mock
 
 import msgspec
 import pytest
@@ -71,13 +72,86 @@ SOURCES = {
 }
 
 
+# Each runs in the mirror's working directory, and has the files that it must leave in the own one.
+WRITERS = {
+    "exclusive": ("open('a', 'x').write('1')", {"a": "1"}),
+    "replaced": ("open('a', 'w').write('1'); os.replace('a', 'b')", {"b": "1"}),
+    "rotated": (
+        "open('a', 'a').write('1'); os.rename('a', 'b'); open('a', 'a').write('2')",
+        {"a": "2", "b": "1"},
+    ),
+    "temporary": (
+        "file, name = tempfile.mkstemp(dir='.'); os.write(file, b'1'); os.replace(name, 'a')",
+        {"a": "1"},
+    ),
+    "moved_in": ("(DIRECTORY / 'a').write_text('1'); os.rename(DIRECTORY / 'a', 'b')", {"b": "1"}),
+    "moved_out": ("open('a', 'w').write('1'); os.rename('a', DIRECTORY / 'own/b')", {"b": "1"}),
+    "removed": ("open('a', 'w').write('1'); os.remove('a')", {}),
+    "removed_tree": (
+        "import shutil; os.makedirs('a/b'); open('a/b/c', 'w'); shutil.rmtree('a')",
+        {},
+    ),
+    "renamed_directory": (
+        """
+        for name in "12":
+            os.mkdir("staged")
+            pathlib.Path("staged/a").write_text(name)
+            os.rename("staged", name)
+        assert open("1/a").read() == "1"
+        """,
+        {"1/a": "1", "2/a": "2"},
+    ),
+    "in_memory": ("import sqlite3; sqlite3.connect(':memory:'); assert not os.listdir()", {}),
+    "subprocess": ("os.system('printf 1 > a')", {"a": "1"}),
+}
+NATIVE_FILE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stays in the mirror")
+
+
+def run_in_mirror(directory, working_directory, source, written_paths=()):
+    mirror = Mirror("mirror", str(working_directory), [], {}, list(written_paths))
+    (directory / ".mirror.json").write_bytes(msgspec.json.encode(mirror))
+    subprocess.run([sys.executable, "-c", PROGRAM, directory, textwrap.dedent(source)], check=True)
+
+
+@pytest.mark.parametrize(
+    "kind", [pytest.param(kind, marks=[NATIVE_FILE] * (kind == "subprocess")) for kind in WRITERS]
+)
+def test_write_by_a_relative_path_reaches_the_workers_own_disk(tmp_path, kind):
+    source, expected = WRITERS[kind]
+    (own_directory := tmp_path / "own").mkdir()
+    run_in_mirror(tmp_path, own_directory, source)
+    paths = [path for path in own_directory.rglob("*") if not path.is_dir()]
+    assert {str(path.relative_to(own_directory)): path.read_text() for path in paths} == expected
+    assert not any(path.is_symlink() for path in paths)
+
+
+def test_written_file_is_read_from_the_workers_own_disk(tmp_path):
+    write_files(tmp_path, {"own/a": "1"})
+    source = "assert open('a').read() == '1'"
+    run_in_mirror(tmp_path, tmp_path / "own", source, [f"{tmp_path}/own/a"])
+
+
+def test_each_question_about_a_write_gets_a_new_reply(tmp_path):
+    source = "[mirror.fetch_write_status('/a') for _ in '12']; assert REQUESTS[-1] != REQUESTS[-2]"
+    run_in_mirror(tmp_path, tmp_path, source)
+
+
+def test_workers_own_file_with_other_content_is_neither_written_nor_removed(tmp_path):
+    write_files(tmp_path, {"own/a": "own", f"mirror{tmp_path}/own/a": "sent"})
+    source = """
+        os.utime("a", (2, 2))  # as that of a sent file
+        open("a", "a").write("1")
+        assert open("a").read() == "sent1"
+        os.remove("a")
+        """
+    run_in_mirror(tmp_path, tmp_path / "own", source)
+    assert (tmp_path / "own/a").read_text() == "own"
+
+
 @pytest.mark.parametrize("kind", SOURCES)
 def test_workers_verification_uses_the_launchers_absolute_paths(tmp_path, kind):
     write_files(tmp_path / f"mirror{tmp_path}/launcher", {"gain.txt": "2", "site/notes.txt": ""})
-    mirror = Mirror("mirror", str(tmp_path), [], {}, [])
-    (tmp_path / ".mirror.json").write_bytes(msgspec.json.encode(mirror))
-    source = textwrap.dedent(SOURCES[kind])
-    subprocess.run([sys.executable, "-c", PROGRAM, tmp_path, source], check=True)
+    run_in_mirror(tmp_path, tmp_path, SOURCES[kind])
 
 
 def list_sent_names(kind, paths, code_directories):
@@ -101,3 +175,15 @@ def test_launcher_sends_no_configuration_file(tmp_path, monkeypatch):
 
 def test_launcher_sends_nothing_for_jobs_without_factories(tmp_path):
     assert list_sent_names("file", [write_files(tmp_path, {"a.txt": ""}) / "a.txt"], []) == []
+
+
+def test_launcher_answers_only_the_workers_of_its_command(monkeypatch):
+    monkeypatch.setattr(file_server, "threading", threads := mock.Mock())
+    workers = mock.Mock(session_id="own", machines={"member": None})
+    file_server.FileServer(workers, mock.Mock())
+    receive_request = workers.subscribe_topic.call_args.args[1]
+    content = msgspec.msgpack.encode(FileRequest("file", "/mirror", [], []))
+    for session_id, worker in (("other", "member"), ("own", "excluded"), ("own", "member")):
+        receive_request((0, (session_id, worker, session_id, content)))
+    answered = [call.kwargs["args"][:2] for call in threads.Thread.call_args_list]
+    assert answered == [("member", "own")]

@@ -137,10 +137,7 @@ def test_code_writes_into_a_directory_that_only_the_launcher_has(tmp_path):
     assert (tmp_path / "home/data/cache").is_dir() and (tmp_path / "home/logs/calls.log").exists()
 
 
-SENT_COPY = pytest.mark.xfail(strict=True, reason="the worker writes to its copy of an input")
-
-
-@pytest.mark.parametrize("kind", ["database", pytest.param("open_database", marks=SENT_COPY)])
+@pytest.mark.parametrize("kind", ["database", "open_database"])
 def test_rows_reach_an_existing_database_on_a_shared_file_system(cluster, tmp_path, kind):
     study = write_writing_study(tmp_path, kind)
     source = (study / "strategy.py").read_text()

@@ -5,7 +5,8 @@ import sqlite3
 import pytest
 from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_study
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the worker writes to its mirror")
+from orbitsplit.scenario.opened_files import read_input_digests
+
 DIRECTORIES = ["'{study}'", "'.'", "os.path.dirname(__file__)"]
 # Only a worker writes, because the trial round's strategy sees no version 3.
 EXISTING_FILES = """
@@ -81,3 +82,28 @@ def test_new_files_of_all_jobs_are_kept(cluster, tmp_path, directory):
 def test_rows_reach_a_database_that_replaces_a_removed_input(cluster, tmp_path, directory):
     run_sweep(cluster, study := tmp_path / "study", REPLACEMENT, directory, [1])
     assert count_rows(study / "early.db", "results") == 1
+
+
+def test_root_on_the_launcher_reads_a_cache_that_a_pool_has_written(cluster, tmp_path):
+    source = f"""
+        import os, select
+        from pathlib import Path
+        DIRECTORY = Path("{tmp_path}/caches")
+
+        class Algorithm:
+            def correct_change(self, change, context):
+                if context.base_version and "dask-scratch-space" in __file__:
+                    (DIRECTORY / str(context.base_version)).write_text("")
+                elif context.base_version and not os.listdir(DIRECTORY):
+                    select.select([], [], [], 1)  # The job must last until a pool has joined.
+                return change
+        """
+    header = f"DIRECTORY = Path('{tmp_path}/caches')"
+    gain = "len([path.read_text() for path in DIRECTORY.iterdir()] * 0 + [1])"
+    files = {"algorithm.py": source, "strategy.py": format_strategy(header, gain)}
+    settings = STRATEGY_SETTINGS + 'training.algorithm_factory = "algorithm.py:Algorithm"\n'
+    (tmp_path / "caches").mkdir()
+    study = write_study(tmp_path / "study", settings, files)
+    arguments = ("run", "scenario.toml", "--processes=3", "--output=out")
+    assert cluster.start_command(*arguments, "--set=stop.max_versions=20", cwd=study).wait() == 0
+    assert "caches" in str(read_input_digests(study / "out"))

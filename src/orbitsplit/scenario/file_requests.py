@@ -6,7 +6,6 @@ the request, stores the launcher's reply in the mirror, and renames the request.
 
 import contextlib
 import hashlib
-import io
 import os
 import time
 from pathlib import Path
@@ -22,7 +21,7 @@ from orbitsplit.scenario.written_paths import record_written_path
 PENDING_SUFFIX, ANSWERED_SUFFIX = ".pending", ".answered"
 REPLY_TIMEOUT_S = 600.0
 POLL_INTERVAL_S = 0.01
-# The modification times that mark a mirror's requested files
+# The modification times that mark a mirror's sent files
 PLACEHOLDER_TIME_NS = 1 * 10**9  # It is empty, because its directory has only been listed.
 UNCHANGED_TIME_NS = 2 * 10**9
 CHANGED_TIME_NS = 3 * 10**9  # on the launcher's machine, since the command's start
@@ -30,13 +29,13 @@ CHANGED_TIME_NS = 3 * 10**9  # on the launcher's machine, since the command's st
 _answered_stems: set[str] = set()
 _read_status = os.stat  # A mirror replaces that function by one which calls this module.
 
-RequestKind = Literal["file", "listing", "module", "record", "writer"]
+RequestKind = Literal["file", "listing", "module", "record", "write", "writer"]
 
 
 class FileRequest(msgspec.Struct):
     """A `module` is the Python files of each path. A `record` reports `opened_file` to the launcher.
 
-    The reply to `writer` has an entry for each path that the command's code has written.
+    A `write` announces one. The reply to `writer` has an entry for each path that the command's code has written.
     """
 
     kind: RequestKind
@@ -44,6 +43,7 @@ class FileRequest(msgspec.Struct):
     paths: list[str]  # on the launcher's machine
     written_paths: list[str]  # by the job's code, so the launcher's are not sent
     opened_file: OpenedFile | None = None
+    nonce: bytes = b""  # Equal requests share one reply.
 
 
 class MirrorEntry(msgspec.Struct):
@@ -90,21 +90,10 @@ def store_reply(request_path: Path, entries: list[MirrorEntry]) -> None:
 
 
 def is_requested_copy(path: str) -> bool:
-    """Return whether a mirror's `path` is a requested file that no code has modified."""
+    """Return whether a mirror's `path` is a sent file that no code has modified."""
     with contextlib.suppress(OSError):
         return _read_status(path).st_mtime_ns in (UNCHANGED_TIME_NS, CHANGED_TIME_NS)
     return False
-
-
-def is_same_content(first_path: str, second_path: str) -> bool:
-    """`FileIO` is not redirected to the mirror."""
-    with io.FileIO(first_path) as first, io.FileIO(second_path) as second:
-        return first.readall() == second.readall()
-
-
-def replace_by_link(path: str, target_path: str) -> None:
-    os.symlink(target_path, link_path := f"{path}.{os.getpid()}.link")
-    os.replace(link_path, path)
 
 
 def has_content(path: str) -> bool:

@@ -29,6 +29,7 @@ from orbitsplit.scenario.mirror import (
     get_request_directory,
     redirect_path,
     report_opened_file,
+    report_write,
     restore_path,
 )
 from orbitsplit.scenario.module_copies import get_active_copies
@@ -76,6 +77,9 @@ class JobGuard(InputGuard):
         for path, stamp in self._stamps.items():
             if _read_stamp(path) != stamp and not self._is_written(path):
                 self._check_file(path)
+                is_copy = restore_path(str(path)) != str(path)
+                if is_copy and not is_changed_since(path, self._start_ns):
+                    continue  # `share_file` has replaced it by a link to an equal file.
                 raise RestartError(f"the input {path} was rewritten while the job read its inputs")
 
     def log_native_writes(self) -> None:
@@ -175,6 +179,7 @@ class JobGuard(InputGuard):
     def _announce_write(self, path: Path) -> None:
         with file_observer.suspend_observing():
             record_written_path(self._shared_directory, restore_path(str(path)))
+            report_write(restore_path(str(path)))
 
     def _handle_native_write(self, keys: list[str], opened_path: str, path: Path) -> bool:
         is_undecided = self._is_tracing and path not in self._written_paths

@@ -17,17 +17,11 @@ from typing import Any
 
 import msgspec
 
+from orbitsplit.errors import JobError
 from orbitsplit.records.layout import MIRROR_FILE
+from orbitsplit.scenario import mirror_links
 from orbitsplit.scenario.file_digests import is_changed_since, read_file_clock_ns
-from orbitsplit.scenario.file_requests import (
-    FileRequest,
-    RequestKind,
-    has_content,
-    is_requested_copy,
-    is_same_content,
-    replace_by_link,
-    wait_for_reply,
-)
+from orbitsplit.scenario.file_requests import FileRequest, RequestKind, has_content, wait_for_reply
 from orbitsplit.scenario.mirror_entries import DirectoryIterator
 from orbitsplit.scenario.opened_files import OpenedFile, is_library_file
 from orbitsplit.scenario.sources import MODULE_PREFIX
@@ -77,6 +71,8 @@ def enter_mirror(directory: Path) -> None:
         setattr(os, name, functools.partial(_inspect_path, getattr(os, name)))
     for name in ("listdir", "scandir"):
         setattr(os, name, functools.partial(_list_directory, getattr(os, name)))
+    for name in ("rename", "replace"):
+        setattr(os, name, functools.partial(_rename_path, getattr(os, name)))
     _replace_bound_functions()
     sys.addaudithook(_handle_event)
 
@@ -105,17 +101,25 @@ def restore_path(path: str) -> str:
 def fetch_file(path: str) -> str:
     """Like `redirect_path`, after asking the launcher for a file that the user's code looks for."""
     if (launcher_path := _find_launcher_path(path)) and not has_content(_root + launcher_path):
-        _send_request("file", [launcher_path])
+        if launcher_path in _mirror.written_paths and os.access(launcher_path, os.F_OK):
+            os.makedirs(os.path.dirname(_root + launcher_path), exist_ok=True)
+            share_file(_root + launcher_path, may_create=True)  # The launcher does not send it.
+        else:
+            _send_request("file", [launcher_path])
     return redirect_path(path)
 
 
-def share_file(path: str) -> None:
-    """Precede a possible write, which must reach the user's file if the worker shares its disk."""
-    copy = redirect_path(path)
-    if copy != path and is_requested_copy(copy) and os.access(path, os.W_OK):
-        with contextlib.suppress(OSError):
-            if is_same_content(path, copy) or fetch_write_status(path):
-                replace_by_link(copy, path)
+def share_file(path: str, may_create: bool = False) -> str:
+    """Precede a possible write, which must reach the user's file if the worker shares its disk.
+
+    Return the path of the file that the write will reach.
+    """
+    if not (_root and path) or "\0" in path:
+        return path
+    copy = redirect_path(os.path.abspath(path))
+    if not copy.startswith(f"{_root}/"):
+        return path
+    return mirror_links.link_copy(_root, copy, may_create, fetch_write_status)
 
 
 def fetch_module(name: str, directories: Iterable[str]) -> bool:
@@ -129,7 +133,7 @@ def fetch_module(name: str, directories: Iterable[str]) -> bool:
 def create_parent(path: object) -> None:
     """Precede a write. The code has not created a directory that it found on the launcher's machine."""
     parent = os.path.dirname(_decode_path(path))
-    if _root and not os.access(parent, os.F_OK) and redirect_path(parent) != parent:
+    if _root and not os.access(parent, os.F_OK) and fetch_file(parent) != parent:
         with contextlib.suppress(FileExistsError):
             os.mkdir(parent)  # Its audit event creates the ancestors.
 
@@ -140,12 +144,21 @@ def report_opened_file(file: OpenedFile) -> None:
         _send_request("record", [file.path], file)
 
 
+def report_write(path: str) -> None:
+    """Precede a write to the launcher's `path`, so that no other machine takes it for an edit."""
+    if _root and not _is_temporary(path):
+        with contextlib.suppress(JobError):  # A spread job outlives its Dask scheduler.
+            _send_request("write", [path])
+
+
 def fetch_write_status(path: str) -> bool:
     """Return whether the command's code has written the launcher's `path` on any machine."""
     if not _root:
         return False
-    _send_request("writer", [path])
-    return is_written_path(Path(_mirror.request_directory), path)
+    directory = Path(_mirror.request_directory)
+    if not is_written_path(directory, path):
+        _send_request("writer", [path])
+    return is_written_path(directory, path)
 
 
 def get_request_directory() -> str:
@@ -154,7 +167,8 @@ def get_request_directory() -> str:
 
 
 def _send_request(kind: RequestKind, paths: list[str], file: OpenedFile | None = None) -> None:
-    request = FileRequest(kind, _root, paths, _mirror.written_paths, file)
+    nonce = os.urandom(8) if kind == "writer" else b""  # An earlier reply may precede the write.
+    request = FileRequest(kind, _root, paths, _mirror.written_paths, file, nonce)
     wait_for_reply(request, _mirror.request_directory)
 
 
@@ -163,12 +177,16 @@ def _find_launcher_path(path: str) -> str | None:
     if not _root or "\0" in path or not is_user_call(sys._getframe()):
         return None
     path = os.path.abspath(path)
-    if not _temporary_paths.isdisjoint([path, *map(str, Path(path).parents)]):
+    if _is_temporary(path):
         return None
     if path.startswith(f"{_root}/"):
         return restore_path(path)
     is_own_file = _is_modified_here(path) and not os.access(f"{path}/", os.F_OK)  # no directory
     return None if is_own_file or is_library_file(Path(path), None) else path
+
+
+def _is_temporary(path: str) -> bool:
+    return not _temporary_paths.isdisjoint([path, *map(str, Path(path).parents)])
 
 
 def _is_modified_here(path: str) -> bool:
@@ -193,20 +211,21 @@ def _decode_path(value: object) -> str:
     return os.fsdecode(value) if isinstance(value, str | bytes | os.PathLike) else ""
 
 
-def _locate_opened_file(file: Any, is_read: bool, is_written: bool) -> Any:
+def _locate_opened_file(file: Any, is_read: bool, is_written: bool, rejects_link: bool) -> Any:
     if not (path := _decode_path(file)):
         return file
     copy = fetch_file(path) if is_read else redirect_path(path)
-    if is_written:
-        share_file(path)
     if copy == path and not is_read:
         create_parent(path)
+    if is_written:
+        shared_path = share_file(path, may_create=not is_read)
+        copy = shared_path if rejects_link else copy
     return file if copy == path else copy
 
 
 def _open_file(function: Callable[..., Any], /, file: Any, *values: Any, **keywords: Any) -> Any:
     mode = values[0] if values else keywords.get("mode", "r")
-    file = _locate_opened_file(file, "r" in mode, "r" not in mode or "+" in mode)
+    file = _locate_opened_file(file, "r" in mode, "r" not in mode or "+" in mode, "x" in mode)
     return function(file, *values, **keywords)
 
 
@@ -214,10 +233,28 @@ def _open_descriptor(
     function: Callable[..., int], /, path: Any, flags: int, *values: Any, **keywords: Any
 ) -> int:
     if keywords.get("dir_fd") is None and not os.path.isdir(path):
-        path = _locate_opened_file(
-            path, not flags & (os.O_WRONLY | os.O_CREAT), bool(flags & os.O_ACCMODE)
-        )
+        is_read, is_written = not flags & (os.O_WRONLY | os.O_CREAT), bool(flags & os.O_ACCMODE)
+        rejects_link = bool(flags & (os.O_EXCL | os.O_NOFOLLOW))
+        path = _locate_opened_file(path, is_read, is_written, rejects_link)
     return function(path, flags, *values, **keywords)
+
+
+def _rename_path(function: Callable[..., None], /, src: Any, dst: Any, **keywords: Any) -> None:
+    """The parameters are those of `os.rename`."""
+    if any(keywords.values()) or not is_user_call(sys._getframe()):
+        return function(src, dst, **keywords)
+    source, target = (os.path.abspath(os.fsdecode(path)) for path in (src, dst))
+    create_parent(target)
+    fetch_file(source)
+    if os.path.isdir(source):
+        function(src, dst)
+        if source.startswith(f"{_root}/"):
+            mirror_links.move_own_directory(_root, source, target)
+        return None
+    sys.audit("os.rename", src, dst, -1, -1)  # The observer ignores the calls of `mirror_links`.
+    share_file(source)
+    share_file(target, may_create=True)
+    return mirror_links.move_file(_root, source, target)
 
 
 def _inspect_path(function: Callable[..., Any], /, path: Any, **keywords: Any) -> Any:
@@ -244,8 +281,17 @@ def _has_only_gained_files(directory: str, copy: str) -> bool:
 
 
 def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
-    if event in ("os.mkdir", "os.rename"):
-        create_parent(path := _decode_path(arguments[event == "os.rename"]))
-        share_file(path)
+    if event in ("os.mkdir", "os.rmdir", "os.remove"):
+        path, descriptor = _decode_path(arguments[0]), arguments[-1]
+        if event == "os.mkdir":
+            create_parent(path)
+        if not is_user_call(sys._getframe()):
+            return
+        directory = os.readlink(f"/proc/self/fd/{descriptor}") if descriptor >= 0 else ""
+        path = os.path.abspath(os.path.join(directory, path))
+        if event == "os.remove":
+            share_file(path)  # The copy must not outlive the worker's own file.
+        if path.startswith(f"{_root}/"):
+            mirror_links.repeat_on_own_disk(_root, event, path)
     elif event in ("tempfile.mkdtemp", "tempfile.mkstemp"):
         _temporary_paths.add(os.path.abspath(os.fsdecode(arguments[0])))

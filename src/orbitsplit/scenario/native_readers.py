@@ -105,6 +105,7 @@ def _wrap_torch_save(save: Callable[..., None]) -> Callable[..., None]:
     def save_in_directory(obj: object, f: object, *values: Any, **keywords: Any) -> None:
         if isinstance(f, str | os.PathLike):
             create_parent(f)
+            share_file(os.fsdecode(f), may_create=True)
             sys.audit(SAVE_EVENT, f)
         save(obj, f, *values, **keywords)
 
@@ -128,9 +129,9 @@ def _wrap_reader(
                 arguments[key] = f"{name[:index]}{prefix}/{name[index:].lstrip('/')}"
             mode = arguments.get(path_index + 1, keywords.get("mode")) or "r"
             mode = str(mode) if module_name in _MODULES_WITH_MODES else "r"
-            if mode != "r" or module_name == "sqlite3":
-                share_file(path)
             create_parent(copy)  # It may be about to create the file.
+            if mode != "r" or (module_name == "sqlite3" and path != ":memory:"):
+                share_file(path, may_create=True)
             if mode in ("a", "r+"):
                 sys.audit(ARGUMENT_EVENT, copy)
             elif module_name != "sqlite3":  # It raises an event of its own.

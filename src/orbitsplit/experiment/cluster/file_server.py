@@ -1,7 +1,6 @@
 """Sends a worker the files that a job's code first looks for while it runs (`file_requests.py`)."""
 
 import contextlib
-import functools
 import os
 import threading
 from collections.abc import Collection, Iterator
@@ -22,7 +21,7 @@ from orbitsplit.scenario.file_requests import (
     MirrorEntry,
 )
 from orbitsplit.scenario.opened_files import OpenedFile, is_library_file, log_opened_file
-from orbitsplit.scenario.written_paths import is_written_path
+from orbitsplit.scenario.written_paths import is_written_path, record_written_path
 
 
 class FileServer:
@@ -46,7 +45,8 @@ class FileServer:
 
     def _receive_request(self, event: tuple[float, Any]) -> None:
         session_id, worker, name, content = event[1]
-        if session_id == self._workers.session_id and (worker, name) not in self._pending_requests:
+        is_own_worker = session_id == self._workers.session_id and worker in self._workers.machines
+        if is_own_worker and (worker, name) not in self._pending_requests:
             self._pending_requests.add((worker, name))
             arguments = (worker, name, msgspec.msgpack.decode(content, type=FileRequest))
             threading.Thread(target=self._answer_request, args=arguments, daemon=True).start()
@@ -56,10 +56,13 @@ class FileServer:
             if request.opened_file and self.job_directory:
                 self._opened_files.append(request.opened_file)
                 log_opened_file(self.job_directory, request.opened_file)
-            if request.kind == "writer":
-                entries = [
-                    MirrorEntry(path, b"") for path in filter(self._is_written, request.paths)
-                ]
+            cache_directory = self._calls.cache_directory
+            entries = []
+            if request.kind == "write" and cache_directory:
+                record_written_path(cache_directory, request.paths[0])
+            elif request.kind == "writer" and cache_directory:
+                paths = [path for path in request.paths if is_written_path(cache_directory, path)]
+                entries = [MirrorEntry(path, b"") for path in paths]
             else:
                 directories = self._calls.list_code_directories()
                 entries = list(read_entries(request, self._start_ns, directories))
@@ -72,26 +75,6 @@ class FileServer:
                 self._calls.send_bytes(worker, msgspec.msgpack.encode(entries)),
             )
         self._pending_requests.discard((worker, name))
-
-    def _is_written(self, path: str) -> bool:
-        """Machines that share a file system see each other's caches and logs."""
-        directory = self._calls.cache_directory
-        if directory and is_written_path(directory, path):
-            return True
-        for worker in self._workers.list_timely_workers():
-            with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):
-                if self._calls.call_function(
-                    worker,
-                    functools.partial(self._is_timely, worker),
-                    tasks.has_written_path,
-                    self._workers.session_id,
-                    path,
-                ):
-                    return True
-        return False
-
-    def _is_timely(self, worker: str) -> bool:
-        return worker in self._workers.list_timely_workers()
 
 
 def read_entries(
@@ -135,7 +118,7 @@ def _iterate_paths(request: FileRequest) -> Iterator[Path]:
     for path in map(Path, request.paths):
         if request.kind == "module":
             yield from (Path(f"{path}.py"), *path.glob("**/*.py"))
-        elif request.kind != "record":
+        elif request.kind in ("file", "listing"):
             yield path
         if request.kind == "listing":
             with contextlib.suppress(OSError):

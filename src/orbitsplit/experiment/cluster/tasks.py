@@ -47,9 +47,14 @@ from orbitsplit.records.layout import (
 )
 from orbitsplit.records.machine import read_machine_record
 from orbitsplit.records.run import Run
-from orbitsplit.scenario.file_requests import PENDING_SUFFIX, MirrorEntry, has_content, store_reply
+from orbitsplit.scenario.file_requests import (
+    PENDING_SUFFIX,
+    UNCHANGED_TIME_NS,
+    MirrorEntry,
+    has_content,
+    store_reply,
+)
 from orbitsplit.scenario.mirror import Mirror
-from orbitsplit.scenario.written_paths import is_written_path
 
 HEARTBEAT_TOPIC = "orbitsplit-heartbeat"
 HEARTBEAT_INTERVAL_S = 0.5
@@ -253,12 +258,6 @@ def store_requested_files(session_id: str, request_name: str, encoded_entries: b
         store_reply(session.request_directory / request_name, entries)
 
 
-def has_written_path(session_id: str, path: str) -> bool:
-    """It does not wait, because a worker that has got no job has no session."""
-    session = _sessions.get((distributed.get_worker().address, session_id))
-    return session is not None and is_written_path(session.request_directory, path)
-
-
 def read_checkpoint(session_id: str, attempt_id: str, encoded_byte_counts: bytes) -> bytes:
     """Return the running attempt's encoded `CheckpointUpdate`, or None."""
     from orbitsplit.experiment.continuation.checkpoint_copy import pack_checkpoint
@@ -423,3 +422,4 @@ def _write_inputs(
         if not has_content(str(path)):  # jobs share an input, so that a fork server loads it once
             path.parent.mkdir(parents=True, exist_ok=True)
             write_atomically(path, content)
+            os.utime(path, ns=(UNCHANGED_TIME_NS,) * 2)

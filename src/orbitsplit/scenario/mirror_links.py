@@ -1,0 +1,101 @@
+"""A mirror is deleted with its session, so a written file in it is a link to the worker's own disk.
+
+`own_path` is the launcher's absolute path on the worker. With a shared file system, it is the user's file.
+"""
+
+import contextlib
+import errno
+import io
+import os
+import shutil
+import threading
+from collections.abc import Callable
+
+from orbitsplit.scenario.file_requests import has_content, is_requested_copy
+
+
+def link_copy(root: str, path: str, may_create: bool, is_written: Callable[[str], bool]) -> str:
+    """Link the mirror's `path` to the own file, unless that is another file. Return the one in use.
+
+    `is_written` tells whether the job's code has caused a difference between the two.
+    """
+    copy = os.path.realpath(path)
+    own_path = copy.removeprefix(root)
+    if own_path == copy:  # It is a link already.
+        return copy
+    with contextlib.suppress(OSError):
+        if has_content(copy):
+            is_replaceable = is_requested_copy(copy) and os.access(own_path, os.W_OK)
+            is_shared = is_replaceable and (_is_equal(own_path, copy) or is_written(own_path))
+        else:
+            is_shared = may_create and os.access(f"{os.path.dirname(own_path)}/", os.W_OK)
+        if is_shared:
+            _replace_by_link(copy, own_path)
+    return os.path.realpath(copy)
+
+
+def is_linked(root: str, path: str) -> bool:
+    """Return whether the mirror's `path` is a link to the own file of the same name."""
+    return os.path.islink(path) and root + os.readlink(path) == _resolve_parent(path)
+
+
+def repeat_on_own_disk(root: str, event: str, path: str) -> None:
+    """Precede the audited `os.mkdir`, `os.rmdir` or `os.remove` of the mirror's `path`."""
+    own_path = _resolve_parent(path).removeprefix(root)
+    with contextlib.suppress(OSError):
+        if event == "os.mkdir":
+            os.mkdir(own_path)
+        elif event == "os.rmdir":
+            os.rmdir(own_path)
+        elif is_linked(root, path):
+            os.remove(own_path)
+
+
+def move_file(root: str, source: str, target: str) -> None:
+    """Replace `target` atomically. Each path may be a link of the mirror, or outside the mirror."""
+    real_source, real_target = (
+        os.readlink(path) if is_linked(root, path) else path for path in (source, target)
+    )
+    try:
+        os.replace(real_source, real_target)
+    except OSError as error:
+        if error.errno != errno.EXDEV:
+            raise
+        os.replace(shutil.copy(real_source, _name_staged_file(real_target)), real_target)
+        os.remove(real_source)
+    if real_source not in (source, real_target):
+        os.remove(source)
+
+
+def move_own_directory(root: str, source: str, target: str) -> None:
+    """Follow the renaming of the mirror's directory `source`, whose links name their former paths."""
+    source, target = _resolve_parent(source), _resolve_parent(target)
+    own_source, own_target = source.removeprefix(root), target.removeprefix(root)
+    if own_target == target:  # It has left the mirror, and its links remain valid.
+        return
+    with contextlib.suppress(OSError):
+        os.rename(own_source, own_target)
+        for directory, _, names in os.walk(target):
+            for path in filter(os.path.islink, (f"{directory}/{name}" for name in names)):
+                if os.readlink(path).startswith(f"{own_source}/"):
+                    _replace_by_link(path, path.removeprefix(root))
+
+
+def _resolve_parent(path: str) -> str:
+    directory, name = os.path.split(path)
+    return os.path.join(os.path.realpath(directory), name)
+
+
+def _is_equal(first_path: str, second_path: str) -> bool:
+    """`FileIO` is not redirected to the mirror."""
+    with io.FileIO(first_path) as first, io.FileIO(second_path) as second:
+        return first.readall() == second.readall()
+
+
+def _replace_by_link(path: str, target_path: str) -> None:
+    os.symlink(target_path, link_path := _name_staged_file(path))
+    os.replace(link_path, path)
+
+
+def _name_staged_file(path: str) -> str:
+    return f"{path}.{threading.get_native_id()}.staged"
