@@ -1,5 +1,6 @@
 """A job leaves a worker whose disk is full, as long as any other can run it."""
 
+import subprocess
 from types import SimpleNamespace
 
 import pytest
@@ -68,3 +69,36 @@ def test_job_leaves_the_only_matching_worker_if_that_is_full(tmp_path, other_cpu
     matcher.record_refusal(task, "full", is_mismatch=False)
     assert matcher.match_workers(task) == (["other"], None)
     assert not matcher.has_alternative(task, "other")
+
+
+# No directory whose path has the text can be created on this worker.
+FAILING_MKDIR = """
+import errno, os
+
+create_directory = os.mkdir
+
+def create_or_fail(path, *arguments, **keywords):
+    if {text!r} in str(path):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    create_directory(path, *arguments, **keywords)
+
+os.mkdir = create_or_fail
+"""
+
+
+@pytest.mark.parametrize("text", ["dask-scratch-space/orbitsplit", "orbitsplit/session-"])
+@pytest.mark.parametrize("has_other_worker", [True, False])
+def test_worker_that_cannot_create_a_directory_is_left_out(
+    start_cluster, scenario_path, tmp_path, text, has_other_worker
+):
+    source = FAILING_MKDIR.format(text=text)
+    cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
+    for worker in () if has_other_worker else cluster.workers[1:]:
+        worker.terminate()
+        worker.wait()
+    (tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\ngrid.seed = [1, 2, 3]\n')
+    arguments = ["sweep", tmp_path / "sweep.toml", "--output", tmp_path / "sweep", "--processes=1"]
+    launcher = cluster.start_command(*arguments, stderr=subprocess.PIPE, text=True)
+    errors = launcher.communicate(timeout=WAIT_TIMEOUT_S)[1]
+    assert launcher.returncode == (0 if has_other_worker else 1), errors
+    assert "No space left on device" in errors

@@ -11,6 +11,10 @@ SCRATCH_NAME = "orbitsplit"
 _ADVICE = "start the worker with a --local-directory of its own user"
 
 
+class ScratchError(JobError):
+    """A worker cannot create its files, as on a full disk. Other workers can still run the jobs."""
+
+
 def prepare_scratch_directory(parent_directory: Path) -> Path:
     """Return a private directory in `parent_directory`. A second user's has that user's id."""
     paths = [parent_directory / name for name in (f"{SCRATCH_NAME}-{os.geteuid()}", SCRATCH_NAME)]
@@ -22,7 +26,8 @@ def prepare_scratch_directory(parent_directory: Path) -> Path:
         for path in filter(_is_private, paths):
             return path
     except OSError as error:
-        raise JobError(f"{error}; {_ADVICE}") from error
+        advice = f"; {_ADVICE}" if isinstance(error, PermissionError) else ""
+        raise ScratchError(f"{error}{advice}") from error
     raise JobError(f"other users can write to {paths[1]} and {paths[0]}; {_ADVICE}")
 
 

@@ -11,6 +11,7 @@ from concurrent.futures import Future
 from pathlib import Path
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.cluster.scratch import ScratchError
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import lock_directory
@@ -35,9 +36,12 @@ class Session:
         self._futures: dict[Task, Future[TaskResult]] = {}
         self._waiting: list[Task] = []
         self._stack = contextlib.ExitStack()
-        with _directory_lock:
-            self.request_directory.mkdir(parents=True)
-            self._stack.enter_context(lock_directory(self.directory))
+        try:
+            with _directory_lock:
+                self.request_directory.mkdir(parents=True)
+                self._stack.enter_context(lock_directory(self.directory))
+        except OSError as error:
+            raise ScratchError(str(error)) from error
 
     def submit_task(self, task: Task) -> Future[TaskResult]:
         future: Future[TaskResult] = Future()

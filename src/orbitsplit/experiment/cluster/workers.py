@@ -1,6 +1,7 @@
 """The Dask workers that can take a job: those that have answered, with the launcher's own code."""
 
 import contextlib
+import logging
 import math
 import time
 import uuid
@@ -14,6 +15,7 @@ from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import Resources
 from orbitsplit.experiment.cluster import tasks
+from orbitsplit.experiment.cluster.scratch import ScratchError
 
 WORKER_TIMEOUT_S = 600.0  # a batch system may take a while to start the first one
 STRAGGLER_TIMEOUT_S = 30.0  # for the other workers, once one has answered, if a job needs them all
@@ -22,6 +24,8 @@ START_POLL_INTERVAL_S = 0.05
 LATE_TIMEOUT_S = 5.0  # without a heartbeat, after which a worker's jobs get second copies
 MAX_CLOCK_STEP_S = 0.5  # a longer gap between two updates is the launcher's own pause
 ENDED_RUNS_KEY = "orbitsplit-ended-runs"  # in the scheduler's metadata, which outlives a launcher
+
+_logger = logging.getLogger(__name__)
 
 
 class WorkerTable:
@@ -32,6 +36,7 @@ class WorkerTable:
         self.machines: dict[str, Resources] = {}  # by worker address
         self.profiles: dict[str, tasks.MachineProfile] = {}  # likewise, with those that have left
         self._probes: dict[str, Any] = {}  # the future of each worker that has yet to answer
+        self._exclusions: dict[str, str] = {}  # why each of these workers gets no job
         self.session_id = uuid.uuid4().hex
         self._sessions: dict[str | None, Any] = {}  # the future of `serve_session`, by its worker
         self._heard_s: dict[str, float] = {}  # by `_clock_s`
@@ -61,6 +66,9 @@ class WorkerTable:
                     self._client.subscribe_topic(topic, handler)
         except OSError as error:
             raise JobError(f"the Dask scheduler does not answer: {error}") from error
+        for worker in workers:
+            self._exclude_if_failed(worker, self._probes.get(worker) or self._sessions.get(worker))
+        workers = [worker for worker in workers if worker not in self._exclusions]
         machines, probes = {}, {}
         for worker in workers:
             probe = self._probes.get(worker)
@@ -68,11 +76,11 @@ class WorkerTable:
                 machines[worker] = self.machines[worker]
             elif probe is None or probe.status in ("cancelled", "lost"):
                 probes[worker] = self._submit_probe(worker)
-            elif probe.done() and (profile := _read_probe(worker, probe)):
+            elif not probe.done() or _get_scratch_error(probe):  # The next update excludes it.
+                probes[worker] = probe
+            elif profile := _read_probe(worker, probe):
                 machines[worker], self.profiles[worker] = profile.size, profile
                 self._answered_s = min(self._answered_s, now_s)
-            elif not probe.done():
-                probes[worker] = probe
         self.machines, self._probes = machines, probes
         for worker in self._sessions.keys() - {None, *workers}:
             self._sessions.pop(worker).cancel()
@@ -92,7 +100,8 @@ class WorkerTable:
 
     def open_session(self, worker: str | None) -> None:
         """It keeps an adaptive cluster from retiring `worker`. With None, it keeps or starts one."""
-        if worker not in self._sessions or self._sessions[worker].done():
+        session = self._sessions.get(worker)
+        if session is None or (session.done() and not _get_scratch_error(session)):
             self._sessions[worker] = self._client.submit(
                 tasks.serve_session,
                 self.session_id if worker else "",
@@ -121,6 +130,8 @@ class WorkerTable:
                 self._answered_s + straggler_timeout_s if workers else deadline_s
             ):
                 break
+            if not (self.machines or self._probes) and self._exclusions:
+                raise JobError("; ".join(self._exclusions.values()))
             if not (workers or self._probes):
                 self.open_session(None)
             time.sleep(START_POLL_INTERVAL_S if self._probes else POLL_INTERVAL_S)
@@ -129,6 +140,11 @@ class WorkerTable:
             raise JobError(f"the Dask cluster has had no worker for {WORKER_TIMEOUT_S:g} s")
         return workers
 
+    def _exclude_if_failed(self, worker: str, future: Any) -> None:
+        if future is not None and (error := _get_scratch_error(future)):
+            self._exclusions[worker] = f"worker {worker} cannot store a job's files: {error}"
+            _logger.warning("%s; it is left out", self._exclusions[worker])
+
     def _submit_probe(self, worker: str) -> Any:
         run_ids = list(self._client.get_metadata([ENDED_RUNS_KEY], {}))
         return self._client.submit(tasks.prepare_worker, run_ids, workers=[worker], pure=False)
@@ -136,6 +152,11 @@ class WorkerTable:
     def _receive_heartbeat(self, event: tuple[float, str]) -> None:
         if event[1] in self._heard_s:
             self._heard_s[event[1]] = self._clock_s
+
+
+def _get_scratch_error(future: Any) -> ScratchError | None:
+    error = future.exception() if future.status == "error" else None
+    return error if isinstance(error, ScratchError) else None
 
 
 def _read_probe(worker: str, probe: Any) -> tasks.MachineProfile | None:
