@@ -30,7 +30,6 @@ from orbitsplit.inference.export_operators import TRANSLATIONS
 from orbitsplit.inference.export_passes import narrow_operators, pin_pooling_shapes
 from orbitsplit.inference.loading import Classifier, load_classifier
 from orbitsplit.inference.outputs import stage_output
-from orbitsplit.learning.process_settings import isolate_caller
 from orbitsplit.records.run import load_run
 
 EXPORT_FORMAT_VERSION = 1
@@ -86,9 +85,7 @@ def export_run(
     clips = select_clips(run, classifier)
     with (
         stage_output(output_directory, is_directory=True) as directory,
-        isolate_caller(
-            classifier.settings
-        ),  # It also excludes other threads, as the exporter needs.
+        classifier.isolate_caller(),  # It also excludes other threads, as the exporter needs.
     ):
         modules = _create_modules(classifier)
         activations = torch.from_numpy(compute_outputs(modules["front"], clips)[0])

@@ -1,6 +1,8 @@
 """Rebuilds a version's PyTorch model and its preprocessing from a run directory."""
 
 import copy
+import functools
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -14,11 +16,10 @@ from torch import nn
 from orbitsplit.data.datasets import load_dataset, standardize_images
 from orbitsplit.data.preprocessing import Preprocessing, describe_preprocessing
 from orbitsplit.errors import InputError, format_user_error
-from orbitsplit.hash_seed import has_job_hash_seed
 from orbitsplit.inference.pickling import register_reducers
+from orbitsplit.inference.rebuilding import rebuild_module
 from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.learning.models.torch_bindings import load_state
-from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint, is_other_function
 from orbitsplit.learning.process_settings import (
     ProcessSettings,
     isolate_caller,
@@ -53,7 +54,10 @@ class Classifier:
     class_names: list[str]
     preprocessing: Preprocessing
     settings: ProcessSettings  # as the model's factory has left them
-    guard: RunGuard | None = None  # of the files that the model may keep open
+    guard: RunGuard | None = None  # of the files that the user's model may keep open
+
+    def isolate_caller(self) -> AbstractContextManager[None]:
+        return isolate_caller(self.settings, is_random=self.guard is not None)
 
     def standardize_clips(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
         images = clips.astype(np.float32).reshape(-1, *self.input_shape)
@@ -62,14 +66,14 @@ class Classifier:
 
     def compute_logits(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
         """Return N x classes for `clips` as a data set stores them."""
-        model, outputs = _add_seeding(self.model, self.cut), []
+        model, outputs = _add_seeding(self.model, self.cut) if self.guard else self.model, []
         # As in a job's evaluation, a last clip joins the previous batch.
         for batch in np.split(clips, range(BATCH_SIZE, len(clips) - 1, BATCH_SIZE)):
             images = torch.from_numpy(self.standardize_clips(batch))
             # A model's `squeeze()` would remove the axis of a single clip.
             values = images if len(images) > 1 else torch.cat([images, images])
             # With more threads, OpenMP spins after each operator (journal/command-speed.md).
-            with isolate_caller(self.settings), watch_call(self.guard), torch.no_grad():
+            with self.isolate_caller(), watch_call(self.guard), torch.no_grad():
                 outputs.append(model(values)[: len(images)])
         return torch.cat(outputs).numpy()
 
@@ -127,10 +131,11 @@ def _build_model(
         raise InputError(f"{path}: it differs from its manifest; `orbitsplit recover` rebuilds it")
     settings = _convert_section(run, "model", Model)
     input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
-    with isolate_caller():
+    is_builtin = (factory or settings.factory) is None
+    with isolate_caller(is_random=not is_builtin):
         from orbitsplit.learning.models import torch_model  # It changes the thread count.
 
-        if (factory or settings.factory) is None:
+        if is_builtin:
             children = list_children(settings, input_shape, class_count)
             model = torch_model.create_builtin_module(children, tensors)
             return model.eval(), ProcessSettings(), None
@@ -138,19 +143,13 @@ def _build_model(
         settings, seed = guard.scenario.model, run.settings["seed"]
         keeps_float64 = "former_format_version" not in run.settings
         arguments = settings, input_shape, class_count, seed, keeps_float64
-        expected = run.info.get("model_fingerprint")
         with guard.guard_factories():
-            if expected and factory is None and not has_job_hash_seed():
-                actual = compute_fingerprint(
-                    torch_model.create_user_module(*arguments), input_shape
-                )
-                if is_other_function(actual, expected):
-                    raise InputError(
-                        f"model.factory = {settings.factory!r} gives another model here than in "
-                        f"{run.path}, probably because it iterates over a set of strings. Start "
-                        "Python with PYTHONHASHSEED=0, which gives the job's order"
-                    )
-            model = torch_model.create_user_module(*arguments)
+            model = rebuild_module(
+                functools.partial(torch_model.create_user_module, *arguments),
+                input_shape,
+                run.info.get("model_fingerprint", []) if factory is None else [],
+                f"{run.path}: model.factory = {settings.factory!r}",
+            )
         if (process_settings := read_process_settings()) != ProcessSettings():
             discard_reusable_sources()  # The next call needs the top level's effect too.
     try:

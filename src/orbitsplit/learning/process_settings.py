@@ -95,12 +95,15 @@ def seed_late_import() -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def isolate_caller(settings: ProcessSettings | None = None) -> Iterator[None]:
+def isolate_caller(
+    settings: ProcessSettings | None = None, is_random: bool = True
+) -> Iterator[None]:
     """Run the user's code as a job does, on one thread and with `settings` or else the defaults.
 
     The caller's generators, settings, thread count, gradient mode and working directory are restored.
+    Without `is_random` the generators are not, which would rewind them for the caller's other threads.
     """
-    with preserve_generators(), contextlib.ExitStack() as stack:
+    with preserve_generators() if is_random else _Lock.current, contextlib.ExitStack() as stack:
         stack.callback(apply_process_settings, read_process_settings())
         stack.callback(_restore_working_directory, os.path.realpath("/proc/self/cwd"))
         if torch := sys.modules.get("torch"):

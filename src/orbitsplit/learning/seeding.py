@@ -1,8 +1,10 @@
 """The global random generators, which only the user's code draws from."""
 
+import pickle
 import random
 import sys
 from collections.abc import Callable
+from typing import Any
 
 import numpy as np
 
@@ -20,8 +22,7 @@ def seed_generators(seed: int) -> None:
 
 def save_generators() -> Callable[[], None]:
     """Return a function that restores the current state of the global generators."""
-    torch = sys.modules.get("torch")
-    states = torch and torch.get_rng_state(), np.random.get_state(), random.getstate()
+    torch, states = sys.modules.get("torch"), _read_states()
 
     def restore_generators() -> None:
         if torch:
@@ -32,3 +33,14 @@ def save_generators() -> Callable[[], None]:
         random.setstate(states[2])
 
     return restore_generators
+
+
+def digest_generators() -> int:
+    """Return a number that changes with each draw from the global generators."""
+    torch_state, *other_states = _read_states()
+    return hash(pickle.dumps((None if torch_state is None else torch_state.numpy(), other_states)))
+
+
+def _read_states() -> tuple[Any, Any, Any]:
+    torch = sys.modules.get("torch")
+    return torch and torch.get_rng_state(), np.random.get_state(), random.getstate()

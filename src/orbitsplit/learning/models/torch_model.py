@@ -56,16 +56,18 @@ _BATCH_NORM_MODULES = (nn.BatchNorm1d, nn.BatchNorm2d, nn.BatchNorm3d, nn.SyncBa
 
 def create_builtin_module(children: Sequence[Child], tensors: Tensors) -> nn.Sequential:
     """Return the built-in model with the `state_dict` `tensors`."""
-    model = nn.Sequential()
+    model = nn.Sequential()  # Its layers begin without values, so they draw no random ones.
     for child in children:
         sizes = (child.input_shape[0], child.output_shape[0])
         if child.kind == "block":
-            model.append(nn.Sequential(nn.Conv2d(*sizes, 3, padding=1), nn.ReLU(), nn.MaxPool2d(2)))
+            convolution = nn.Conv2d(*sizes, 3, padding=1, device="meta")
+            model.append(nn.Sequential(convolution, nn.ReLU(), nn.MaxPool2d(2)))
         elif child.kind == "linear":
-            model.append(nn.Linear(*sizes))
+            model.append(nn.Linear(*sizes, device="meta"))
         else:
             model.append(nn.Flatten() if child.kind == "flatten" else nn.ReLU())
-    model.load_state_dict({name: torch.from_numpy(value) for name, value in tensors.items()})
+    state = {name: torch.tensor(value) for name, value in tensors.items()}
+    model.load_state_dict(state, assign=True)
     return model
 
 

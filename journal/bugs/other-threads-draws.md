@@ -1,0 +1,23 @@
+# Loading a model and the caller's other threads disturbed each other's random values
+
+## Found by
+
+The independent test of the clients (`api-thread-resets-generators`).
+
+## Symptom
+
+While `evaluate_run` ran in one thread, another got 176 of 279 `np.random` values twice. A model with a random constant scored 0.4 to 0.725 instead of 0.725, without a message.
+
+## Cause
+
+The global generators are seeded and restored, under a lock that only this package's threads take. That also happened for the built-in model, which has nothing random.
+
+## Fix
+
+The built-in model no longer touches the generators. In a program with several threads, a user's model is built twice: if the generators end differently and a constant differs too, it is refused. That costs a second call of the factory.
+
+**Still open:** a user's code has to be seeded, so another thread's values can repeat during that call. Considered and not built: a thread-local dispatch mode covers only those PyTorch operators that take a generator, and neither NumPy nor `random`; a new interpreter cannot return `load_model`'s result or call a progress callback.
+
+## Test
+
+`tests/inference/test_drawing_threads.py`.

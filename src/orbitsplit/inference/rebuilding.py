@@ -1,0 +1,61 @@
+"""Calls a model's factory in the caller's process, whose hash seed and threads are not the job's."""
+
+import threading
+from collections.abc import Callable, Sequence
+
+import numpy as np
+import torch
+from torch import nn
+
+from orbitsplit.errors import InputError
+from orbitsplit.hash_seed import has_job_hash_seed
+from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint, is_other_function
+from orbitsplit.learning.seeding import digest_generators
+
+
+def rebuild_module(
+    create_module: Callable[[], nn.Sequential],
+    input_shape: tuple[int, ...],
+    fingerprint: Sequence[float],
+    description: str,
+) -> nn.Sequential:
+    """Raise InputError if the module is not the job's. `fingerprint` is empty if it is unknown."""
+    checks_order = bool(fingerprint) and not has_job_hash_seed()
+    if not checks_order and threading.active_count() == 1:
+        return create_module()
+    sample, generator_digest = create_module(), digest_generators()
+    model = create_module()
+    if digest_generators() != generator_digest and _list_constants(sample) != _list_constants(
+        model
+    ):
+        raise InputError(
+            f"{description} has random constants, and another thread of this program drew from "
+            "the global random generators while it ran. Give that thread its own generator"
+        )
+    if checks_order and is_other_function(compute_fingerprint(sample, input_shape), fingerprint):
+        raise InputError(
+            f"{description} gives another model here than in the job, probably because it "
+            "iterates over a set of strings. Start Python with PYTHONHASHSEED=0, which gives "
+            "the job's order"
+        )
+    return model
+
+
+def _list_constants(model: nn.Module) -> list[object]:
+    """Return the values of the layers' attributes and buffers that a version does not replace."""
+    return [
+        _convert_constant(value)
+        for layer in model.modules()
+        for name, value in (*vars(layer).items(), *layer._buffers.items())
+        if name in layer._non_persistent_buffers_set or name not in layer._buffers
+    ]
+
+
+def _convert_constant(value: object) -> object:
+    if isinstance(value, list | tuple):
+        return list(map(_convert_constant, value))
+    if isinstance(value, torch.Tensor) and not isinstance(value, nn.Parameter):
+        value = value.detach().to_dense().to(torch.complex128).numpy()
+    if isinstance(value, np.ndarray | np.generic):
+        return value.tobytes()
+    return repr(value) if isinstance(value, int | float | str) else None
