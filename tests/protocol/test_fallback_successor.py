@@ -1,9 +1,22 @@
 """Successors that are lost just before their offer, which is 30 s before the setting at 360 s."""
 
-from tests.protocol.harness import create_ring_scenario, create_trial
+from msgspec.structs import replace
+from tests.protocol.harness import (
+    RecordingNetwork,
+    create_context,
+    create_ring_scenario,
+    create_trial,
+)
 from tests.seeded.promises import select_rows
+from tests.seeded.test_rules import FIRST_MEMBERS
 
+from orbitsplit.protocol.consensus.election import Election
+from orbitsplit.protocol.consensus.record import Term
+from orbitsplit.protocol.consensus.replica import Replica
+from orbitsplit.protocol.messages import Write
 from orbitsplit.records import events
+from orbitsplit.simulation.cold_start import create_first_write
+from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
 
 
@@ -20,3 +33,23 @@ def test_replica_takes_over_before_the_setting_if_two_successors_are_lost(tmp_pa
     assert fallback.cause == "handoff"
     assert fallback.time_us <= 360 * SECOND_US
     assert (following.satellite, following.cause) == (5, "handoff")
+
+
+def test_candidate_that_is_about_to_set_campaigns_after_the_others(tmp_path):
+    """Satellite 0 is the first of the replicas, and sets at 120 s."""
+    world = build_world(create_ring_scenario(tmp_path))
+    first = create_first_write(world)
+    record = replace(first.record, term=Term(0, 1, 4, 0), members=FIRST_MEMBERS)
+
+    def find_first_candidate(now_s):
+        timeouts_us = []
+        for node in range(4):
+            context = create_context(world, node)
+            context.now_us = now_s * SECOND_US
+            replica = Replica(context)
+            replica.handle_write(Write(record, first.blobs))
+            Election(context, RecordingNetwork(), replica, lambda _: None).restart_timeout()
+            timeouts_us.append(context.get_next_timer_us())
+        return timeouts_us.index(min(timeouts_us))
+
+    assert [find_first_candidate(now_s) for now_s in (0, 80, 130)] == [0, 1, 0]

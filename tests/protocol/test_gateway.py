@@ -310,6 +310,17 @@ def test_a_download_that_a_pause_has_dropped_is_repeated_within_a_tick(fixture):
     assert not fixture.collect_replies(60)
 
 
+@pytest.mark.xfail(strict=True, reason="the first check comes a tick later, or never")
+@pytest.mark.parametrize("duration_s", [8, 60])
+def test_a_dropped_download_is_repeated_while_it_still_fits_the_pass(fixture, duration_s):
+    fixture.collect_replies(WINDOW_S - duration_s - 5)
+    fixture.announce_version(3, bytes(duration_s * BYTES_PER_S))
+    fixture.request_download(0)
+    ((_, part),) = fixture.collect_replies(0.5)
+    fixture.paused_us = fixture.context.now_us
+    assert fixture.collect_replies(4) == [(0, part)]
+
+
 def test_a_request_resumes_a_download_that_a_pause_has_dropped(fixture):
     fixture.announce_version(3, bytes(60 * BYTES_PER_S))
     fixture.request_download(0)

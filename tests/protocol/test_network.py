@@ -163,3 +163,17 @@ def test_duplicates_on_long_routes_at_most_double_the_traffic_of_a_job(tmp_path)
     scenario = create_ring_scenario(tmp_path, satellite_count=48, overrides=overrides)
     trial = run_job(scenario, 500, profile="long_routes")  # it compares with no duplicates
     assert trial.world.branch_counts["duplicate_packet_dropped"] > 100
+
+
+@pytest.mark.xfail(strict=True, reason="only the sender of the request knows the slow satellite")
+def test_only_an_immediate_reply_takes_the_detour_of_its_request(world):
+    ring = Ring(world)
+    ring.backlogs[0][2] = 1000 * SECOND_US
+    ring.networks[0].send(4, BODY, "record")
+    ring.deliver_packets()
+    for is_avoided in (True, False):
+        ring.networks[4].send(0, BODY)
+        links, receivers = ring.deliver_packets()
+        assert receivers == [0]
+        assert all(2 not in link for link in links) == is_avoided
+        ring.contexts[4].now_us += SECOND_US
