@@ -24,4 +24,4 @@ There is no fallback during a commit, or in a rotation with an open round. If th
 
 ## Test
 
-`tests/protocol/test_fallback_successor.py` and `tests/faults/test_late_handoffs.py`. No test shows the order of the candidates by itself.
+`tests/protocol/test_fallback_successor.py` and `tests/faults/test_late_handoffs.py`.

@@ -26,7 +26,8 @@ The random geometries, the seeded trials, and a directed job on a ring.
 
 ## Fix
 
-None. The ring needs congestion control for writes and their replies. Geometry 10790 needs a change of replicas that is planned over the contact graph. Neither was attempted.
+None. The ring needs congestion control for writes and their replies. Geometry 10790 needs a change of replicas that is planned over the contact graph, which was not attempted.
+For the ring, a slowed crosslink was made to drop a packet whose source, route and content equal those of a queued one. The results were mixed, and the change was not kept.
 Requests that yield to an upload would help 1000100303, but would hide a relay that has waited longer, or whose upload would end sooner.
 
 Geometries 20378, 20311 and 1000100402 also fail at `stop.max_commit_gap_s`, and no protocol could prevent that: their relays have no pass in that time, or none that carries an upload.

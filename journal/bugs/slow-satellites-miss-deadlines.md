@@ -52,7 +52,7 @@ any of these changes, but misses F1, which it met.
   commit take 10 to 20 s. A commit on several satellites at once might meet that, and was not tried.
 - **Many uploads share a slow gateway**, and none ends within the pass (1 of 90 variants of `slow_gateway_delays_delivery`).
 - With every second gateway slowed, 1 of 200 jobs misses rule 2 by 12 s. Its cause is not confirmed: four uploads shared the slow gateway there too.
-- Seeds 15017152 and 15020138 (pauses) and 16000038 (a slow aggregator) have no slack either, and nothing was changed for them.
+- Seeds 15017152 and 15020138 (pauses) have no slack either, and nothing was changed for them.
 
 ## Test
 

@@ -310,7 +310,6 @@ def test_a_download_that_a_pause_has_dropped_is_repeated_within_a_tick(fixture):
     assert not fixture.collect_replies(60)
 
 
-@pytest.mark.xfail(strict=True, reason="the first check comes a tick later, or never")
 @pytest.mark.parametrize("duration_s", [8, 60])
 def test_a_dropped_download_is_repeated_while_it_still_fits_the_pass(fixture, duration_s):
     fixture.collect_replies(WINDOW_S - duration_s - 5)

@@ -165,7 +165,6 @@ def test_duplicates_on_long_routes_at_most_double_the_traffic_of_a_job(tmp_path)
     assert trial.world.branch_counts["duplicate_packet_dropped"] > 100
 
 
-@pytest.mark.xfail(strict=True, reason="only the sender of the request knows the slow satellite")
 def test_only_an_immediate_reply_takes_the_detour_of_its_request(world):
     ring = Ring(world)
     ring.backlogs[0][2] = 1000 * SECOND_US

@@ -23,7 +23,6 @@ def run_with_slow_satellites(directory, targets, rate_factor):
     return [term.time_us for term in terms if term.cause == "takeover"]
 
 
-@pytest.mark.xfail(strict=True, reason="only the commit's own write shows the slowdown")
 def test_slowed_aggregator_is_replaced_before_the_first_upload(tmp_path):
     (takeover_us,) = run_with_slow_satellites(tmp_path, ["satellite-5"], 0.1)
     assert takeover_us < RETURN_S * SECOND_US

@@ -47,6 +47,9 @@ SEEDS = {
     "relays_that_prefetch_keep_the_uplink_full": 2008000375,
     "pause_drops_a_download": 7100299,
     "pause_drops_a_prefetch_during_an_upload": 2008002219,
+    "aggregator_is_slow_from_the_start_of_its_term": 10026548,
+    "aggregator_is_slowed_before_the_first_upload": 16000038,
+    "pause_drops_a_download_late_in_the_pass": 23000998,
 }
 
 
@@ -71,3 +74,12 @@ def test_gateway_that_restarts_late_in_its_pass_delivers_a_version():
 )
 def test_upload_on_a_slow_link_precedes_its_gateways_crash():
     Trial(1_007_100_221).run()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ViolationError,
+    reason="a known miss of rule 1: lost frames and a slowed gateway delay the upload by 28 s",
+)
+def test_upload_on_a_lossy_link_commits_within_three_windows():
+    Trial(11021299).run()

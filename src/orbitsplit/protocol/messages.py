@@ -286,6 +286,12 @@ class LinkTestReply(Message, frozen=True, omit_defaults=True):
     repeat_count: int = 0  # of its test
 
 
+class RateTest(Message, frozen=True):
+    """Bulk traffic without a reply. Its time in the sender's queue shows the link's real rate."""
+
+    padding: bytes
+
+
 class Resignation(Message, frozen=True):
     """The aggregator or candidate of `term` has stalled, as had `stall_count` - 1 of its predecessors."""
 
@@ -392,7 +398,7 @@ SatelliteMessage = (
     | Announcement | AggregatorQuery | SlowSatellites
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
     | WitnessRequest | WitnessReply
-    | BlobPart | BlobQuery | LinkTest | LinkTestReply | Resignation | Handoff
+    | BlobPart | BlobQuery | LinkTest | LinkTestReply | RateTest | Resignation | Handoff
     | HolderMessage | ArchiveStatus | ManifestReply
 )  # fmt: skip
 

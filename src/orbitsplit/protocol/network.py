@@ -53,6 +53,9 @@ class Network:
         self._size_step_bytes = min(slot_byte_count + 1, MAX_SIZE_STEP_BYTES)
         self._routes: dict[RouteKey, tuple[Departures, int]] = {}
         self._held: list[tuple[int, Packet]] = []
+        # By source of a packet that was delivered at `_detours_us`, the satellites that it avoided.
+        self._detours: dict[int, tuple[int, ...]] = {}
+        self._detours_us = 0
         self._hop_id = context.incarnation << HOP_ID_BITS
         # The senders and hop ids of the current and the previous period, which is at least as
         # long as a link can delay a duplicate.
@@ -75,7 +78,24 @@ class Network:
         if remote:
             byte_count = measure_message(body) + ADDRESS_BYTES * len(remote)
             packet = Packet(self._context.node, body, kind, byte_count, self._here, (), False)
-            self._route_packet(packet, remote)
+            self._route_packet(self._inherit_detour(packet, remote), remote)
+
+    def _inherit_detour(self, packet: Packet, destinations: set[int]) -> Packet:
+        """Let a reply avoid the slow or silent satellites that only its request's hops know of."""
+        if len(destinations) > 1 or self._detours_us != self._context.now_us:
+            return packet
+        (destination,) = destinations
+        if avoided := self._detours.get(destination):
+            detour = replace(packet, avoided=avoided)
+            if self._find_departures(detour, (destination,)):
+                return detour
+        return packet
+
+    def _record_detour(self, packet: Packet) -> None:
+        context = self._context
+        if self._detours_us != context.now_us:
+            self._detours, self._detours_us = {}, context.now_us
+        self._detours[packet.source] = tuple(sorted(set(packet.avoided) - {context.node}))
 
     def receive_packet(self, neighbor: int, packet: Packet) -> bool:
         """Forward `packet` unless it is a duplicate. Return whether to deliver its body here."""
@@ -92,6 +112,8 @@ class Network:
             return False
         self._received.add(key)
         self._forward_packet(packet)
+        if packet.avoided and packet.branch.is_destination:
+            self._record_detour(packet)
         return packet.branch.is_destination
 
     def _start_period(self) -> None:
@@ -157,23 +179,30 @@ class Network:
         """Return whether the queue to some neighbor drains far more slowly than planned."""
         return self._count_slow_links() > 0
 
-    def are_all_links_slow(self) -> bool:
+    def are_all_links_slow(self, margin_us: int | None = None) -> bool:
         """Return whether more queues are slow than the neighbors' faults can explain, or all are."""
         context = self._context
         neighbor_count = len(self._plan.list_neighbors(context.node, context.now_us))
-        return self._count_slow_links() >= min(max(neighbor_count, 1), MAX_FAULTY_COUNT + 1)
+        return self._count_slow_links(margin_us) >= min(
+            max(neighbor_count, 1), MAX_FAULTY_COUNT + 1
+        )
 
-    def _count_slow_links(self) -> int:
+    def _count_slow_links(self, margin_us: int | None = None) -> int:
         backlog = self._context.device.get_link_backlog()
-        return sum(self._is_slow(node) for node in backlog if node < self._plan.satellite_count)
+        return sum(
+            self._is_slow(node, margin_us) for node in backlog if node < self._plan.satellite_count
+        )
 
-    def _is_slow(self, neighbor: int) -> bool:
+    def _is_slow(self, neighbor: int, margin_us: int | None = None) -> bool:
+        """A delay of up to `margin_us` does not count. The default is a control round trip."""
         context = self._context
+        if margin_us is None:
+            margin_us = context.timing.control_round_trip_us
         if neighbor not in (backlog := context.device.get_link_backlog()):
             return False
         backlog_us = backlog[neighbor] - context.now_us
         planned_us = max(self._planned_drain_us.get(neighbor, 0) - context.now_us, 0)
-        return backlog_us > SLOW_LINK_FACTOR * planned_us + context.timing.control_round_trip_us
+        return backlog_us > SLOW_LINK_FACTOR * planned_us + margin_us
 
     def _avoid_slow_link(self, packet: Packet, branch: Branch) -> None:
         if not self._bypass_satellite(packet, branch):

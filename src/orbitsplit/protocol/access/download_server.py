@@ -6,7 +6,7 @@ from orbitsplit.protocol.access.budget import Booking, Budget, WaitingRelay
 from orbitsplit.protocol.access.version_cache import CachedVersion, VersionCache
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import DownloadRequest, TrafficKind, VersionPart
-from orbitsplit.units import compute_transmission_us
+from orbitsplit.units import NEVER_US, compute_transmission_us
 
 PART_HEADER_BYTE_COUNT = 192  # at most
 
@@ -121,11 +121,24 @@ class DownloadServer:
         context, node = self._context, download.relay.node
         return (
             download.end == download.version.byte_count
-            and download.sent_us < context.now_us < self.find_earliest_end_us(download)
+            and download.sent_us < context.now_us < self._find_earliest_end_us(download)
             and not context.device.is_transmitting(node)
         )
 
-    def find_earliest_end_us(self, download: RunningDownload) -> int:
+    def find_check_us(self, download: RunningDownload) -> int:
+        """Return when to check `is_dropped` next, or NEVER_US if `download` may have ended by then.
+
+        The interval is at most a tick, and half the time in which a repeat would still fit the pass.
+        """
+        now_us, timing, relay = self._context.now_us, self._context.timing, download.relay
+        duration_us = self._compute_duration_us(relay, download.version.byte_count - download.start)
+        slack_us, interval_us = relay.pass_end_us - duration_us - now_us, timing.tick_us
+        if slack_us > timing.link_timeout_us:
+            interval_us = min(interval_us, slack_us // 2)
+        check_us = now_us + interval_us
+        return check_us if check_us < self._find_earliest_end_us(download) else NEVER_US
+
+    def _find_earliest_end_us(self, download: RunningDownload) -> int:
         """Return a time before which an undisturbed `download` is still in the link's queue."""
         relay, byte_count = download.relay, download.version.byte_count - download.start
         end_us = download.started_us + self._compute_duration_us(relay, byte_count)

@@ -130,13 +130,12 @@ class Gateway:
     def _check_downloads(self) -> None:
         """Repeat the downloads that a pause has dropped. A relay that uploads would not ask again."""
         context, server = self._context, self._server
-        check_us = context.now_us + context.timing.tick_us
         for node, download in list(server.downloads.items()):
             if server.is_dropped(download):
                 context.count_branch("dropped_download_repeated")
                 self._repeat_download(node, download.number, download.start)
-            elif check_us < server.find_earliest_end_us(download):
-                context.advance_timer(self._check_downloads, check_us)
+            else:
+                context.advance_timer(self._check_downloads, server.find_check_us(download))
 
     def _is_reply_crossing(self, node: int, reply: m.Reply, kbit_s: float) -> bool:
         """A query that crossed its outcome needs no second one, which would preempt a download."""
@@ -378,4 +377,4 @@ class Gateway:
         if download.duration_us > context.timing.tick_us:  # The next version may commit meanwhile.
             prefetch = m.DownloadRequest(request.last_served_us, download.number + 1, -1, 0, True)
             self._add_request(relay.node, prefetch)
-            context.advance_timer(self._check_downloads, context.now_us + context.timing.tick_us)
+        context.advance_timer(self._check_downloads, self._server.find_check_us(download))

@@ -116,6 +116,7 @@ class Aggregator:
             self._handle_tick,
             self._advance_round,
             self._handle_overdue_write,
+            self._test_link_rates,
             self._poll_replicas,
             self._force_handoff,
         )
@@ -229,8 +230,14 @@ class Aggregator:
             self.handle_submission(search.gateway, Submission(search.header))
 
     def handle_delayed_packet(self) -> None:
-        if self.stall_detector.detect_slow_links():
+        if self.stall_detector.detect_slow_links(self._is_overdue_round_empty()):
             self._resign_term()
+
+    def _is_overdue_round_empty(self) -> bool:
+        """The first contribution's commit may then be due as soon as that can arrive."""
+        context, ledger = self._context, self._ledger
+        overdue_us = ledger.get_latest().closed_us + 2 * context.timing.pass_window_us
+        return not ledger.manifest and context.now_us > overdue_us
 
     def _handle_tick(self) -> None:
         context, record = self._context, self._replicator.record
@@ -253,6 +260,7 @@ class Aggregator:
             self._archive.poll_holders(confirmed)
             self._announce_term(confirmed)
             self.responder.supply_gateways(confirmed.round.versions[-1])
+            self._test_link_rates()
         has_new_holders = record.archive != self._archive.archive
         if self._can_write_at_tick() and (self._is_dirty or has_new_holders):
             self._write_changes(record.members)
@@ -260,6 +268,16 @@ class Aggregator:
             self._replicator.send_heartbeat()
             context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
             self._advance_round()
+
+    def _test_link_rates(self) -> None:
+        """Repeat the test while a contribution can arrive. A tick or a new term starts it."""
+        context = self._context
+        end_us = context.now_us + 2 * context.timing.tick_us
+        if self._is_overdue_round_empty() and context.environment.plan.list_region_passes(
+            context.now_us, end_us
+        ):
+            self.stall_detector.start_rate_test()
+            context.set_timer(self._test_link_rates, context.now_us + context.timing.poll_us)
 
     def _handle_overdue_write(self) -> None:
         """With two replicas lost, a slow third one blocks the write, and so their replacement.
@@ -616,6 +634,7 @@ class Aggregator:
                 )
             )
             self._announce_term(record)
+            self._test_link_rates()
         elif previous.old_members:
             context.emit_observation(ReplicasChanged(context.now_us, list(replicas)))
             retired = dict(previous.old_members).keys() - dict(record.list_voters()).keys()

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Member, Position, Record, Term
 from orbitsplit.protocol.consensus.replica import Replica
-from orbitsplit.protocol.consensus.stall import create_link_test
+from orbitsplit.protocol.consensus.stall import create_link_test, list_tested_neighbors
 from orbitsplit.protocol.consensus.succession import list_setting_satellites
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
@@ -33,10 +33,9 @@ from orbitsplit.protocol.messages import (
     TrafficKind,
     Vote,
 )
-from orbitsplit.protocol.network import MAX_FAULTY_COUNT, Network
+from orbitsplit.protocol.network import Network
 
 MAX_PREPARE_REPEAT_COUNT = 2
-TESTED_LINK_COUNT = 2 * MAX_FAULTY_COUNT + 1  # Some neighbors may be down.
 
 
 @dataclass
@@ -197,9 +196,8 @@ class Election:
         context = self._context
         if context.now_us >= self._next_test_us:
             self._next_test_us = context.now_us + context.timing.stall_timeout_us
-            neighbors = context.environment.plan.list_neighbors(context.node, context.now_us)
             test = create_link_test(context)
-            self._network.multicast(neighbors[:TESTED_LINK_COUNT], test, "slow_record")
+            self._network.multicast(list_tested_neighbors(context), test, "slow_record")
 
     def _continue_campaign(self, campaign: Campaign) -> None:
         record, highest = campaign.record, campaign.get_highest_record()

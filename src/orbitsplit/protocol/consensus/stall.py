@@ -6,6 +6,9 @@ If the queues to three neighbors are slow, it waits for no timeout.
 The timeout doubles with each resignation and halves with each quick transfer, so that a
 constellation whose links are all slow still finishes its writes.
 
+An overdue commit has no time for any of that, so the aggregator tests the rates of its links
+repeatedly while it waits for the first contribution, and resigns before that arrives.
+
 An archive holder that lags gets the link test too. Its copies have the lowest priority, so only
 that test shows whether it is slow or the links are busy. One test or its reply may be lost, so the
 holder must fail three.
@@ -15,11 +18,17 @@ from orbitsplit.protocol.consensus.peers import MAX_PROBE_COUNT, PeerMonitor
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, Member, has_enough_copies
 from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.messages import LinkTest, LinkTestReply
-from orbitsplit.protocol.network import MAX_FAULTY_COUNT, Network
+from orbitsplit.protocol.messages import LinkTest, LinkTestReply, RateTest
+from orbitsplit.protocol.network import MAX_FAULTY_COUNT, SLOW_LINK_FACTOR, Network
 from orbitsplit.units import NEVER_US
 
 MAX_TEST_REPEAT_COUNT = 2
+TESTED_LINK_COUNT = 2 * MAX_FAULTY_COUNT + 1  # Some neighbors may be down.
+COMMIT_SIZE_IN_UPDATES = 4  # a version, the strategy's state, and a sum of twice that size
+
+
+def list_tested_neighbors(context: NodeContext) -> list[int]:
+    return context.environment.plan.list_neighbors(context.node, context.now_us)[:TESTED_LINK_COUNT]
 
 
 def create_link_test(context: NodeContext, repeat_count: int = 0) -> LinkTest:
@@ -67,6 +76,17 @@ class StallDetector:
         slow, test = set(filter(self._monitor.is_slow, satellites)), create_link_test(context)
         self._network.multicast(set(satellites) - slow, test, "record")
         self._network.multicast(slow, test, "slow_record")
+
+    def start_rate_test(self) -> None:
+        """Send a packet that is still queued at the link layer's report only if its link is slow."""
+        context, timing = self._context, self._context.timing
+        context.count_branch("rate_test")
+        byte_count = min(
+            int(timing.crosslink_kbit_s * timing.link_timeout_us / SLOW_LINK_FACTOR / 8000),
+            COMMIT_SIZE_IN_UPDATES * context.environment.learner.update_byte_count,
+        )
+        test = RateTest(bytes(byte_count))
+        self._network.multicast(list_tested_neighbors(context), test, "slow_record")
 
     def record_test_reply(self, source: int, reply: LinkTestReply) -> None:
         now_us, timing = self._context.now_us, self._context.timing
@@ -131,11 +151,16 @@ class StallDetector:
             self.start_link_test()
         return False
 
-    def detect_slow_links(self) -> bool:
-        """Return whether the queues show that this satellite is slow. Test the links if one does."""
+    def detect_slow_links(self, is_waiting: bool) -> bool:
+        """Return whether the queues show that this satellite is slow. Test the links if one does.
+
+        While an overdue round `is_waiting` for a contribution, a resignation interrupts no commit,
+        so a shorter delay counts.
+        """
         if self._network.has_slow_link():
             self.start_link_test()
-        return self.stall_count < MAX_FAULTY_COUNT and self._network.are_all_links_slow()
+        margin_us = self._context.timing.link_timeout_us // 2 if is_waiting else None
+        return self.stall_count < MAX_FAULTY_COUNT and self._network.are_all_links_slow(margin_us)
 
     def _is_write_stalled(self) -> bool:
         """Silent replicas are replaced instead, once they and their replacements have been probed."""
