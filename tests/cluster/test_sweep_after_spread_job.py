@@ -1,13 +1,11 @@
 """A sweep completes a job on one worker, after an interrupted attempt that was spread."""
 
-import pytest
 from tests.cluster.loopback import WAIT_TIMEOUT_S
 
 from orbitsplit import run_sweep
 from orbitsplit.records.layout import CLUSTER_AGENTS_FILE, CLUSTER_ID_FILE
 
 
-@pytest.mark.xfail(strict=True, reason="the installation keeps the list of machines")
 def test_complete_job_needs_no_cluster(start_cluster, scenario_path, tmp_path):
     sweep_path, directory = tmp_path / "sweep.toml", tmp_path / "sweep"
     sweep_path.write_text(f'base = "{scenario_path}"\ngrid.seed = [1]\n')

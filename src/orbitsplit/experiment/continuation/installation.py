@@ -33,15 +33,24 @@ def create_staging_directory(run_directory: Path) -> Path:
     return staging
 
 
-def install_staged_records(run_directory: Path, kept_names: Collection[str]) -> None:
-    """The job's files `kept_names` are neither deleted nor replaced."""
+def install_staged_records(
+    run_directory: Path, kept_names: Collection[str], is_complete: bool
+) -> None:
+    """The job's files `kept_names` are neither deleted nor replaced.
+
+    The disks of a complete job replace those that an earlier attempt left on a cluster's machines.
+    """
     staging = run_directory / layout.STAGING_DIRECTORY
-    remove_entries(staging, kept_names)
+    remove_entries(staging, [*kept_names, *_CLUSTER_NAMES])
     sync_tree(staging)
     stored, staged = list_entries(run_directory), list_entries(staging)
     plan = _Plan(
         FORMAT_VERSION,
-        sorted(set(stored.own).difference(staged.own, kept_names, _CLUSTER_NAMES)),
+        sorted(
+            set(stored.own).difference(
+                staged.own, kept_names, () if is_complete else _CLUSTER_NAMES
+            )
+        ),
         sorted(set(stored.shared_directories).difference(staged.shared_directories), reverse=True),
     )
     sync_directory(run_directory)

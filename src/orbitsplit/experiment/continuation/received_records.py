@@ -45,7 +45,8 @@ def accept_staged_records(run_directory: Path, copied_version_count: int = 0) ->
         for name in _list_version_names(number)
         if (run_directory / name).exists()
     ]
-    install_staged_records(run_directory, kept_names)
+    is_complete = (summary or {}).get("status") in COMPLETE_STATUSES
+    install_staged_records(run_directory, kept_names, is_complete)
 
 
 def _list_defects(
