@@ -62,10 +62,10 @@ class ReplayDivergedError(RestartError):
 
 
 class MachinesLostError(RestartError):
-    """Machines were lost with their disks after the drain, when no node could rebuild the copies."""
+    """Machines were lost with their disks when no node could rebuild the copies."""
 
     def __init__(self, machine_count: int) -> None:
-        super().__init__("a machine was lost before its nodes' disks were collected")
+        super().__init__("a machine was lost with disks that its nodes could not rebuild")
         self.machine_count = machine_count
 
 

@@ -2,7 +2,6 @@
 
 import itertools
 
-import pytest
 from tests.cluster.loopback import (
     WAIT_TIMEOUT_S,
     kill_tree,
@@ -48,7 +47,6 @@ def write_scenario(directory):
     return directory / "scenario.toml"
 
 
-@pytest.mark.xfail(strict=True, reason="the only copies of the newest version are lost")
 def test_job_survives_the_loss_of_that_machine(cluster, version_gate, tmp_path):
     path, directory = write_scenario(tmp_path), tmp_path / "run"
     expected = run_job(path, tmp_path / "local", process_limit=1, report=False)

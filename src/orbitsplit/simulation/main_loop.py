@@ -6,7 +6,7 @@ from typing import Protocol
 
 from orbitsplit.errors import JobError, MachinesLostError
 from orbitsplit.protocol import observations as o
-from orbitsplit.protocol.consensus.record import QUORUM_SIZE
+from orbitsplit.protocol.consensus.record import QUORUM_SIZE, Member
 from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.protocol.timing import Timing
 from orbitsplit.records import events
@@ -327,6 +327,17 @@ class Simulation:
         self.supervisor.crash_nodes(time_us, nodes, disk, boot_us)
         self.supervisor.hold_nodes(ground, ground_boot_us)
         self._schedule_cold_start_if_quorum_lost()
+
+    def may_have_lost_all_copies(self) -> bool:
+        """Return whether the crashes so far have taken a quorum, or every holder of a shard."""
+        shards = self.progress.confirmed.shards if self.progress.confirmed else ()
+        return self._is_quorum_lost() or not all(
+            any(
+                self.supervisor.is_alive(Member(item.satellite, item.incarnation))
+                for item in shard.holders
+            )
+            for shard in shards
+        )
 
     def _get_ground_boot_us(self, time_us: int) -> int:
         """Return a time after `time_us` that no cell has run ahead to."""

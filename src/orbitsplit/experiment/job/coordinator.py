@@ -167,7 +167,7 @@ class JobCoordinator:
         self._event_log = LogWriter(run_directory / EVENT_LOG)
         self._events = list(read_rows(self._event_log.path))
         self._has_unplanned_faults = any(map(is_unplanned_fault, self._events))
-        self._needs_checkpoint = False
+        self._needs_checkpoint = self._has_lost_disks = False
         world.prepare_until(0)
         self._prefetcher = PlanPrefetcher(world.plan)
         # On many machines, a version can take less time than its evaluation on one core.
@@ -278,6 +278,7 @@ class JobCoordinator:
             self._has_unplanned_faults = True
             # No replay repeats the fault, and a cold start needs disks that are on other machines.
             self._needs_checkpoint = self._cluster is not None
+            self._has_lost_disks |= isinstance(row, FaultFired) and row.disk == "empty"
             is_undone = self._is_in_sweep and not has_resumed_cold(self._events)
             if is_undone and isinstance(row, FaultFired):
                 raise RestartError(f"unplanned faults: {[describe_fault(self._world, row)]}")
@@ -397,6 +398,9 @@ class JobCoordinator:
             self._hosts_cpu_s = sum(backend.cpu_times_s.values())
 
     def _finish_slot(self, simulation: Simulation) -> None:
+        if self._has_lost_disks:
+            self._has_lost_disks = False
+            self._undo_loss_of_all_copies(simulation)
         if simulation.now_us >= self._frozen_repair_us:
             self._frozen_repair_us = simulation.now_us + self._world.timing.pass_window_us
             self._results.repair_frozen_part(simulation.supervisor.down_until_us)
@@ -404,6 +408,17 @@ class JobCoordinator:
             self._save_checkpoint(simulation)
         elif self._replay.has_caught_up(simulation.now_us, len(self._results.versions)):
             self._finish_replay(simulation)
+
+    def _undo_loss_of_all_copies(self, simulation: Simulation) -> None:
+        """Replay the job if one machine had more than its share, because domains were shared."""
+        cluster = self._cluster
+        if (
+            cluster
+            and cluster.get_lost_machine_count()
+            and not cluster.may_have_lost_versions()
+            and simulation.may_have_lost_all_copies()
+        ):
+            raise MachinesLostError(cluster.get_lost_machine_count())
 
     def _save_checkpoint(self, simulation: Simulation) -> None:
         if self._cluster and self._cluster.may_have_lost_versions():
