@@ -31,6 +31,7 @@ def install_gate(coordinator_type):
 
     def publish_when_allowed(coordinator, published):
         while published.version.info.number > read_limit(coordinator._world.scenario.seed):
+            Path(__file__).with_name("blocked").touch()
             coordinator.show_progress()  # It keeps status.json current.
             time.sleep(0.01)
         return publish_version(coordinator, published)
@@ -66,6 +67,9 @@ class VersionGate:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(exist_ok=True)
         self.limit_path = directory.absolute() / "limit"
+        self.blocked_path = (
+            directory.absolute() / "blocked"
+        )  # exists once a job has reached a limit
         search_paths = filter(None, [str(directory.absolute()), os.environ.get("PYTHONPATH")])
         self.environment = {"PYTHONPATH": os.pathsep.join(search_paths)}
         (directory / "sitecustomize.py").write_text(GATE_MODULE)
