@@ -16,7 +16,7 @@ A host took `ECONNREFUSED`, `EACCES` and `EPERM` for the death of its peer.
 
 A host keeps its frames and connects again, until the root declares the peer dead. An agent counts a refused probe as a failure, so a rejection that lasts for the timeout fences a machine.
 
-A reset of an established connection is not handled. That needs acknowledgements and retransmission above TCP. A refusal of the root's connection still fences the machine at once.
+A reset of an established connection needed [another fix](reset-connection.md), as did [refusals by a dead host](dead-host-probed.md). A refusal of the root's connection still fences the machine at once.
 
 ## Test
 

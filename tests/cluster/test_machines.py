@@ -147,6 +147,7 @@ def test_frame_does_not_leave_before_the_root_has_the_history():
         with peer.accept()[0] as stream:
             poller.dispatch_events(0)
             assert receive_exactly(stream, 6) == b"ticket"
+            assert RequestStream(stream).receive(frames.ChannelPosition).frame_index == 0
             assert RequestStream(stream).receive(EnvelopeBatch).token == 7
         peers.disconnect_host(1)
 

@@ -32,7 +32,6 @@ def test_machine_that_refuses_every_connection_is_unreachable():
     assert [reachability.list_unreachable(addresses) for _ in range(20)][-1] == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="the connection keeps its frames for ever")
 def test_frames_to_a_replaced_endpoint_are_dropped(hosts, monkeypatch):  # noqa: F811
     """The endpoints and the announcements arrive on two connections, so in either order."""
     peers, poller, _ = hosts
@@ -45,7 +44,6 @@ def test_frames_to_a_replaced_endpoint_are_dropped(hosts, monkeypatch):  # noqa:
     assert not peers.has_backlog()
 
 
-@pytest.mark.xfail(strict=True, reason="the connection keeps its frames for ever")
 def test_late_endpoint_of_a_dead_host_gets_no_frames(hosts, monkeypatch):  # noqa: F811
     peers, _, _ = hosts
     fail_connections(monkeypatch, 10**6, errno.ECONNREFUSED)
@@ -56,7 +54,6 @@ def test_late_endpoint_of_a_dead_host_gets_no_frames(hosts, monkeypatch):  # noq
     assert not peers.has_backlog()
 
 
-@pytest.mark.xfail(strict=True, reason="the probes go to a host's listener")
 def test_machine_with_dead_hosts_is_not_fenced(cluster, scenario_path, version_gate, tmp_path):
     """The root replaces a host between two slots, and a slot can outlast the timeout."""
     version_gate.allow_versions(1)

@@ -19,7 +19,6 @@ from orbitsplit.backends.transport import Poller
 from orbitsplit.protocol import messages
 from orbitsplit.simulation.control import DetachedBody
 
-OPEN = pytest.mark.xfail(strict=True, reason="no frame is retransmitted")
 # Every 20th write of a host to another one loses its second half, and resets the connection.
 RESETS = """
 import itertools, socket, struct, sys, weakref
@@ -59,6 +58,7 @@ class Proxy:
         self._listener, self._target, self._byte_limits = listener, target, iter(byte_limits)
         self._connections = {}  # the remaining bytes, by the sender's and the receiver's socket
         self.reset_count = 0
+        self.max_byte_count = 1 << 18  # of each call of `forward_bytes`
 
     def forward_bytes(self):
         with contextlib.suppress(BlockingIOError):
@@ -87,7 +87,7 @@ class Proxy:
     def _copy_bytes(self, source, destination, max_byte_count):
         with contextlib.suppress(BlockingIOError):
             byte_count = destination.send(
-                source.recv(min(max_byte_count, 1 << 18), socket.MSG_PEEK)
+                source.recv(min(max_byte_count, self.max_byte_count), socket.MSG_PEEK)
             )
             return len(source.recv(byte_count))
         return 0
@@ -126,7 +126,6 @@ def create_version_frame(index):
     return PacketBody(DetachedBody(0, 0, index), reply)
 
 
-@OPEN
 @pytest.mark.parametrize("tls_name", [None, "cluster"])
 @pytest.mark.parametrize(
     "byte_limits", [[10], [3000], [60_000], [70_000, 0, 40, 7000, 12_000, 12_001]], ids=str
@@ -142,7 +141,16 @@ def test_each_frame_arrives_once(create_tls, tls_name, byte_limits):  # noqa: F8
         assert host.proxy.reset_count == len(byte_limits)
 
 
-@OPEN
+def test_backlog_may_exceed_the_bytes_between_resets():
+    with connect_hosts(itertools.repeat(1000)) as host:
+        host.proxy.max_byte_count = 50
+        expected = [EnvelopeBatch(token, []) for token in range(300)]
+        for frame in expected:
+            host.peers.send_frame(1, frame)
+        host.run_until(lambda: len(host.frames) >= len(expected))
+        assert host.frames == expected
+
+
 def test_last_frame_is_retransmitted_without_a_later_call():
     with connect_hosts([wire.TOKEN_BYTES + 20]) as host:
         host.peers.send_frame(1, EnvelopeBatch(7, []))
@@ -152,7 +160,6 @@ def test_last_frame_is_retransmitted_without_a_later_call():
         assert host.proxy.reset_count == 1
 
 
-@pytest.mark.xfail(strict=True, run=False, reason="the job stalls")
 def test_spread_job_has_the_digest_of_one_machine(start_cluster, scenario_path, tmp_path):
     source = f"MARKER_PATH = {str(tmp_path / 'reset')!r}\n{RESETS}"
     cluster = start_cluster(environment=patch_environment(tmp_path / "patch", source))

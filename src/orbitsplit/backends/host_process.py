@@ -8,6 +8,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -47,7 +48,7 @@ class HostedJob:
         start: frames.StartJob,
         create_job: JobFactory,
         coordinator: Connection,
-        peers: Peers,
+        peers: Peers[Any],
         index: int,
         rounds: PoolClient,
     ) -> None:
@@ -176,7 +177,7 @@ class HostProcess:
         self,
         poller: Poller,
         index: int,
-        create_peers: Callable[[PeerHandler], Peers],
+        create_peers: Callable[[PeerHandler], Peers[Any]],
         create_job: JobFactory,
         pool_directory: Path,
         peer_inputs: DeferredPoller | None = None,
@@ -187,7 +188,7 @@ class HostProcess:
         self._awaiting_jobs: set[int] = set()  # that need a peer's frame
         self._index = index
         self._create_peers = create_peers
-        self._peers: Peers | None = None
+        self._peers: Peers[Any] | None = None
         self._create_job = create_job
         self._pool_directory = pool_directory
         self._rounds = PoolClient(pool_directory, poller, self._handle_peer_frame)

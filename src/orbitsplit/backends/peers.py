@@ -3,10 +3,9 @@
 import socket
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sized
 from pathlib import Path
-
-import msgspec
+from typing import Generic, Protocol, TypeVar
 
 from orbitsplit.backends.bulk_frames import BulkConnection, SharedBulkConnection
 from orbitsplit.backends.frames import PeerFrame
@@ -16,10 +15,24 @@ from orbitsplit.errors import JobError
 LISTEN_BACKLOG = 4096
 CONNECT_INTERVAL_S = 0.01
 PeerHandler = Callable[[PeerFrame, memoryview], None]
-decode_peer_frame = msgspec.msgpack.Decoder(PeerFrame).decode
 
 
-class Peers(ABC):
+class PeerConnection(Protocol):
+    is_closed: bool
+
+    @property
+    def backlog(self) -> Sized:
+        """What would be lost if the connection were closed now."""
+
+    def send_frame(self, header: object) -> None: ...
+
+    def close(self) -> None: ...
+
+
+Outgoing = TypeVar("Outgoing", bound=PeerConnection)
+
+
+class Peers(ABC, Generic[Outgoing]):
     def __init__(
         self,
         listener: socket.socket,
@@ -33,7 +46,7 @@ class Peers(ABC):
         self._input_poller = input_poller or poller
         self._handle_frame = handle_frame
         self._connection_limit = connection_limit
-        self._outgoing: dict[int, Connection] = {}  # least recently used first
+        self._outgoing: dict[int, Outgoing] = {}  # least recently used first
         self._input_poller.add_descriptor(
             listener.fileno(), lambda _: self._accept_stream(listener.accept()[0])
         )
@@ -62,7 +75,7 @@ class Peers(ABC):
         return any(connection.backlog for connection in self._outgoing.values())
 
     @abstractmethod
-    def _connect_host(self, host: int) -> Connection | None: ...
+    def _connect_host(self, host: int) -> Outgoing | None: ...
 
     @abstractmethod
     def _accept_stream(self, stream: socket.socket) -> None: ...
@@ -90,7 +103,7 @@ def connect_when_listening(path: Path) -> socket.socket:
     return stream
 
 
-class UnixPeers(Peers):
+class UnixPeers(Peers[Connection]):
     """Unix sockets in a directory that only this user can enter."""
 
     def __init__(

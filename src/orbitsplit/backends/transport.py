@@ -47,6 +47,12 @@ def _encode_frame(frame: bytearray, header: object, buffers: Sequence[Buffer]) -
     _PREFIX.pack_into(frame, 0, header_end - _PREFIX.size, len(frame) - header_end)
 
 
+def encode_header_frame(header: object) -> bytearray:
+    """Return a frame without a payload, in memory of its own."""
+    _encode_frame(frame := bytearray(), header, ())
+    return frame
+
+
 class RequestStream:
     """Blocking, one frame without a payload at a time. Every failure is an OSError."""
 
@@ -54,8 +60,7 @@ class RequestStream:
         self.stream = stream
 
     def send(self, message: object) -> None:
-        _encode_frame(frame := bytearray(), message, ())
-        self.stream.sendall(frame)
+        self.stream.sendall(encode_header_frame(message))
 
     def receive(self, message_type: Any) -> Any:
         length, _ = _PREFIX.unpack(receive_exactly(self.stream, _PREFIX.size))

@@ -18,7 +18,7 @@ import msgspec
 from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
-from orbitsplit.backends.cluster.reachability import Reachability
+from orbitsplit.backends.cluster.reachability import Reachability, accept_probes
 from orbitsplit.backends.cluster.remote_host import run_remote_host
 from orbitsplit.backends.cluster.tls import create_context
 from orbitsplit.backends.forking import ChildTable
@@ -49,9 +49,11 @@ class AgentSettings(msgspec.Struct):
 
 
 class Agent:
-    def __init__(self, settings: AgentSettings, address: str) -> None:
+    def __init__(self, settings: AgentSettings, listener: socket.socket) -> None:
+        """The other agents probe `listener`, which outlives every host of this machine."""
         self._directory = directory = Path(settings.directory)
-        self._address = address
+        self._listener = listener
+        self._address = listener.getsockname()[0]
         self._credentials = credentials = settings.credentials
         for name in ("cache", NODE_DIRECTORY, INHERITED_NAME):
             (directory / name).mkdir()
@@ -104,6 +106,7 @@ class Agent:
             case frames.AgentProbe():
                 self._pool_poller.dispatch_events(0)
                 self._watchdog.kill_hung_processes(self._world.scenario.runtime.hang_timeout_s)
+                accept_probes(self._listener)
                 unreachable_machines = self._reachability.list_unreachable(request.addresses)
                 return frames.ProbeReply(unreachable_machines, get_step_time_ns())
             case frames.ReadDisks():
@@ -171,11 +174,11 @@ def main() -> None:
     with open(create_table_file(), "rb") as table_file:
         StepTimes.current = StepTimes(table_file.fileno())
     with socket.socket(fileno=settings.listener_descriptor) as listener:
-        agent = Agent(settings, listener.getsockname()[0])
+        agent = Agent(settings, listener)
         listener.settimeout(ROOT_TIMEOUT_S)
         root = wire.accept_root(listener, settings.credentials)
-    with contextlib.closing(agent), contextlib.suppress(OSError):
-        agent.serve_requests(root)
+        with contextlib.closing(agent), contextlib.suppress(OSError):
+            agent.serve_requests(root)
 
 
 if __name__ == "__main__":

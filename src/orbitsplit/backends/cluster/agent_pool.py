@@ -65,7 +65,7 @@ class AgentPool:
             raise JobError(f"none of the machines {addresses} answers: {self._last_error}")
         return sorted(self._streams)
 
-    def probe_machines(self, addresses: Mapping[int, tuple[str, int]]) -> None:
+    def probe_machines(self) -> None:
         """Without blocking, drop the silent machines, and one of two that cannot reach each other."""
         now_s = time.monotonic()
         if now_s - self._probed_s < PROBE_INTERVAL_S:
@@ -80,7 +80,9 @@ class AgentPool:
                     if not readable.poll(0) and not is_late:
                         continue
                     self._finish_probe(machine)
-                others = {key: value for key, value in addresses.items() if key != machine}
+                others = {
+                    key: self._group.addresses[key] for key in self._streams if key != machine
+                }
                 agent.send(frames.AgentProbe(others))
                 self._probe_times_s[machine] = now_s
             except OSError as error:

@@ -21,8 +21,8 @@ _RAW = b"r"
 class FramePacker:
     """One end of one direction of a connection. It changes each frame in place."""
 
-    def __init__(self) -> None:
-        self._version = b""
+    def __init__(self, version: bytes = b"") -> None:
+        self.version = version  # the last one that the connection has carried
 
     def pack_frame(self, frame: object) -> None:
         _map_frame(frame, self._pack_version, pack_words)
@@ -31,13 +31,13 @@ class FramePacker:
         _map_frame(frame, self._unpack_version, unpack_words)
 
     def _pack_version(self, data: bytes) -> bytes:
-        previous, self._version = self._version, data
+        previous, self.version = self.version, data
         return REPEATED if data == previous else _RAW + data
 
     def _unpack_version(self, data: bytes) -> bytes:
         if data != REPEATED:
-            self._version = data[1:]
-        return self._version
+            self.version = data[1:]
+        return self.version
 
 
 def _map_frame(

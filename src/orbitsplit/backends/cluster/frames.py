@@ -35,7 +35,7 @@ class KillHosts(Frame):
 class AgentProbe(Frame):
     """Tests that the machine answers, and lets its watchdog run."""
 
-    addresses: dict[int, tuple[str, int]]  # of one host on each other machine
+    addresses: dict[int, tuple[str, int]]  # of the other agents
 
 
 class PrepareWorld(Frame):
@@ -81,6 +81,21 @@ class MachineDescription(Frame):
     agent_id: str
     identity: MachineIdentity
     core_count: int
+
+
+# Host to host, beside the `PeerFrame`s.
+
+
+class ChannelPosition(Frame):
+    """The first frame of a connection. It describes the channel before the next `PeerFrame`."""
+
+    channel_id: bytes
+    frame_index: int
+    version: bytes  # of the `FramePacker`
+
+
+class AcknowledgementRequest(Frame):
+    """The reply is the number of the channel's `PeerFrame`s that precede it."""
 
 
 # Host to root.

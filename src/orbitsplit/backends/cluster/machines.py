@@ -115,9 +115,7 @@ class ClusterSpawner:
         return self._agents.lost_count > self._tolerated_loss_count
 
     def probe_machines(self) -> None:
-        self._agents.probe_machines(
-            {self._machines[host]: (e.address, e.port) for host, e in self._endpoints.items()}
-        )
+        self._agents.probe_machines()
 
     def prepare_world(self, time_us: int) -> None:
         self._agents.notify_all(frames.PrepareWorld(time_us))

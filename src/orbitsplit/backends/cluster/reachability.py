@@ -1,5 +1,6 @@
 """An agent's test of whether its machine reaches the job's other machines."""
 
+import contextlib
 import errno
 import select
 import socket
@@ -39,6 +40,14 @@ class Reachability:
             }
         counts = self._failure_counts
         return [key for key in addresses if counts.get(key, 0) > PROBE_COUNT_PER_TIMEOUT]
+
+
+def accept_probes(listener: socket.socket) -> None:
+    """Close the other agents' connections, which would fill the backlog of `listener`."""
+    listener.setblocking(False)
+    with contextlib.suppress(OSError):
+        for _ in range(wire.LISTEN_BACKLOG):
+            listener.accept()[0].close()
 
 
 def _start_attempt(address: tuple[str, int]) -> tuple[socket.socket, int]:

@@ -16,6 +16,7 @@ from orbitsplit.backends.cluster.tls import TlsSettings, wrap_stream
 from orbitsplit.backends.transport import RequestStream, receive_exactly
 
 TOKEN_BYTES = 32
+LISTEN_BACKLOG = 4096
 MAX_HANDSHAKE_COUNT = 128  # Beyond this number, the oldest incomplete one is dropped.
 RETRY_INTERVAL_S = 0.01
 # A partition causes these within seconds, when a route or a neighbour's address is unknown.
@@ -41,7 +42,7 @@ def get_family(address: str) -> socket.AddressFamily:
 
 
 def create_listener(address: str) -> socket.socket:
-    return socket.create_server((address, 0), family=get_family(address), backlog=4096)
+    return socket.create_server((address, 0), family=get_family(address), backlog=LISTEN_BACKLOG)
 
 
 class _Handshake:
