@@ -95,6 +95,24 @@ def test_lost_control_message_is_charged_to_one_transfer(import_module):
     assert coverage.finish_cycle("relay-0", 0) == pytest.approx(52)
 
 
+@pytest.mark.xfail(strict=True, reason="the cycle trusts the planned training time")
+@pytest.mark.parametrize(
+    "planned", [{"training_duration_s": 5000}, {"relay_min_training_durations_s": [5000]}]
+)
+def test_cycle_trains_no_longer_than_the_longest_whole_training(import_module, planned):
+    """The fetch and the upload take 11 s each, and the only real training 30 s."""
+    run, create_coverage = create_run([(0, END_S)]), import_module("timeliness").Coverage
+    run.info |= planned
+    run.scenario["training"] = {"steps_per_round": 2}
+    row = {"client": "relay-0", "base_version": 0}
+    run.events["training_started"].append(row | {"time_s": 10, "sensor_count": 1})
+    run.events["gradients_sent"].append(row | {"time_s": 20, "step": 0})
+    run.events["training_finished"].append(row | {"time_s": 40, "clip_count": 8})
+    assert create_coverage(run).finish_cycle("relay-0", 0) == pytest.approx(5022)
+    run.events["gradients_sent"].append(row | {"time_s": 30, "step": 1})
+    assert create_coverage(run).finish_cycle("relay-0", 0) == pytest.approx(52)
+
+
 def test_pass_window_is_compared_with_the_first_hours_of_orbits(import_module, tmp_path):
     """The median pass of this geometry's first day is over 15% longer than W."""
     overrides = draw_overrides(1_000_092_018) | {"record.payloads": True, "stop.max_versions": 1}

@@ -91,6 +91,21 @@ def test_late_handoff_after_the_crash_of_one_replica_violates_f1(late_handoff):
     late_handoff.assert_violation("F1", "set at 300 s")
 
 
+@expect_failure("no pass within four hours excuses a delay of any length")
+def test_handoff_after_a_gap_of_over_four_hours_is_due_at_the_next_rise(builder):
+    builder.contacts = [
+        (*row[:3], 30_000, row[4]) for row in builder.contacts if "relay" not in row[0] + row[1]
+    ]
+    builder.add_ground_contact(0, 0, 0, 300)
+    builder.add_ground_contact(0, 1, 20_000, 20_100)
+    builder.events[2].pass_end_us = 20_100 * SECOND_US
+    builder.add_transmission(1, 2, 20_060, 20_061, 10)
+    builder.events[2].time_us = 19_990 * SECOND_US
+    assert builder.verify_files().get_check("F1").passed
+    builder.events[2].time_us = 20_050 * SECOND_US
+    assert not builder.verify_files().get_check("F1").passed
+
+
 def test_late_handoff_on_contacts_that_hardly_fail_violates_f1(late_handoff):
     late_handoff.settings = {"links": {"contact_failure_fraction": 1e-9}}
     late_handoff.assert_violation("F1", "set at 300 s")
