@@ -63,7 +63,9 @@ def test_f1_no_handoff(builder):
 def test_f1_satellite_fault_exempts_but_relay_fault_does_not(late):
     late.add_fault("pause", [6], 275, 290)
     late.assert_violation("F1", "set at 300 s")
-    late.add_fault("pause", [1], 275, 290)
+    late.add_fault("pause", [1], 275, 290)  # Another satellite could have been the successor.
+    late.assert_violation("F1", "set at 300 s")
+    late.add_fault("pause", [0], 275, 290)
     counts = late.assert_clean().get_check("F1").measures["late_handoff_counts"]
     assert counts == {"a satellite fault intervened": 1}
 
@@ -94,6 +96,8 @@ def test_f1_loss_excuses_half_a_window(create_builder):
     builder = create_builder(round_starts_s=(0, 200, 400, 600, 800))
     builder.add_fault("crash", [4], 290)
     builder.events[2].time_us = 350 * SECOND_US
+    builder.assert_violation("F1", "set at 300 s")
+    builder.events.append(events.HandoffArrived(300 * SECOND_US, 1, 0))
     builder.assert_clean()
     builder.events[2].time_us += 1
     builder.assert_violation("F1", "set at 300 s")

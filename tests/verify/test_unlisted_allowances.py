@@ -18,10 +18,6 @@ from orbitsplit.records.log import encode_frame
 from orbitsplit.units import SECOND_US
 
 
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 @pytest.fixture
 def late(create_builder):
     """Nothing commits between 400 s and 1,200 s."""
@@ -85,13 +81,11 @@ def test_term_over_no_region_ends_within_three_windows(late_handoff):
     late_handoff.assert_violation("F1", "while it held the round")
 
 
-@expect_failure("a fault of another involved satellite excuses W/2, although F1 names no excuse")
 def test_late_handoff_after_the_crash_of_one_replica_violates_f1(late_handoff):
     late_handoff.add_fault("crash", [4], 210)
     late_handoff.assert_violation("F1", "set at 300 s")
 
 
-@expect_failure("no pass within four hours excuses a delay of any length")
 def test_handoff_after_a_gap_of_over_four_hours_is_due_at_the_next_rise(builder):
     builder.contacts = [
         (*row[:3], 30_000, row[4]) for row in builder.contacts if "relay" not in row[0] + row[1]

@@ -2,7 +2,7 @@
 
 A term that begins by handoff without a handoff transmission is always a violation. So is a handoff
 that is repeated or starts no term, unless a fault hit a satellite involved. A late or
-missing handoff is a violation unless `_find_exemption` names a cause; then it is only counted.
+missing handoff is a violation unless `find_exemption` names a cause; then it is only counted.
 A rotation, which replaces the handoff with `round.handoff = false`, is judged in the same way.
 A term that begins over no region serves no relay, so it sets only at the end of a later pass.
 """
@@ -15,14 +15,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbitsplit.records import events
-from orbitsplit.units import NEVER_US, SECOND_US, to_seconds
-from orbitsplit.verify.exemptions import find_exemptions, list_components
-from orbitsplit.verify.intervals import add_running_time, has_time_in_range, merge_intervals
-from orbitsplit.verify.links import Contacts
+from orbitsplit.units import NEVER_US, to_seconds
+from orbitsplit.verify.intervals import merge_intervals
+from orbitsplit.verify.late_handoffs import (
+    find_exemption,
+    has_fault_intervened,
+    has_unreliable_crosslinks,
+    is_disconnected,
+    is_overdue,
+)
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
 
-_SUCCESSOR_HORIZON_US = 4 * 3600 * SECOND_US  # A later pass makes no successor yet.
 _PLANNED_CAUSES = ("handoff", "rotation")
 
 
@@ -51,7 +55,7 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
         gap_us = records.interruptions.find_event_gap_us(term.time_us, end_us)
         certain_until_us = held_until_us if gap_us is None else min(held_until_us, gap_us)
         _check_pass_end(records, check, term, certain_until_us)
-        if term.anchor_region < 0 and not _is_overdue(records, term, held_until_us):
+        if term.anchor_region < 0 and not is_overdue(records, term, held_until_us):
             term = replace(term, pass_end_us=_find_setting_us(records, term))
             if end_us <= term.pass_end_us:
                 unanchored_count += 1
@@ -60,14 +64,14 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
             margins_us.append(term.pass_end_us - end_us)
             timely_counts[next_term.cause] += 1
         elif end_us > term.pass_end_us and (term_offers or term.pass_end_us < records.stop_us):
-            if exemption := _find_exemption(records, term, term_offers, held_until_us):
+            if exemption := find_exemption(records, term, term_offers, held_until_us):
                 exemption_counts[exemption] += 1
             else:
                 outcome = f"the next term began at {format_time(end_us)}" if next_term else None
                 check.add_finding(
                     f"satellite-{term.satellite} set at {format_time(term.pass_end_us)} while it "
                     f"held the round; {outcome or 'no other term began'}",
-                    _find_exemption(records, term, term_offers, certain_until_us) is not None,
+                    find_exemption(records, term, term_offers, certain_until_us) is not None,
                 )
     takeover_count = sum(term.cause == "takeover" for term in terms)
     min_margin_s = to_seconds(min(margins_us)) if margins_us else None
@@ -122,9 +126,9 @@ def _check_offers(records: RunRecords, check: Check) -> int:
             continue  # It was in progress when the job ended.
         failed_count += 1
         if not (
-            _has_fault_intervened(records, [offer], offer.time_us, end_us)
-            or _has_unreliable_crosslinks(records)
-            or _is_disconnected(records, offer.time_us, end_us)
+            has_fault_intervened(records, [offer], offer.time_us, end_us)
+            or has_unreliable_crosslinks(records)
+            or is_disconnected(records, offer.time_us, end_us)
         ):
             check.add_finding(
                 f"without a fault, the handoff of {format_time(offer.time_us)} from "
@@ -235,160 +239,3 @@ def _find_setting_us(records: RunRecords, term: events.TermStarted) -> int:
     passes = merge_intervals(zip(own.start_us.tolist(), own.end_us.tolist(), strict=True))
     start_us = term.time_us + records.slot_us
     return next((end_us for _, end_us in passes if end_us > start_us), NEVER_US)
-
-
-def _find_exemption(
-    records: RunRecords,
-    term: events.TermStarted,
-    offers: list[events.HandoffStarted],
-    held_until_us: int,
-) -> str | None:
-    """Return why the aggregator of `term` held the round after it set, or None without a cause."""
-    contacts, set_us = records.contacts, term.pass_end_us
-    if held_until_us <= set_us:
-        return "the fleet was stopped for a cold start"
-    if contacts is None:
-        return "not judged without contacts.csv"
-    if not _has_coming_pass(records, contacts, term.satellite, set_us):
-        return "no other satellite had a pass to come"
-    if _is_overdue(records, term, held_until_us):
-        return None
-    has_fault = records.faults.has_crashed(term.satellite, term.time_us + 1, set_us)
-    recovery_start_us = set_us - records.pass_window_us // 2
-    has_fault |= has_time_in_range(records.faults.cold_starts_us, recovery_start_us, set_us)
-    has_fault |= _has_fault_intervened(records, offers, set_us, set_us)
-    if has_fault and held_until_us <= _find_recovery_end_us(
-        records, contacts, set_us, held_until_us
-    ):
-        return "a satellite fault intervened"
-    if _is_disconnected(records, set_us, set_us):
-        return "the crosslinks were disconnected"
-    links = records.scenario.links
-    has_message_loss = (
-        _has_unreliable_crosslinks(records)
-        or links.loss_fraction
-        or any(item.tier == "crosslink" and item.loss_fraction for item in links.impairments)
-    )
-    # F1 is kept once the successor has the state. A lost vote can still delay its first write.
-    has_arrived = any(
-        row.predecessor == term.satellite and term.time_us <= row.time_us <= set_us
-        for row in records.get_rows(events.HandoffArrived)
-    )
-    if has_message_loss and has_arrived and held_until_us - set_us <= records.pass_window_us // 2:
-        return "the handoff arrived in time, but the crosslinks lose messages"
-    return None
-
-
-def _find_recovery_end_us(records: RunRecords, contacts: Contacts, set_us: int, end_us: int) -> int:
-    """Return `set_us` plus W/2 for each victim of a fault since W before it, as in P4's cycle.
-
-    That clock stops during an exemption, a partition, and the pause or outage of a satellite.
-    """
-    faults, window_us = records.faults, records.pass_window_us
-    stopped, victim_count = find_exemptions(records, contacts, set_us, end_us).periods, 0
-    for fault in faults.faults:
-        last_us = fault.time_us if fault.kind == "crash" else fault.end_us
-        victims = faults.list_satellite_victims(fault)
-        if victims and fault.time_us <= end_us and set_us - window_us <= last_us:
-            victim_count += len(victims)
-            stopped.append((fault.time_us, last_us))
-    return add_running_time(merge_intervals(stopped), set_us, max(victim_count, 1) * window_us // 2)
-
-
-def _has_coming_pass(
-    records: RunRecords, contacts: Contacts, aggregator: int, time_us: int
-) -> bool:
-    """Return whether another satellite, live at `time_us`, has contact with a relay after it."""
-    is_coming = (contacts.source >= records.names.satellite_count) & (contacts.end_us > time_us)
-    is_coming &= contacts.start_us < time_us + _SUCCESSOR_HORIZON_US
-    return any(
-        satellite != aggregator and not records.faults.is_silent(satellite, time_us, time_us)
-        for satellite in np.unique(contacts.destination[is_coming]).tolist()
-    )
-
-
-def _is_overdue(records: RunRecords, term: events.TermStarted, held_until_us: int) -> bool:
-    """Return whether the round was held for 3W after setting, free of faults beyond the promises."""
-    limit_us, contacts = 3 * records.pass_window_us, records.contacts
-    if contacts is None or held_until_us - term.pass_end_us <= limit_us:
-        return False
-    exemptions = find_exemptions(records, contacts, term.pass_end_us, held_until_us)
-    # The round cannot move while the satellite with the next pass is cut off.
-    rows = contacts.select_rows(contacts.source >= records.names.satellite_count)
-    rows = rows.select_rows((rows.destination != term.satellite) & (rows.end_us > term.pass_end_us))
-    successor = rows.destination[rows.start_us.argmin()] if len(rows.source) else None
-    periods = merge_intervals(
-        exemptions.periods
-        + [
-            (item.start_us, item.end_us)
-            for item in exemptions.partitions
-            if successor in item.nodes
-        ]
-    )
-    deadline_us = add_running_time(periods, term.pass_end_us, limit_us)
-    return deadline_us < held_until_us and _has_coming_pass(
-        records, contacts, term.satellite, deadline_us
-    )
-
-
-def _has_fault_intervened(
-    records: RunRecords, offers: list[events.HandoffStarted], start_us: int, end_us: int
-) -> bool:
-    """Return whether a fault hit a satellite involved in the range, or within W before it.
-
-    A silent replica or successor is replaced within W, so an older loss exempts nothing.
-    """
-    faults, since_us = records.faults, start_us - records.pass_window_us
-    parties = {node for offer in offers for node in (offer.satellite, offer.successor)}
-    if has_time_in_range(faults.cold_starts_us, start_us, end_us) or any(
-        faults.is_silent(node, since_us, end_us) for node in parties
-    ):
-        return True
-    for fault in faults.faults:
-        last_us = fault.time_us if fault.kind == "crash" else fault.end_us
-        victims = set(faults.list_satellite_victims(fault))
-        if not victims or fault.time_us > end_us or last_us < since_us:
-            continue
-        first_us = max(fault.time_us, since_us)
-        sides = [victims]
-        if fault.kind == "partition":  # It matters only with involved satellites on both sides.
-            sides.append(set(range(records.names.satellite_count)) - victims)
-        if all(
-            side & parties
-            or any(records.roles.is_involved(node, first_us, end_us) for node in side)
-            for side in sides
-        ):
-            return True
-    return False
-
-
-def _has_unreliable_crosslinks(records: RunRecords) -> bool:
-    """Return whether crosslinks can fail unforeseeably or delay messages."""
-    links = records.scenario.links
-    return bool(
-        links.contact_failure_fraction
-        or links.contact_early_end_fraction
-        or any(item.tier == "crosslink" and item.late_fraction for item in links.impairments)
-    )
-
-
-def _is_disconnected(records: RunRecords, start_us: int, end_us: int) -> bool:
-    """Return whether the real crosslinks separated involved satellites in the closed range."""
-    contacts = records.contacts
-    if contacts is None or any(
-        first <= end_us and start_us < last for first, last in records.exempt_periods
-    ):
-        return True
-    crosslinks = contacts.select_overlapping(start_us, end_us).select_crosslinks(
-        records.names.satellite_count
-    )
-    # Only the end of a contact can disconnect satellites.
-    for time_us in sorted({start_us, *crosslinks.end_us[crosslinks.end_us < end_us].tolist()}):
-        sides = list_components(records, crosslinks, time_us)
-        involved_sides = (
-            any(records.roles.is_involved(node, start_us, end_us) for node in side)
-            for side in sides
-        )
-        if len(sides) > 1 and sum(involved_sides) > 1:
-            return True
-    return False

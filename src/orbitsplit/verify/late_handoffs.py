@@ -1,0 +1,230 @@
+"""The causes for which F1 accepts a late or failed handoff. docs/guarantees.md lists them."""
+
+from collections.abc import Iterator
+
+import numpy as np
+from msgspec.structs import replace
+
+from orbitsplit.records import events
+from orbitsplit.units import NEVER_US, SECOND_US
+from orbitsplit.verify.exemptions import find_exemptions, list_components, list_repair_periods
+from orbitsplit.verify.faults import is_disconnecting
+from orbitsplit.verify.intervals import (
+    add_running_time,
+    has_time_in_range,
+    measure_overlap_us,
+    merge_intervals,
+)
+from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.run_records import RunRecords
+
+_SUCCESSOR_HORIZON_US = 4 * 3600 * SECOND_US  # A later pass makes no successor yet.
+
+
+def find_exemption(
+    records: RunRecords,
+    term: events.TermStarted,
+    offers: list[events.HandoffStarted],
+    held_until_us: int,
+) -> str | None:
+    """Return why the aggregator of `term` held the round after it set, or None without a cause."""
+    contacts, set_us = records.contacts, term.pass_end_us
+    if held_until_us <= set_us:
+        return "the fleet was stopped for a cold start"
+    if contacts is None:
+        return "not judged without contacts.csv"
+    if not _has_coming_pass(records, contacts, term.satellite, set_us):
+        set_us = _find_successor_rise_us(records, contacts, term.satellite, set_us)
+        if held_until_us <= set_us:
+            return "no other satellite had a pass to come"
+        term = replace(term, pass_end_us=set_us)
+    if is_overdue(records, term, held_until_us):
+        return None
+    # F1 is kept once the successor has the state. A fault or a lost vote can delay its first write.
+    has_arrived = any(
+        row.predecessor == term.satellite and term.time_us <= row.time_us <= set_us
+        for row in records.get_rows(events.HandoffArrived)
+    )
+    recovery_start_us = set_us - records.pass_window_us // 2
+    is_recovering = term.cause == "takeover" and recovery_start_us <= term.time_us
+    has_fault = records.faults.has_crashed(term.satellite, term.time_us + 1, set_us)
+    has_fault |= has_time_in_range(records.faults.cold_starts_us, recovery_start_us, set_us)
+    has_fault |= has_fault_intervened(records, offers, set_us, set_us) and (
+        has_arrived or is_recovering or _is_obstructed(records, term, offers)
+    )
+    if has_fault and held_until_us <= _find_recovery_end_us(
+        records, contacts, set_us, held_until_us
+    ):
+        return "a satellite fault intervened"
+    if is_disconnected(records, set_us, set_us):
+        return "the crosslinks were disconnected"
+    links = records.scenario.links
+    has_message_loss = (
+        has_unreliable_crosslinks(records)
+        or links.loss_fraction
+        or any(item.tier == "crosslink" and item.loss_fraction for item in links.impairments)
+    )
+    if has_message_loss and has_arrived and held_until_us - set_us <= records.pass_window_us // 2:
+        return "the handoff arrived in time, but the crosslinks lose messages"
+    return None
+
+
+def _is_obstructed(
+    records: RunRecords, term: events.TermStarted, offers: list[events.HandoffStarted]
+) -> bool:
+    """Return whether the faults within W before the setting can keep the state from any successor.
+
+    Up to two silent satellites cannot, unless one is the aggregator or they split the crosslinks.
+    """
+    set_us, faults = term.pass_end_us, records.faults
+    since_us = set_us - records.pass_window_us
+    periods = list_repair_periods(records, records.involved_losses)
+    if measure_overlap_us(merge_intervals(periods), since_us, set_us):
+        return True
+    silent_count = 0
+    for fault in _iterate_involved_faults(records, offers, set_us, set_us):
+        victims, first_us = faults.list_satellite_victims(fault), max(fault.time_us, since_us)
+        silent_count += len(victims)
+        if (
+            not is_disconnecting(fault)
+            or term.satellite in victims
+            or is_disconnected(records, first_us, first_us)
+        ):
+            return True
+    return silent_count > 2
+
+
+def _find_recovery_end_us(records: RunRecords, contacts: Contacts, set_us: int, end_us: int) -> int:
+    """Return `set_us` plus W/2 for each victim of a fault since W before it, as in P4's cycle.
+
+    That clock stops during an exemption, a partition, and the pause or outage of a satellite.
+    """
+    faults, window_us = records.faults, records.pass_window_us
+    stopped, victim_count = find_exemptions(records, contacts, set_us, end_us).periods, 0
+    for fault in faults.faults:
+        last_us = fault.time_us if fault.kind == "crash" else fault.end_us
+        victims = faults.list_satellite_victims(fault)
+        if victims and fault.time_us <= end_us and set_us - window_us <= last_us:
+            victim_count += len(victims)
+            stopped.append((fault.time_us, last_us))
+    return add_running_time(merge_intervals(stopped), set_us, max(victim_count, 1) * window_us // 2)
+
+
+def _has_coming_pass(
+    records: RunRecords, contacts: Contacts, aggregator: int, time_us: int
+) -> bool:
+    """Return whether another satellite, live at `time_us`, has contact with a relay after it."""
+    is_coming = (contacts.source >= records.names.satellite_count) & (contacts.end_us > time_us)
+    is_coming &= contacts.start_us < time_us + _SUCCESSOR_HORIZON_US
+    return any(
+        satellite != aggregator and not records.faults.is_silent(satellite, time_us, time_us)
+        for satellite in np.unique(contacts.destination[is_coming]).tolist()
+    )
+
+
+def _find_successor_rise_us(
+    records: RunRecords, contacts: Contacts, aggregator: int, set_us: int
+) -> int:
+    """Return the next rise of another satellite that is live from `set_us` on, or NEVER_US."""
+    rows = contacts.select_rows(contacts.source >= records.names.satellite_count)
+    rows = rows.select_rows((rows.destination != aggregator) & (rows.start_us > set_us))
+    rises = sorted(zip(rows.start_us.tolist(), rows.destination.tolist(), strict=True))
+    return next(
+        (rise_us for rise_us, node in rises if not records.faults.is_silent(node, set_us, rise_us)),
+        NEVER_US,
+    )
+
+
+def is_overdue(records: RunRecords, term: events.TermStarted, held_until_us: int) -> bool:
+    """Return whether the round was held for 3W after setting, free of faults beyond the promises."""
+    limit_us, contacts = 3 * records.pass_window_us, records.contacts
+    if contacts is None or held_until_us - term.pass_end_us <= limit_us:
+        return False
+    exemptions = find_exemptions(records, contacts, term.pass_end_us, held_until_us)
+    # The round cannot move while the satellite with the next pass is cut off.
+    rows = contacts.select_rows(contacts.source >= records.names.satellite_count)
+    rows = rows.select_rows((rows.destination != term.satellite) & (rows.end_us > term.pass_end_us))
+    successor = rows.destination[rows.start_us.argmin()] if len(rows.source) else None
+    periods = merge_intervals(
+        exemptions.periods
+        + [
+            (item.start_us, item.end_us)
+            for item in exemptions.partitions
+            if successor in item.nodes
+        ]
+    )
+    deadline_us = add_running_time(periods, term.pass_end_us, limit_us)
+    return deadline_us < held_until_us and _has_coming_pass(
+        records, contacts, term.satellite, deadline_us
+    )
+
+
+def has_fault_intervened(
+    records: RunRecords, offers: list[events.HandoffStarted], start_us: int, end_us: int
+) -> bool:
+    """Return whether a fault hit a satellite involved in the range, or within W before it.
+
+    A silent replica or successor is replaced within W, so an older loss exempts nothing.
+    """
+    faults, since_us = records.faults, start_us - records.pass_window_us
+    parties = {node for offer in offers for node in (offer.satellite, offer.successor)}
+    if has_time_in_range(faults.cold_starts_us, start_us, end_us) or any(
+        faults.is_silent(node, since_us, end_us) for node in parties
+    ):
+        return True
+    return any(_iterate_involved_faults(records, offers, start_us, end_us))
+
+
+def _iterate_involved_faults(
+    records: RunRecords, offers: list[events.HandoffStarted], start_us: int, end_us: int
+) -> Iterator[events.FaultFired]:
+    """Yield the faults of the satellites involved in the range, or within W before it."""
+    faults, since_us = records.faults, start_us - records.pass_window_us
+    parties = {node for offer in offers for node in (offer.satellite, offer.successor)}
+    for fault in faults.faults:
+        last_us = fault.time_us if fault.kind == "crash" else fault.end_us
+        victims = set(faults.list_satellite_victims(fault))
+        if not victims or fault.time_us > end_us or last_us < since_us:
+            continue
+        first_us = max(fault.time_us, since_us)
+        sides = [victims]
+        if fault.kind == "partition":  # It matters only with involved satellites on both sides.
+            sides.append(set(range(records.names.satellite_count)) - victims)
+        if all(
+            side & parties
+            or any(records.roles.is_involved(node, first_us, end_us) for node in side)
+            for side in sides
+        ):
+            yield fault
+
+
+def has_unreliable_crosslinks(records: RunRecords) -> bool:
+    """Return whether crosslinks can fail unforeseeably or delay messages."""
+    links = records.scenario.links
+    return bool(
+        links.contact_failure_fraction
+        or links.contact_early_end_fraction
+        or any(item.tier == "crosslink" and item.late_fraction for item in links.impairments)
+    )
+
+
+def is_disconnected(records: RunRecords, start_us: int, end_us: int) -> bool:
+    """Return whether the real crosslinks separated involved satellites in the closed range."""
+    contacts = records.contacts
+    if contacts is None or any(
+        first <= end_us and start_us < last for first, last in records.exempt_periods
+    ):
+        return True
+    crosslinks = contacts.select_overlapping(start_us, end_us).select_crosslinks(
+        records.names.satellite_count
+    )
+    # Only the end of a contact can disconnect satellites.
+    for time_us in sorted({start_us, *crosslinks.end_us[crosslinks.end_us < end_us].tolist()}):
+        sides = list_components(records, crosslinks, time_us)
+        involved_sides = (
+            any(records.roles.is_involved(node, start_us, end_us) for node in side)
+            for side in sides
+        )
+        if len(sides) > 1 and sum(involved_sides) > 1:
+            return True
+    return False
