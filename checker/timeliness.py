@@ -100,6 +100,31 @@ def list_silent_spans(run, faults):
     return spans
 
 
+def compute_training_durations_s(run):
+    """By relay, the planned duration, or that of its longest training with all steps if less.
+
+    A fork keeps the planned duration, because its phases can differ in `steps_per_round`.
+    """
+    rows = run.events["gradients_sent"] + run.events["training_finished"]
+    rows = [] if run.scenario.get("before_fork") else rows + run.events["training_started"]
+    started_s, whole_keys, longest_s = {}, set(), {}
+    for row in sorted(rows, key=itemgetter("time_s")):
+        relay, key = row["client"], (row["client"], row["base_version"])
+        if row["event"] == "training_started":
+            started_s[key] = row["time_s"]
+            whole_keys.discard(key)
+        elif row["event"] == "gradients_sent":
+            if key in started_s and row["step"] + 1 == run.scenario["training"]["steps_per_round"]:
+                whole_keys.add(key)
+        elif key in whole_keys and row["clip_count"]:
+            longest_s[relay] = max(longest_s.get(relay, 0), row["time_s"] - started_s[key])
+    floors_s = run.info.get("relay_min_training_durations_s") or [0] * len(run.relays)
+    return {
+        relay: min(max(run.info["training_duration_s"], floor_s), longest_s.get(relay, math.inf))
+        for relay, floor_s in zip(run.relays, floors_s, strict=True)
+    }
+
+
 def apply_faults(spans, faults):
     """Return the parts of the (start_s, end_s, kbit_s, satellite) `spans` that `faults` leave open."""
     for first_s, last_s, factor in faults:
@@ -248,6 +273,7 @@ class Coverage:
                 commit_s = run.get_commit_times()[row["base_version"]]
                 self.untrainable_spans[row["client"]].append([commit_s, math.inf])
         self.silent_spans = list_silent_spans(run, self.faults)
+        self.trainings_s = compute_training_durations_s(run)
         self.recoveries = []  # no version is served or merged during each loss's W / 2
         for time_s, _ in self.losses:
             start_s = max([time_s, *(item[1] for item in self.recoveries)])
@@ -340,14 +366,7 @@ class Coverage:
 
     def finish_cycle(self, relay, time_s, closures=(), has_allowances=True):
         time_s = fetched_s = self.finish_fetch(relay, time_s, closures, has_allowances)
-        floors_s = dict(
-            zip(
-                self.run.relays,
-                self.run.info.get("relay_min_training_durations_s", ()),
-                strict=False,
-            )
-        )
-        training_s = max(self.run.info["training_duration_s"], floors_s.get(relay, 0))
+        training_s = self.trainings_s[relay]
         for start_s, end_s in self.silent_spans.get(relay, ()):
             if start_s < time_s + training_s and time_s < end_s + self.round_trip_s:
                 time_s = end_s + self.round_trip_s  # The relay must ask to learn of their return.

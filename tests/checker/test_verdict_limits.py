@@ -95,7 +95,6 @@ def test_lost_control_message_is_charged_to_one_transfer(import_module):
     assert coverage.finish_cycle("relay-0", 0) == pytest.approx(52)
 
 
-@pytest.mark.xfail(strict=True, reason="the cycle trusts the planned training time")
 @pytest.mark.parametrize(
     "planned", [{"training_duration_s": 5000}, {"relay_min_training_durations_s": [5000]}]
 )
@@ -104,12 +103,15 @@ def test_cycle_trains_no_longer_than_the_longest_whole_training(import_module, p
     run, create_coverage = create_run([(0, END_S)]), import_module("timeliness").Coverage
     run.info |= planned
     run.scenario["training"] = {"steps_per_round": 2}
-    row = {"client": "relay-0", "base_version": 0}
-    run.events["training_started"].append(row | {"time_s": 10, "sensor_count": 1})
-    run.events["gradients_sent"].append(row | {"time_s": 20, "step": 0})
-    run.events["training_finished"].append(row | {"time_s": 40, "clip_count": 8})
+
+    def add_row(event, fields):
+        run.events[event].append({"event": event, "client": "relay-0", "base_version": 0} | fields)
+
+    add_row("training_started", {"time_s": 10, "sensor_count": 1})
+    add_row("gradients_sent", {"time_s": 20, "step": 0})
+    add_row("training_finished", {"time_s": 40, "clip_count": 8})
     assert create_coverage(run).finish_cycle("relay-0", 0) == pytest.approx(5022)
-    run.events["gradients_sent"].append(row | {"time_s": 30, "step": 1})
+    add_row("gradients_sent", {"time_s": 30, "step": 1})
     assert create_coverage(run).finish_cycle("relay-0", 0) == pytest.approx(52)
 
 
