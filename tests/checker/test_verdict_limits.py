@@ -121,3 +121,26 @@ def test_pass_window_is_compared_with_the_first_hours_of_orbits(import_module, t
     run_geometry(overrides, tmp_path)
     run = import_module("check_promises").RunRecords(tmp_path / "run")
     assert statistics.median(run.read_planned_passes_s()) == pytest.approx(run.window_s, rel=0.02)
+
+
+@pytest.mark.xfail(strict=True, reason="every training without a result begins the wait again")
+def test_training_abandoned_as_stale_does_not_restart_the_wait(import_module):
+    """A version commits every 200 s, and makes all earlier work stale. A training takes 20 s."""
+
+    def list_late_waits(duration_s):
+        run = create_run([(0, END_S)])
+        run.scenario["round"] = {"commit_rule": "timer", "max_staleness_versions": 0}
+        run.scenario["admission"] = {"policy": "longest_unserved"}
+        run.manifests = [{"version": number, "time_s": 200 * number} for number in range(101)]
+        run.get_commit_times = lambda: {item["version"]: item["time_s"] for item in run.manifests}
+        for version in range(99):
+            row, end_s = {"client": "relay-0", "base_version": version}, 200 * version + 201
+            for event, fields in (
+                ("training_started", {"time_s": end_s - duration_s, "sensor_count": 1}),
+                ("training_finished", {"time_s": end_s, "clip_count": 0}),
+            ):
+                run.events[event].append(row | fields | {"event": event})
+        return list(import_module("inclusion").check_inclusion_waits(run))
+
+    assert not list_late_waits(30)  # It had the time for a step, so its sensors have failed.
+    assert list_late_waits(5)
