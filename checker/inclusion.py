@@ -39,6 +39,15 @@ def list_wait_starts(run, coverage, commit_times_s):
     return starts_s
 
 
+def is_abandoned(run, row, first_start_s):
+    """Return whether the training of `row` ended stale, before its planned duration had passed."""
+    stale_version = row["base_version"] + run.scenario["round"]["max_staleness_versions"] + 1
+    return 0 < row["time_s"] - first_start_s < run.info["training_duration_s"] and any(
+        item["version"] >= stale_version and item["time_s"] <= row["time_s"]
+        for item in run.manifests
+    )
+
+
 def measure_trainings(run):
     """Return by relay its longest training less pauses, and the periods after its empty ones."""
     pauses = defaultdict(list)
@@ -46,7 +55,7 @@ def measure_trainings(run):
         for node in row["nodes"] if row["kind"] == "pause" else ():
             pauses[node].append((row["time_s"], row["end_s"] or math.inf, 0))
     longest_s = defaultdict(lambda: run.info["training_duration_s"])
-    empty_spans, started_s = defaultdict(list), {}
+    empty_spans, started_s, first_starts_s = defaultdict(list), {}, {}
     rows = run.events["training_finished"] + run.events["training_started"]
     for row in sorted(rows, key=lambda row: row["time_s"]):
         relay, time_s, spans = row["client"], row["time_s"], empty_spans[row["client"]]
@@ -57,7 +66,10 @@ def measure_trainings(run):
         else:
             unpaused = apply_faults([(started_s.get(relay, time_s), time_s, 1, "")], pauses[relay])
             longest_s[relay] = max(longest_s[relay], sum(span[1] - span[0] for span in unpaused))
-        if not row.get("sensor_count", row.get("clip_count")):
+        first_start_s = first_starts_s.setdefault((relay, row.get("base_version")), time_s)
+        if row.get("sensor_count") == 0 or (
+            row.get("clip_count") == 0 and not is_abandoned(run, row, first_start_s)
+        ):
             spans.append([time_s, math.inf])
     return longest_s, empty_spans
 

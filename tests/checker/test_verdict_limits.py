@@ -123,7 +123,6 @@ def test_pass_window_is_compared_with_the_first_hours_of_orbits(import_module, t
     assert statistics.median(run.read_planned_passes_s()) == pytest.approx(run.window_s, rel=0.02)
 
 
-@pytest.mark.xfail(strict=True, reason="every training without a result begins the wait again")
 def test_training_abandoned_as_stale_does_not_restart_the_wait(import_module):
     """A version commits every 200 s, and makes all earlier work stale. A training takes 20 s."""
 
