@@ -26,6 +26,10 @@ Each allowance was added for a real case, and was wider than that case needed.
 | A term that started too late | No excuse | A bug: [first-term-sets-at-once.md](first-term-sets-at-once.md) |
 | W/2 on lossy crosslinks, and 3W on unreliable ones | Only if the handoff arrived before the setting, which is all that F1 asks | A miss of F1 in geometry 1000092148, with 20% failed contacts, of 149 jobs |
 | 3W after a fault | W/2 for each victim, and the time that a satellite is paused, slowed or partitioned | |
+| W/2 after the crash or pause of a replica or the successor | No excuse for up to two, except as docs/guarantees.md lists | Misses of F1 in seeds 23000047, 23000606 and 23000746. They pass with the later protocol, which hands off to a replica, and none of 717 seeds then violates F1. |
+| Any delay without another satellite's pass within four hours | The handoff is due at the next rise. | |
+| The planned training, in the independent checker | At most the relay's longest whole training, except in a fork | |
+| A new wait after every training without a result, in the independent checker | Not if it went stale within its planned time | |
 | Steps of W/256 and W/40 between interval starts | `verify` skips only a range over which the cycle's times are linear, and halves the step otherwise. The independent checker advances by the excess, between all edges. | |
 
 ### No longer taken on trust
@@ -54,10 +58,15 @@ The same holds if crosslinks separate it from the others, or if each satellite t
 
 ### Still open
 
-The crash of a replica or of the successor within W before the setting excuses W/2. A protocol could do without that, by handing off two failure timeouts earlier, or to three successors at once.
-Of 692 seeds, about ten had a handoff that was late for such a crash, most of them beyond two losses. The allowance stays until the protocol does that, because any real kill near a handoff would otherwise fail the verdict.
+These remain, without a proof that every protocol needs them in full:
+
+- F1 excuses a late handoff after any involved satellite is slowed or partitioned, and after a takeover within W/2 of the setting.
+- P4's cycle is prolonged by a real training. No protocol can train faster than slowed sensors, but the limit also includes this protocol's timeouts.
+  An incomplete campaign without that allowance found no miss; it was not tested further.
+- F2's wait begins again after a relay's restart or pause. No protocol includes a relay that restarts before every upload, but one restart need not cost a whole bound.
+- F2 counts an unfinished attempt up to the timeouts of the fleet's slowest sensor. The independent checker does not limit a finished attempt by the worker's row.
 
 ## Test
 
-`tests/verify/test_unlisted_allowances.py`, with an expected failure for the open allowance, `tests/verify/test_links.py` and `tests/checker/test_verdict_limits.py`.
+`tests/verify/test_unlisted_allowances.py`, `tests/verify/test_links.py` and `tests/checker/test_verdict_limits.py`.
 The exposed misses are expected failures in `tests/seeded/test_deadlines.py` and `tests/faults/test_late_handoffs.py`.
