@@ -43,10 +43,14 @@ the resignation of a stalled aggregator, so only a missed probe counts. The firs
 a repeat of the write, and on a ring of five with two satellites at 0.3 kbit/s no term began for 8,000 s. That job now meets P4, which it missed before
 any of these changes, but misses F1, which it met.
 
+The two cases with seeds 2 to 11 and shifted faults, 20 jobs in all, keep every promise. An independent reading of the witnesses' rule found no unsafe schedule. In 200 directed trials, a replica was slowed,
+two more failed, and the aggregator was then paused or cut off. They had 814 requests for witnesses, 44 votes that followed one and 79 fallbacks, two misses of rule 2, and no other violation.
+
 ## Open
 
 - **Every copy of the newest record is lost or slow** (1 of 50 jobs with two slow satellites and one loss). The version and its state
-  must then cross a slow link, in any protocol with three copies.
+  must then cross a slow link, in any protocol with three copies. If two replicas are paused during the commit, waiting for a fourth copy
+  would miss the deadline in the same way. Only a commit that also writes to satellites outside the replica set could avoid both.
 - **The aggregator is slowed as it commits the first upload after a gap** (3 of 110 variants of `aggregator_fault_after_gap` miss rule 2 so, by 7 to 16 s).
   The first eligible interval is the one in which the ideal cycle just fits, so the slack is at most about 7 s. Detection, the election and a second
   commit take 10 to 20 s. A commit on several satellites at once might meet that, and was not tried.
@@ -56,6 +60,6 @@ any of these changes, but misses F1, which it met.
 
 ## Test
 
-tests/protocol/test_impaired_satellites.py and test_slow_gateways.py have the directed tests.
+tests/protocol/test_impaired_satellites.py and test_slow_gateways.py have the directed tests, and an expected failure for the copies that are all lost or slow.
 test_missed_deadlines.py has the four cases and `uploads_share_slow_gateway`; that one and `aggregator_fault_after_gap` are expected to fail. The mutations `candidate_ignores_witness` and
 `witness_replaces_every_copy` guard the witnesses. No test shows the priority of votes by itself.

@@ -9,6 +9,7 @@ from tests.protocol.harness import (
     create_ring_scenario,
     run_job,
 )
+from tests.seeded.promises import ViolationError
 from tests.seeded.test_rules import FIRST_MEMBERS, Constellation, create_submission
 from tests.simulation.test_drain import start_trial
 
@@ -185,6 +186,24 @@ def test_slow_replica_does_not_follow_a_slow_aggregator(tmp_path):
     takeovers = [row.satellite for row in terms if row.cause == "takeover"]
     assert len(takeovers) == 1
     assert takeovers[0] > 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="the newest record must cross a link of 1 kbit/s"
+)
+def test_commits_continue_if_every_copy_of_the_record_is_lost_or_slow(tmp_path):
+    """Satellites 3 and 4 miss the commit at 60 s, which satellites 0 to 2 store."""
+    pause = {
+        "kind": "pause",
+        "at_s": 58,
+        "duration_s": 5,
+        "targets": ["satellite-3", "satellite-4"],
+    }
+    crash = {"at_s": 63, "duration_s": 600, "targets": ["satellite-0"], "disk": "empty"}
+    outage = {"kind": "link_outage", "at_s": 63, "duration_s": 600, "rate_factor": 0.0005}
+    outage |= {"targets": ["satellite-1", "satellite-2"]}
+    overrides = LARGE_MODEL | {"faults": [pause, crash, outage], "round.duration_s": 60}
+    run_job(create_ring_scenario(tmp_path, overrides=overrides, ground_kbit_s=640), 700)
 
 
 def test_replica_in_a_restart_loop_is_replaced(world):
