@@ -16,8 +16,8 @@ OPEN_MISS = pytest.mark.xfail(
 @pytest.mark.parametrize(
     "impairment",
     [
-        pytest.param({"loss_fraction": 0.55}, id="lost", marks=OPEN_MISS),
-        pytest.param({"late_fraction": 0.3, "late_delay_s": 25}, id="late", marks=OPEN_MISS),
+        pytest.param({"loss_fraction": 0.55}, id="lost"),
+        pytest.param({"late_fraction": 0.3, "late_delay_s": 25}, id="late"),
         pytest.param(
             {"late_fraction": 0.5, "late_delay_s": WINDOW_S / 2}, id="very_late", marks=OPEN_MISS
         ),

@@ -37,7 +37,7 @@ def list_bodies(data):
 def create_frames(data):
     branch, bodies = m.Branch(1, True, ()), list_bodies(data)
     messages = [
-        m.Packet(0, body, "record", m.measure_message(body), branch, (), False) for body in bodies
+        m.Packet(0, body, "record", m.measure_message(body), branch, (), 0) for body in bodies
     ]
     messages.append(m.VersionPart(0, INFO, len(data), 0, data, 0))
     return [

@@ -38,7 +38,7 @@ class Hosts:
     def send_packet(self, created_us=0):
         """Send `BODY` on the first hop of the route 0, 1, 2. Return the frames that leave."""
         route = Branch(1, False, (Branch(2, True, ()),))
-        packet = Packet(0, BODY, "record", MIN_DETACHED_BYTES, route, (), False)
+        packet = Packet(0, BODY, "record", MIN_DETACHED_BYTES, route, (), 0)
         self.sent.clear()
         self.bodies[0].send_frame(
             1, EnvelopeBatch(7, [Delivery(0, 0, created_us, 1, 1, 0, packet)])

@@ -428,7 +428,7 @@ class Packet(Message, frozen=True):
     byte_count: int
     branch: Branch
     avoided: tuple[int, ...]  # a satellite for each detour so far
-    is_retry: bool
+    retry_count: int  # on this hop
     hop_id: int = 0  # unique among all packets that the sender of this hop transmits
     # Set only in the link layer's report that the packet is queued on a link below its planned rate.
     is_delayed: bool = False

@@ -77,7 +77,7 @@ class Network:
             self.loopback.append(body)
         if remote:
             byte_count = measure_message(body) + ADDRESS_BYTES * len(remote)
-            packet = Packet(self._context.node, body, kind, byte_count, self._here, (), False)
+            packet = Packet(self._context.node, body, kind, byte_count, self._here, (), 0)
             self._route_packet(self._inherit_detour(packet, remote), remote)
 
     def _inherit_detour(self, packet: Packet, destinations: set[int]) -> Packet:
@@ -134,12 +134,12 @@ class Network:
                 self._transmit_packet(packet, child)
 
     def handle_undelivered(self, packet: Packet) -> None:
-        """Handle a hop that the link layer did not acknowledge: retry once, then go around it."""
+        """Handle a hop that the link layer did not acknowledge: retry it, then go around it."""
         context, neighbor = self._context, packet.branch.satellite
         if self._plan.get_contact(context.node, neighbor, context.now_us) is None:
             self._route_packet(packet, _list_destinations(packet.branch))
-        elif not packet.is_retry:
-            context.send(neighbor, replace(packet, is_retry=True), packet.kind)
+        elif packet.retry_count < context.timing.hop_retry_count:
+            context.send(neighbor, replace(packet, retry_count=packet.retry_count + 1), packet.kind)
         else:
             self._backoff.record_timeout(neighbor)
             self._start_detour(packet, packet.branch)
@@ -231,7 +231,7 @@ class Network:
             transmission_us = compute_transmission_us(packet.byte_count, contact.kbit_s)
             self._planned_drain_us[neighbor] = start_us + transmission_us
         self._hop_id += 1
-        hop = replace(packet, branch=branch, is_retry=False, hop_id=self._hop_id)
+        hop = replace(packet, branch=branch, retry_count=0, hop_id=self._hop_id)
         context.send(neighbor, hop, packet.kind)
 
     def _start_detour(self, packet: Packet, branch: Branch) -> None:

@@ -1,5 +1,6 @@
 """Every period and timeout of the protocol, derived from the pass window and the link rates."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -21,6 +22,9 @@ MIN_PART_SLOT_COUNT = 4
 MIN_PART_BYTE_COUNT = 4096
 # What a crosslink carries in a tick, whose heartbeats, polls and replies have about 1 KB.
 MIN_TICK_BYTE_COUNT = 5000
+MAX_HOP_LOSS_FRACTION = 0.01  # of the packets, after all retries
+MAX_HOP_RETRY_COUNT = 15
+HANDOFF_ROUND_TRIP_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -53,6 +57,7 @@ class Timing:
     write_us: int  # a commit's blobs in parts, to a replica across the constellation
     round_trip_us: int  # across the constellation, carrying all blobs one way in one message
     handoff_lead_us: int  # from the start of a handoff until the aggregator sets
+    hop_retry_count: int  # before a packet goes around a neighbor that does not acknowledge it
     outcome_timeout_us: int
     request_timeout_us: int  # before a relay repeats its request
     suspicion_us: int  # for which a silent node is avoided
@@ -125,6 +130,21 @@ def get_max_latency_us(scenario: Scenario, tier: str) -> int:
     return to_microseconds(max(latencies_s, default=0.0))
 
 
+def _get_crosslink_late_delay_us(scenario: Scenario) -> int:
+    entries = [entry for entry in scenario.links.impairments if entry.tier == "crosslink"]
+    delays_s = [entry.late_delay_s for entry in entries if entry.late_fraction]
+    return to_microseconds(max(delays_s, default=0.0))
+
+
+def _count_hop_retries(scenario: Scenario) -> int:
+    """Return the retries after which a crosslink has lost at most MAX_HOP_LOSS_FRACTION."""
+    links = scenario.links
+    entries = [entry for entry in links.impairments if entry.tier == "crosslink"]
+    loss_fraction = max([links.loss_fraction, *(entry.loss_fraction or 0 for entry in entries)])
+    attempt_count = math.log(MAX_HOP_LOSS_FRACTION, loss_fraction) if loss_fraction else 0
+    return min(max(math.ceil(attempt_count) - 1, 1), MAX_HOP_RETRY_COUNT)
+
+
 def _measure_round_state(learner: Learner) -> int:
     """Return the bytes of a version, its strategy state and one sum."""
     sum_byte_count = learner.merger.word_count * np.dtype(np.int64).itemsize
@@ -176,6 +196,13 @@ def derive_timing(
     # A write may be in progress at the close, and a takeover may have to repeat the commit's.
     max_round_us = max(3 * window_us - 2 * takeover_us - 3 * write_us, window_us)
 
+    link_timeout_us = round_up(max(2 * slot_us, SECOND_US), slot_us)
+    hop_retry_count, late_us = _count_hop_retries(scenario), _get_crosslink_late_delay_us(scenario)
+    # Each round trip of a handoff may need the further retries both ways, and have a late message.
+    retries_us = (hop_retry_count - 1) * link_timeout_us
+    handoff_us = HANDOFF_ROUND_TRIP_COUNT * control_round_trip_us + 2 * write_us
+    handoff_margin_us = min(HANDOFF_ROUND_TRIP_COUNT * (2 * retries_us + late_us), window_us // 2)
+
     step_count = scenario.training.steps_per_round
     median_durations_us = compute_step_durations(
         scenario, learner, float(np.median(sensors.kbit_s)), int(np.median(sensors.step_us))
@@ -210,11 +237,12 @@ def derive_timing(
         stall_timeout_us=max(failure_timeout_us, tick_us + 2 * part_round_trip_us),
         write_us=write_us,
         round_trip_us=round_trip_us,
-        handoff_lead_us=min(4 * control_round_trip_us + 2 * write_us, window_us),
+        handoff_lead_us=min(handoff_us + handoff_margin_us, window_us),
+        hop_retry_count=hop_retry_count,
         outcome_timeout_us=2 * tick_us + 2 * round_trip_us,
         request_timeout_us=4 * tick_us + 2 * get_max_latency_us(scenario, "relay"),
         suspicion_us=max(6 * tick_us, 4 * control_round_trip_us),
-        link_timeout_us=round_up(max(2 * slot_us, SECOND_US), slot_us),
+        link_timeout_us=link_timeout_us,
         training_us=sum(median_durations_us),
         expected_training_us=sum(expected_durations_us),
         max_training_us=sum(
