@@ -52,3 +52,27 @@ def test_sleep_within_a_transfer_delays_it(tmp_path, planned_s):
     )
     _, received_s = measure_first_step_s(tmp_path, {"sensors.path": str(tmp_path / "sensors.csv")})
     assert received_s - planned_s[1] == 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sleep counts as link time")
+@pytest.mark.parametrize(
+    ("rate_factor", "fault_offset_s", "sleep_offset_s", "delay_s"),
+    [
+        pytest.param(0, 8, 10, 16, id="outage_contains_the_sleep"),
+        pytest.param(0.5, 8, 10, 14, id="slowdown_contains_the_sleep"),
+        pytest.param(0, 8, None, 28, id="outage_moves_the_end_past_a_sleep"),
+    ],
+)
+def test_fault_changes_only_the_awake_time_of_a_transfer(
+    tmp_path, planned_s, rate_factor, fault_offset_s, sleep_offset_s, delay_s
+):
+    """The fault lasts 16 s and the sleep 12 s. Without an offset, it follows the planned arrival."""
+    sleep_s = planned_s[0] + sleep_offset_s if sleep_offset_s else planned_s[1] + 2
+    (tmp_path / "sensors.csv").write_text(
+        f"sensor,duty_period_s,awake_fraction,wake_time_s\n0,1000,0.988,{sleep_s + 12}\n"
+    )
+    fault = {"kind": "link_outage", "targets": ["sensors"], "rate_factor": rate_factor}
+    fault |= {"at_s": planned_s[0] + fault_offset_s, "duration_s": 16}
+    overrides = {"sensors.path": str(tmp_path / "sensors.csv"), "faults": [fault]}
+    _, received_s = measure_first_step_s(tmp_path, overrides)
+    assert abs(received_s - planned_s[1] - delay_s) <= 0.5
