@@ -2,7 +2,8 @@
 
 import pytest
 
-from orbitsplit import run_job
+from orbitsplit import load_scenario, run_job
+from orbitsplit.simulation.world import build_world
 
 CODEC = """
 import math
@@ -16,14 +17,11 @@ class Float16:
     def encode_tensor(self, tensor):
         return tensor.astype(np.float16).tobytes()
     def decode_tensor(self, data, shape):
-        return np.frombuffer(data, np.float16).reshape(shape)
+        return np.frombuffer(data, np.float16).reshape(shape) if data else np.zeros(shape)
 """
-XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="gateways pace downloads by the declared bound"
-)
 
 
-@pytest.mark.parametrize("uplink_kbit_s", [768, pytest.param(0.5, marks=XFAIL)])
+@pytest.mark.parametrize("uplink_kbit_s", [768, 0.5])
 def test_loose_bound_does_not_change_the_result(repository_directory, tmp_path, uplink_kbit_s):
     (tmp_path / "codec.py").write_text(CODEC)
 
@@ -39,3 +37,27 @@ def test_loose_bound_does_not_change_the_result(repository_directory, tmp_path, 
         return run_job(path, tmp_path / str(bound_factor), **options).summary["final_digest"]
 
     assert compute_final_digest(1) == compute_final_digest(8)
+
+
+def build_learner(repository_directory, tmp_path, encoding):
+    (tmp_path / "codec.py").write_text(
+        CODEC.replace("tensor.astype(np.float16).tobytes()", encoding)
+    )
+    overrides = {
+        "training.update_codec_factory": f"{tmp_path / 'codec.py'}:Float16",
+        "training.update_codec_arguments.bound_factor": 1,
+    }
+    path = repository_directory / "tests/scenarios/tiny.toml"
+    return build_world(load_scenario(path, overrides)).learner
+
+
+def test_planned_size_is_that_of_a_dense_change(repository_directory, tmp_path):
+    encoding = "tensor.astype(np.float16).tobytes() if np.abs(tensor).max() > 0.1 else b''"
+    learner = build_learner(repository_directory, tmp_path, encoding)
+    assert learner.update_byte_count == learner.max_update_byte_count
+
+
+def test_codec_that_rejects_the_sample_is_planned_by_its_bound(repository_directory, tmp_path):
+    encoding = "tensor.astype(np.float16).tobytes() if np.abs(tensor).max() < 0.5 else 1 / 0"
+    learner = build_learner(repository_directory, tmp_path, encoding)
+    assert learner.update_byte_count == learner.max_update_byte_count

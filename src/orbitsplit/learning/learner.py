@@ -108,7 +108,9 @@ class Learner:
         self.activation_byte_count = self._create_codec().count_bytes(
             training.batch_size * math.prod(model.activation_shape)
         )
-        self.update_byte_count = self.merger.payload_byte_count
+        self.max_update_byte_count = self.merger.payload_byte_count
+        # The protocol's schedules use this size, so that no result depends on a codec's bound.
+        self.update_byte_count = self.merger.estimate_payload_bytes()
         # P4's deadlines follow the real sizes, and the user's codec declares only an upper bound.
         self.min_update_byte_count = 1 if training.update_codec_factory else self.update_byte_count
         self.batch_size = training.batch_size
@@ -257,7 +259,7 @@ class Learner:
             "front_value_count": model.front.layout.value_count,
             "front_byte_count": self.front_byte_count,
             "activation_byte_count": self.activation_byte_count,
-            "update_byte_count": self.update_byte_count,
+            "update_byte_count": self.max_update_byte_count,
             "front_flops_per_clip": self._front_flops,
             "back_flops_per_clip": self._back_flops,
             "sensor_step_s": self.sensor_step_s,

@@ -152,7 +152,7 @@ class Drain:
         relay = node - world.names.satellite_count
         since_us = max(since_us, self._progress.relay_progress_us.get(relay, 0))
         if total is None or total.since_us != since_us:
-            byte_count = 2.0 * world.get_phase(self._progress.version).learner.update_byte_count
+            byte_count = 2.0 * world.get_phase(self._progress.version).learner.max_update_byte_count
             total = ContactTotal(since_us, since_us, since_us, byte_count)
             self._contact_totals[node] = total
         contacts = world.plan.list_ground_contacts(total.until_us, now_us)

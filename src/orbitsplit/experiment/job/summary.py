@@ -103,7 +103,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "sensor_step_flop_counts": [
             world.get_phase(version).learner.count_sensor_step_flops() for version in versions
         ],
-        "update_byte_count": learner.update_byte_count,
+        "update_byte_count": learner.max_update_byte_count,
         "version_byte_count": learner.version_byte_count,
         "provenance": describe_provenance(world),
     }

@@ -108,7 +108,7 @@ def _compute_costs(world: World) -> CycleCosts:
         max(world.plan.hop_diameter, 1),
         world.timing.crosslink_kbit_s,
         world.learner.version_byte_count,
-        world.learner.update_byte_count,
+        world.learner.max_update_byte_count,
     )
 
 
@@ -170,7 +170,7 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
     downlinks = GroundLinks(
         contacts, "destination", nodes, links.satellite_downlink_kbit_s, horizon_us
     )
-    version_bytes, update_bytes = learner.version_byte_count, learner.update_byte_count
+    version_bytes, update_bytes = learner.version_byte_count, learner.max_update_byte_count
     horizon_s, window_s = to_seconds(horizon_us), to_seconds(world.timing.pass_window_us)
     training_s = to_seconds(world.timing.training_us)
     costs = _compute_costs(world)

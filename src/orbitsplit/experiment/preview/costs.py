@@ -71,11 +71,11 @@ def estimate_traffic(world: World) -> dict[str, int]:
     return {
         "step_uplink": activation_bytes,
         "step_downlink": gradient_bytes,
-        "contribution": learner.update_byte_count,
+        "contribution": learner.max_update_byte_count,
         "version": learner.version_byte_count,
         "sensor_tier_per_version": sensor_count
         * (training.steps_per_round * (activation_bytes + gradient_bytes) + front_bytes),
-        "relay_uplink_per_version": count_contributions(world) * learner.update_byte_count,
+        "relay_uplink_per_version": count_contributions(world) * learner.max_update_byte_count,
         "relay_downlink_per_version": count_contributions(world) * learner.version_byte_count,
     }
 

@@ -231,6 +231,11 @@ class Merger:
             return MixedPayloadCodec(sizes, extras)
         return Int8PayloadCodec(sizes)
 
+    def estimate_payload_bytes(self) -> int:
+        if isinstance(self._codec, PluginPayloadCodec):
+            return self._codec.measure_sample_bytes()
+        return self.payload_byte_count
+
     def add_aliases(self, tensors: Tensors) -> Tensors:
         return tensors | {alias: tensors[name] for alias, name in self.aliases.items()}
 

@@ -16,6 +16,7 @@ from orbitsplit.learning.codecs import MAX_FIXED_POINT_VALUE
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, Layout
 from orbitsplit.learning.merge.checksums import CHECKSUM_COUNT, compute_checksums
 from orbitsplit.learning.plugins.instances import (
+    HiddenStateError,
     PluginError,
     PluginInstance,
     convert_tensor,
@@ -137,6 +138,20 @@ class PluginPayloadCodec:
             self._is_plain[layout.slices[name]] = False
         plain_count = int(self._is_plain.sum())
         self.byte_count = _CHECKSUMS.size + 4 * len(names) + sum(self._limits) + 4 * plain_count
+
+    def measure_sample_bytes(self) -> int:
+        """Return the payload size of a large, dense, random change, which ignores the declared bound.
+
+        A codec may reject a change that training never gives it. Then only its bound is known.
+        """
+        deviation = min(self._scale, MAX_FIXED_POINT_VALUE / 16)
+        values = np.random.default_rng(0).standard_normal(len(self._is_plain), np.float32)
+        try:
+            return len(self.encode_values((deviation * values).astype(np.int32)))
+        except HiddenStateError as error:
+            raise InputError(str(error)) from error
+        except PluginError:
+            return self.byte_count
 
     def encode_values(self, values: Array) -> bytes:
         if not values.any():
