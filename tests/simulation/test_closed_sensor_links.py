@@ -54,7 +54,6 @@ def test_sleep_within_a_transfer_delays_it(tmp_path, planned_s):
     assert received_s - planned_s[1] == 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sleep counts as link time")
 @pytest.mark.parametrize(
     ("rate_factor", "fault_offset_s", "sleep_offset_s", "delay_s"),
     [

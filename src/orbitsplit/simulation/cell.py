@@ -171,7 +171,8 @@ class Cell:
         """Apply a change of the links' rates to their transfers. Return whether an arrival moved."""
         has_moved = False
         for sensor, transfer in self._transfers.items():
-            changed = transfer.change_rate(now_us, self._get_awake_kbit_s(sensor), self._slot_us)
+            sensors, kbit_s = self._world.sensors, self._get_awake_kbit_s(sensor)
+            changed = transfer.change_rate(sensors, sensor, now_us, kbit_s, self._slot_us)
             self._transfers[sensor] = changed
             if delay_us := changed.busy_until_us - transfer.busy_until_us:
                 self._delay_arrivals(sensor, transfer.message, delay_us)
