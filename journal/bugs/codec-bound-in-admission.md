@@ -10,17 +10,19 @@ A check of the manual's limit on `count_bytes`.
 
 ## Cause
 
-The gateway took it from its budget, not from the request's header.
+The gateway took it from its budget, not from the request's header. The pacing of downloads, the test for a contended link and the forecast of closes used the bound too.
+With 30 relays and a shared uplink of 0.1 kbit/s, a bound 12 times too large gave 17.0 instead of 14.8 contributions a version.
 
 ## Fix
 
-It uses the header. `plan` and the pacing of downloads still use the bound, as the manual says: both precede the training that decides the size.
-A bound 20 times too large changed one job's final recall from 0.825 to 0.800, with 110 versions in both. The reported bytes are the real ones.
+The policy gets the header's size. The schedules precede the training that decides the size, so they use the payload size of a fixed sample: a dense, normal change
+with a deviation of 1, far above a real one. A codec that keeps values by their magnitude therefore keeps all of them, and a contended link does not count as uncontended.
+The size of a trial training's payload would have had that flaw. The sizes that a gateway has seen would have left its first round dependent on the bound.
 
-The pacing is still open. With 30 relays and a shared uplink of 0.1 kbit/s, a bound 12 times too large gave 17.0 instead of 14.8 contributions a version; neither job violated a promise.
-Two designs were rejected without being built. The sizes that a gateway has seen leave its first round, and so every later version, dependent on the bound. The size of a trial encoding is independent of it,
-but can be far too small for a codec that keeps values by their magnitude. A contended link would then count as uncontended, and relays would upload without admission.
+A codec may raise an error for the sample, or exceed its bound with it. The job is then not refused, and is scheduled by the bound. `plan`, `run.json` and the drain's timeout keep the bound.
+
+Cost: one more encoding and decoding at the start of a job with an update codec.
 
 ## Test
 
-`tests/protocol/test_admission_sizes.py`. `tests/plugins/test_loose_codec_bound.py` shows the pacing, as an expected failure.
+`tests/protocol/test_admission_sizes.py` and `tests/plugins/test_loose_codec_bound.py`.
