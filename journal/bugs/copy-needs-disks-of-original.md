@@ -19,8 +19,12 @@ A spread job saves a checkpoint after each unplanned fault, and waits for it, so
 The first attempt also saved one after the loss of two machines. A replay from it would discard the fenced disks that a resume has just collected, which may have the
 only copies of a version; a periodic checkpoint had the same effect. So a job saves none after a loss that can destroy a version.
 
-A copy that still needs a cold start fails as before. The original cannot know that a copy exists, and keeping the disks of every interruption would fill the workers.
+A copy that still needs a cold start needs the open round's acknowledged contributions, which only the disks have. The original cannot know that a copy exists,
+so each resume keeps the disks that it collects in `interrupted-disks/`, and a copy's `cluster-id` has its original's path. That costs one `nodes/` for each interruption.
+Keeping them on the workers would fill disks that the user does not see, and sending each record to the launcher would add a synced write of the accumulator to each merge.
+
+The copy still fails if its original was resumed and then moved or deleted.
 
 ## Test
 
-`tests/cluster/test_copy_after_lost_machine.py`, whose second case is expected to fail.
+`tests/cluster/test_copy_after_lost_machine.py`.

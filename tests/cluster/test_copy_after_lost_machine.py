@@ -1,4 +1,4 @@
-"""A copy of a spread run that has lost a machine needs none of the disks that its original takes."""
+"""A copy of a spread run that has lost a machine continues after its original has taken the disks."""
 
 import shutil
 
@@ -14,12 +14,8 @@ from tests.cluster.loopback import (
 
 from orbitsplit.records import layout
 
-WITHOUT_REPLAY = pytest.param(
-    False, marks=pytest.mark.xfail(strict=True, reason="the copy makes a cold start without disks")
-)
 
-
-@pytest.mark.parametrize("can_replay", [True, WITHOUT_REPLAY])
+@pytest.mark.parametrize("can_replay", [True, False])
 def test_copy_continues_after_its_original(
     cluster, scenario_path, version_gate, tmp_path, can_replay
 ):

@@ -74,6 +74,7 @@ REPLAYED_ENTRIES = (
 
 CLUSTER_ID_FILE = "cluster-id"  # names a spanning job's directory on the workers
 CLUSTER_AGENTS_FILE = "cluster-agents.json"
+INTERRUPTED_DISK_DIRECTORY = "interrupted-disks"  # that a resume took from the workers
 LOCK_FILE = ".orbitsplit-lock"
 CACHE_DIRECTORY = ".orbitsplit-cache"
 TRASH_DIRECTORY = ".orbitsplit-trash"

@@ -4,8 +4,10 @@
 agent leaves that list before its nodes restart elsewhere, which fences its disks.
 """
 
+import hashlib
 import json
 import os
+import shutil
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
@@ -27,13 +29,21 @@ from orbitsplit.protocol.stored import (
 )
 from orbitsplit.records.disk_format import encode_disk
 from orbitsplit.records.disk_reader import DISK_FILE, open_disk
-from orbitsplit.records.files import format_version_stem, sync_directory, write_atomically
+from orbitsplit.records.files import (
+    format_version_stem,
+    sync_directory,
+    sync_paths,
+    sync_tree,
+    write_atomically,
+)
 from orbitsplit.records.layout import (
     CLUSTER_AGENTS_FILE,
+    INTERRUPTED_DISK_DIRECTORY,
     NODE_DIRECTORY,
     VERSION_DIRECTORY,
     find_record_root,
 )
+from orbitsplit.records.ownership import list_entries
 
 
 class ClusterDisks:
@@ -64,6 +74,8 @@ class ClusterDisks:
                     self._merge_disk(source, is_current=True)
                 else:  # The original may have continued, so its records are not this run's.
                     self._add_archive(source)
+            for directory in identity.source_directories:
+                self._merge_kept_disks(Path(os.fsdecode(directory)), current_ids)
         requests: list[object] = [frames.ReadDisks(True)]
         if identity and identity.shared_id:
             requests.append(frames.ReadSourceDisks([identity.shared_id]))
@@ -71,6 +83,8 @@ class ClusterDisks:
             for agent_id, source in self._iterate_disks(request):
                 self._merge_disk(source, agent_id in current_ids)
         sync_directory(self._nodes_directory)  # the machines delete their copies next
+        if current_ids:
+            self._keep_disks(current_ids)
         self._agents_path.unlink(missing_ok=True)
 
     def distribute_disks(self, machines_by_node: Mapping[str, int]) -> None:
@@ -111,6 +125,25 @@ class ClusterDisks:
         self._agents_path.unlink()
         self._agents.call_all(frames.RemoveFiles(), None)
         return True
+
+    def _keep_disks(self, agent_ids: list[str]) -> None:
+        """Keep the collected disks for a copy of the interrupted run, whose cold start needs them."""
+        if not (target := _get_kept_directory(self._run_directory, agent_ids)).exists():
+            shutil.rmtree(staging := target.with_name("incomplete"), ignore_errors=True)
+            staging.mkdir(parents=True)
+            for name in list_entries(self._run_directory, NODE_DIRECTORY).own:
+                shutil.copytree(self._run_directory / name, staging / Path(name).name)
+            sync_tree(staging)
+            staging.rename(target)
+            sync_paths([target.parent, self._run_directory])
+
+    def _merge_kept_disks(self, original_directory: Path, agent_ids: list[str]) -> None:
+        """Read the disks of `agent_ids`, if the original's resume has taken them from the machines."""
+        for kept in _get_kept_directory(original_directory, agent_ids).glob("*"):
+            with tempfile.TemporaryDirectory(dir=self._run_directory) as staging:
+                source = Path(shutil.copytree(kept, Path(staging, kept.name)))
+                sync_tree(source)
+                self._merge_disk(source, is_current=True)
 
     def _iterate_disks(self, request: object) -> Iterator[tuple[str, Path]]:
         """Yield the agent's id and a temporary copy of each disk in the replies to `request`."""
@@ -166,6 +199,11 @@ class ClusterDisks:
     def _erase_disks(self, directories: Iterable[Path]) -> None:
         for directory in filter(os.listdir, list(directories)):
             erase_disk(directory)
+
+
+def _get_kept_directory(run_directory: Path, agent_ids: list[str]) -> Path:
+    name = hashlib.sha256(json.dumps(agent_ids).encode()).hexdigest()[:16]
+    return run_directory / INTERRUPTED_DISK_DIRECTORY / name
 
 
 def _move_files(source: Path, target: Path) -> None:

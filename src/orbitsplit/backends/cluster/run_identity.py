@@ -24,6 +24,8 @@ class RunIdentity(msgspec.Struct):
     owner: str = ""  # identifies the run directory; empty up to format 3
     source_ids: list[RunId] = []  # of the runs that this one is a copy of
     shared_id: RunId | None = None  # its name in format 3; the disks there are only read
+    directory: bytes = b""  # the path of the run directory
+    source_directories: list[bytes] = []  # likewise, of `source_ids`
     format_version: int = FORMAT_VERSION
 
 
@@ -50,6 +52,10 @@ def claim_run_id(run_directory: Path) -> str:
         identity = RunIdentity(new_id, owner, shared_id=identity.run_id)
     elif identity.owner != owner:
         source_ids = [*identity.source_ids, identity.run_id]
-        identity = RunIdentity(new_id, owner, source_ids, identity.shared_id)
+        directories = list(filter(None, [*identity.source_directories, identity.directory]))
+        identity = RunIdentity(
+            new_id, owner, source_ids, identity.shared_id, source_directories=directories
+        )
+    identity.directory = os.fsencode(run_directory.resolve())
     write_atomically(run_directory / CLUSTER_ID_FILE, msgspec.json.encode(identity), sync=True)
     return identity.run_id
