@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from orbitsplit.data.audio import import_audio
     from orbitsplit.errors import InputError, JobError
+    from orbitsplit.experiment.copied_records import verify_run
     from orbitsplit.experiment.launcher import plan_job, run_job
     from orbitsplit.experiment.preview.sweep import plan_sweep
     from orbitsplit.experiment.report import write_report
@@ -19,7 +20,6 @@ if TYPE_CHECKING:
     from orbitsplit.inference.export import export_run
     from orbitsplit.records.run import Run, load_run
     from orbitsplit.scenario import Scenario, load_scenario, load_sweep
-    from orbitsplit.verify import verify_run
 
 __all__ = [
     "InputError",
@@ -61,7 +61,7 @@ _MODULE_NAMES = {
     "read_status": "experiment.status",
     "run_job": "experiment.launcher",
     "run_sweep": "experiment.sweep",
-    "verify_run": "verify",
+    "verify_run": "experiment.copied_records",
     "write_report": "experiment.report",
 }
 

@@ -8,14 +8,13 @@ import sys
 import pytest
 from tests.experiment.interruptions import read_versions, run_until_killed
 from tests.experiment.releases import read_file_states, resume_run, unpack_directory
-from tests.experiment.test_received_records import send_checkpoint
+from tests.experiment.test_frozen_backbone import MODEL_SOURCE
+from tests.experiment.test_received_records import resume_job, send_checkpoint
 
-from orbitsplit import load_run, verify_run, write_report
+from orbitsplit import InputError, load_run, verify_run, write_report
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
 from orbitsplit.experiment.output_directory import lock_directory
-
-OPEN = pytest.mark.xfail(strict=True, reason="no command reads a checkpoint's copy")
 
 
 @pytest.fixture(scope="module")
@@ -41,7 +40,6 @@ def run_command(*arguments):
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-@OPEN
 def test_verify_judges_the_copy_and_changes_nothing(directory):
     files = read_file_states(directory)
     verdict = verify_run(directory)
@@ -51,7 +49,6 @@ def test_verify_judges_the_copy_and_changes_nothing(directory):
     assert read_file_states(directory) == files
 
 
-@OPEN
 def test_report_shows_the_copied_versions(directory):
     page = write_report(directory).read_text()
     assert "Job live" in page
@@ -61,7 +58,6 @@ def test_report_shows_the_copied_versions(directory):
     assert not (directory / "run.json").exists()
 
 
-@OPEN
 def test_history_and_recover_read_the_copy(directory, worker_directory, tmp_path):
     rows = run_command("history", directory).splitlines()
     assert rows
@@ -72,7 +68,6 @@ def test_history_and_recover_read_the_copy(directory, worker_directory, tmp_path
     assert versions.items() <= read_versions(worker_directory).items()
 
 
-@OPEN
 def test_superseded_copy_is_recovered(tmp_path):
     worker = unpack_directory(3, "interrupted", tmp_path / "worker")
     directory = shutil.copytree(worker, tmp_path / "run")
@@ -82,3 +77,35 @@ def test_superseded_copy_is_recovered(tmp_path):
     superseded = load_run(directory / "superseded/1")
     assert recover_versions(superseded.path, tmp_path / "recovered/versions") > 1
     assert read_versions(tmp_path / "recovered") == read_versions(superseded.path)
+
+
+def test_copy_of_a_model_with_frozen_parameters_is_recovered(tmp_path):
+    (tmp_path / "model.py").write_text(MODEL_SOURCE)
+    worker, directory = tmp_path / "worker", tmp_path / "live"
+    run_until_killed(
+        worker, 1200, [1100], overrides={"model.factory": f"{tmp_path}/model.py:create"}
+    )
+    send_checkpoint(worker, directory)
+    run_command("recover", directory, "--output", tmp_path / "recovered/versions")
+    versions = read_versions(tmp_path / "recovered")
+    assert len(versions) == 2 * count_copied_versions(directory) > 2
+    assert versions.items() <= read_versions(worker).items()
+
+
+def test_damaged_copy_is_named(directory):
+    for path in directory.glob("checkpoints/copy/*"):
+        path.write_bytes(path.read_bytes()[:100])
+    with pytest.raises(InputError, match="checkpoints/copy is damaged"):
+        verify_run(directory)
+
+
+def test_report_of_the_copy_does_not_prevent_a_resume(worker_directory, tmp_path):
+    (directory := tmp_path / "interrupted").mkdir()
+    (directory / ".orbitsplit-lock").touch()
+    for name in ("inputs.json", "scenario.toml"):
+        shutil.copy(worker_directory / name, directory)
+    send_checkpoint(worker_directory, directory)
+    write_report(directory)
+    assert resume_job(directory, {"stop.max_versions": 20}).verdict.passed
+    assert read_versions(worker_directory).items() <= read_versions(directory).items()
+    assert not (directory / "report.html").exists()

@@ -2,11 +2,13 @@
 
 import contextlib
 import functools
+import tempfile
 from collections.abc import Container, Iterator
 from pathlib import Path
 
 import msgspec
 
+from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Record, decode_manifest
 from orbitsplit.protocol.stored import (
@@ -17,13 +19,16 @@ from orbitsplit.protocol.stored import (
     read_record,
     read_version,
 )
-from orbitsplit.records.disk_reader import find_disk_file, open_disk
+from orbitsplit.records.disk_format import encode_disk
+from orbitsplit.records.disk_reader import DISK_FILE, find_disk_file, open_disk
 from orbitsplit.records.files import format_version_stem, write_atomically
 from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import (
+    CHECKPOINT_DIRECTORY,
     CLUSTER_AGENTS_FILE,
     FROZEN_PART_FILE,
     NODE_DIRECTORY,
+    UNPACKED_COPY_FILE,
     find_record_root,
 )
 from orbitsplit.records.names import format_contribution_id
@@ -32,7 +37,10 @@ from orbitsplit.records.partial_versions import (
     complete_version,
     hash_blob,
     is_partial_version,
+    split_file,
 )
+from orbitsplit.records.run import Run
+from orbitsplit.simulation.state_files import StateReader
 from orbitsplit.units import to_seconds
 
 
@@ -129,6 +137,10 @@ def recover_versions(run_directory: Path, output_directory: Path) -> int:
     check_directory_format(run_directory)
     run_directory = find_record_root(run_directory, NODE_DIRECTORY)
     if not (run_directory / NODE_DIRECTORY).is_dir():
+        if (run_directory / UNPACKED_COPY_FILE).exists():
+            with tempfile.TemporaryDirectory(prefix="orbitsplit-") as directory:
+                _extract_checkpoint_disks(run_directory, Path(directory))
+                return recover_versions(Path(directory), output_directory)
         raise InputError(f"{run_directory} is not a run directory: it has no nodes/")
     if output_directory.exists() and (
         output_directory.is_file() or any(output_directory.iterdir())
@@ -145,6 +157,24 @@ def recover_versions(run_directory: Path, output_directory: Path) -> int:
         f"has only the versions of the outdated disks in {NODE_DIRECTORY}/; "
         "`run --resume --cluster` collects the current ones"
     )
+
+
+def _extract_checkpoint_disks(run_directory: Path, directory: Path) -> None:
+    """Write the satellites' disks in the run's only checkpoint to `nodes/` of `directory`."""
+    files = LogFiles(run_directory, open_limit=0)
+    (directory / NODE_DIRECTORY).mkdir()
+    for path in run_directory.glob(f"{CHECKPOINT_DIRECTORY}/*/satellite-*"):
+        reader = StateReader(files, f"{CHECKPOINT_DIRECTORY}/{path.parent.name}", {})
+        with contextlib.suppress(JobError):  # Other disks have copies of a damaged one's versions.
+            values = reader.read_disk_values(path.name)
+            (target := directory / NODE_DIRECTORY / path.name).mkdir()
+            (target / DISK_FILE).write_bytes(encode_disk(values))
+    first = next(read_versions(list_satellite_disks(directory)))
+    if is_partial_version(
+        first.file
+    ):  # No checkpoint has the frozen part, which each file begins with.
+        file = Run(run_directory).get_version_path(first.info.number).read_bytes()
+        install_frozen_part(directory, file[: len(file) - len(split_file(first.file)[1])])
 
 
 def _write_versions(run_directory: Path, output_directory: Path) -> int:

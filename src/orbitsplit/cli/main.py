@@ -1,5 +1,6 @@
 """The commands and their exit statuses. Each imports what it needs, so that `--help` is fast."""
 
+import dataclasses
 import io
 import json
 import os
@@ -223,10 +224,14 @@ def print_history(
     ] = None,
 ) -> None:
     """Print the clients' record as JSON Lines."""
+    from orbitsplit.experiment.copied_records import open_records
     from orbitsplit.records.export import write_history
     from orbitsplit.records.run import load_run
 
-    write_history(load_run(run), sys.stdout, links=links, contribution=contribution, fleet=fleet)
+    with open_records(run) as directory:
+        write_history(
+            load_run(directory), sys.stdout, links=links, contribution=contribution, fleet=fleet
+        )
 
 
 @app.command("verify")
@@ -238,9 +243,11 @@ def print_verdict(
     ] = False,
 ) -> None:
     """Check every promise; exit with 1 on a violation."""
+    from orbitsplit.experiment.copied_records import open_records
     from orbitsplit.verify import verify_path
 
-    verdict = verify_path(path, exact)
+    with open_records(path) as directory:
+        verdict = dataclasses.replace(verify_path(directory, exact), path=str(path))
     print(_format_json(verdict.to_dict()) if as_json else verdict.format_text())
     raise typer.Exit(get_exit_status([], not verdict.passed))
 
@@ -249,8 +256,11 @@ def print_verdict(
 def write_recovered_versions(run: RunPath, output_directory: OutputDirectory) -> None:
     """Rebuild every version from the satellites' disks alone."""
     from orbitsplit.backends.recovery import recover_versions
+    from orbitsplit.experiment.copied_records import open_records
 
-    print(f"Recovered {recover_versions(run, output_directory)} versions in {output_directory}")
+    with open_records(run) as directory:
+        version_count = recover_versions(directory, output_directory)
+    print(f"Recovered {version_count} versions in {output_directory}")
 
 
 @app.command("report")

@@ -188,6 +188,12 @@ def write_settings(directory: Path, scenario: Scenario, inputs: Mapping[str, str
     write_scenario(directory, scenario)
 
 
+def copy_settings(source: Path, target: Path) -> None:
+    for name in (INPUTS_FILE, SCENARIO_FILE):
+        if (source / name).exists():
+            shutil.copyfile(source / name, target / name)
+
+
 def remove_temporary_files(directory: Path) -> None:
     """Delete the files that killed writers left in a run or a sweep. No writer is running."""
     entries = list_entries(directory)

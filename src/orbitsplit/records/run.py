@@ -340,7 +340,8 @@ def _explain_missing_run(path: Path) -> str:
     if (path / INPUTS_FILE).is_file():
         return (
             "it has no run.json, and so no records yet. Its job has not begun, or runs on a "
-            "cluster's worker, which sends them at its end; `orbitsplit status` shows its state"
+            "cluster's worker, which sends them at its end; `orbitsplit status` shows its state, "
+            "and `report`, `verify`, `history` and `recover` read its last checkpoint, once it has one"
         )
     if nested_paths := sorted([*path.glob("*/run.json"), *path.glob("*/jobs")]):
         return f"it has no run.json; did you mean {nested_paths[0].parent}?"

@@ -160,6 +160,11 @@ class StateReader:
         unit: SavedUnit = read_checked(self._files, f"{self._directory}/{name}", SavedUnit)
         return decode_state(unit.state, self._references, self), unit.disk
 
+    def read_disk_values(self, name: str) -> dict[str, bytes]:
+        """Return the content of a node's disk. Unlike its state, any build can read that."""
+        unit: SavedUnit = read_checked(self._files, f"{self._directory}/{name}", SavedUnit)
+        return self._load_values(unit.disk.values) if unit.disk else {}
+
     def restore_disk(self, storage: Storage, node: int, disk: SavedDisk) -> None:
         snapshots = {period: self._load_values(saved) for period, saved in disk.snapshots.items()}
         storage.replace_disk(node, self._load_values(disk.values), snapshots)

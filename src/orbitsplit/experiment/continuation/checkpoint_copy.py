@@ -22,6 +22,7 @@ from orbitsplit.experiment.continuation.received_records import accept_staged_re
 from orbitsplit.experiment.continuation.replay import has_resumed_cold
 from orbitsplit.experiment.continuation.stored_job import find_last_checkpoint
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
+from orbitsplit.experiment.output_directory import copy_settings, write_json
 from orbitsplit.records import layout
 from orbitsplit.records.files import FORMAT_VERSION, sync_directory, write_atomically
 from orbitsplit.records.log import decode_rows
@@ -151,10 +152,37 @@ def stage_former_copy(run_directory: Path) -> Path | None:
             info = msgspec.json.decode(zlib.decompress(files[layout.RUN_FILE]))
             if info["format_version"] < FORMAT_VERSION:
                 _unpack_copy(state_path, staging := create_staging_directory(run_directory))
+                _complete_unpacked_copy(run_directory, staging)
                 return staging
         except (*_DAMAGE_ERRORS, LookupError):
             remove_entries(run_directory, [layout.STAGING_DIRECTORY])
     return None
+
+
+def unpack_readable_copy(run_directory: Path, directory: Path) -> bool:
+    """Make `directory` a run of the checkpoint's copy. Return False if there is no copy.
+
+    The launcher may replace or delete the copy meanwhile.
+    """
+    while state_path := _find_state_path(run_directory):
+        shutil.rmtree(directory, ignore_errors=True)
+        directory.mkdir()
+        try:
+            _unpack_copy(state_path, directory)
+            _restore_merged_payloads(directory)
+        except (*_DAMAGE_ERRORS, JobError) as error:
+            if _find_state_path(run_directory) == state_path:
+                raise InputError(f"{state_path.parent} is damaged: {error}") from error
+        else:
+            _complete_unpacked_copy(run_directory, directory)
+            return True
+    return False
+
+
+def _complete_unpacked_copy(run_directory: Path, directory: Path) -> None:
+    """Add the files that a reader needs to `directory`, which has the run's unpacked copy."""
+    copy_settings(run_directory, directory)
+    write_json(directory / layout.UNPACKED_COPY_FILE, {"format_version": FORMAT_VERSION})
 
 
 def _is_undone(directory: Path, checkpoint: Checkpoint) -> bool:

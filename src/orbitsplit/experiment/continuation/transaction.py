@@ -12,6 +12,7 @@ from orbitsplit.experiment.continuation.rewind import request_extension
 from orbitsplit.experiment.continuation.stored_job import read_format_version
 from orbitsplit.experiment.job.durability import lower_watermark
 from orbitsplit.experiment.output_directory import (
+    copy_settings,
     initialize_run_directory,
     remove_report,
     remove_temporary_files,
@@ -92,7 +93,7 @@ def _supersede_records(directory: Path) -> None:
     if not (has_trained_version or layout.STAGING_DIRECTORY in names):
         return
     (target := _choose_superseded_path(directory)).mkdir(parents=True)
-    _copy_settings(directory, target)
+    copy_settings(directory, target)
     # Without the first two, no remainder is valid. The rewind must outlast the records it rejects.
     ranks = {layout.SUMMARY_FILE: -2, layout.RUN_FILE: -1, layout.REWIND_FILE: 1}
     for name in sorted(names, key=lambda name: ranks.get(name, 0)):
@@ -111,8 +112,6 @@ def _supersede_former_copy(directory: Path) -> None:
     )
 
     if staging := stage_former_copy(directory):
-        _copy_settings(directory, staging)
-        write_json(staging / layout.UNPACKED_COPY_FILE, {"format_version": FORMAT_VERSION})
         sync_tree(staging)
         (target := _choose_superseded_path(directory)).parent.mkdir(exist_ok=True)
         shutil.move(staging, target)
@@ -124,9 +123,3 @@ def _supersede_former_copy(directory: Path) -> None:
 def _choose_superseded_path(directory: Path) -> Path:
     parent = directory / layout.SUPERSEDED_DIRECTORY
     return next(path for index in itertools.count(1) if not (path := parent / str(index)).exists())
-
-
-def _copy_settings(source: Path, target: Path) -> None:
-    for name in (layout.INPUTS_FILE, layout.SCENARIO_FILE):
-        if (source / name).exists():
-            shutil.copyfile(source / name, target / name)

@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.copied_records import open_records
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.charts import SavedChart, use_report_style
 from orbitsplit.experiment.report.job_page import build_job_page
@@ -14,10 +15,13 @@ from orbitsplit.experiment.report.page import write_page
 from orbitsplit.experiment.report.sweep_jobs import load_jobs
 from orbitsplit.experiment.report.sweep_page import build_sweep_page, save_sweep_charts
 from orbitsplit.experiment.report.verdicts import obtain_verdict
+from orbitsplit.records.files import write_atomically
 from orbitsplit.records.formats import check_directory_format
-from orbitsplit.records.layout import SWEEP_FILE
-from orbitsplit.records.run import Run
-from orbitsplit.records.snapshot import apply_to_snapshot
+from orbitsplit.records.generation import Generation, read_consistently
+from orbitsplit.records.layout import FIGURE_DIRECTORY, MEASURES_FILE, SWEEP_FILE
+from orbitsplit.records.ownership import list_entries
+from orbitsplit.records.run import load_run
+from orbitsplit.records.snapshot import RunSnapshot
 
 __all__ = ["save_sweep_figures", "write_report"]
 
@@ -47,13 +51,23 @@ def write_report(
         with use_report_style():
             if not (directory / SWEEP_FILE).is_file():
                 with contextlib.suppress(FileNotFoundError):  # A resume deletes temporary files.
-                    return apply_to_snapshot(directory, _write_job_report)
-                return apply_to_snapshot(directory, _write_job_report)
+                    return _write_job_report(directory)
+                return _write_job_report(directory)
             charts = read_json(figure_list_path, list[SavedChart]) if figure_list_path else None
             return write_page(build_sweep_page(directory, has_current_verdicts, charts), directory)
     except OSError as error:
         raise InputError(f"cannot write the report of {directory}: {error}") from error
 
 
-def _write_job_report(run: Run) -> Path:
-    return write_page(build_job_page(run, obtain_verdict(run)), run.path)
+def _write_job_report(directory: Path) -> Path:
+    def write_files(_: Generation) -> Path:
+        with open_records(directory) as source:
+            run = RunSnapshot(load_run(source).path)
+            page = build_job_page(run, obtain_verdict(run))
+            if source != directory:
+                for name in (MEASURES_FILE, *list_entries(source, FIGURE_DIRECTORY).own):
+                    (directory / name).parent.mkdir(exist_ok=True)
+                    write_atomically(directory / name, (source / name).read_bytes())
+        return write_page(page, directory)
+
+    return read_consistently(directory, write_files)
