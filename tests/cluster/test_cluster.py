@@ -27,8 +27,42 @@ from tests.cluster.loopback import (
 
 from orbitsplit.experiment.cluster.workers import WorkerTable
 
-LONG_JOB = ["--set=stop.max_versions=25", "--set=runtime.hang_timeout_s=8", "--processes=12"]
+LONG_JOB = ["--set=stop.max_versions=25", "--processes=12"]
 LARGE_MODEL = "--set=model.hidden_units=[96]"  # its packets' bodies are detached
+# The root's timeout for an agent expires once the test has stopped it, and never because of load.
+EXPIRING_TIMEOUT = """
+from orbitsplit.backends.cluster.agent_pool import AgentPool
+
+
+def probe_and_expire(pool, probe_machines=AgentPool.probe_machines):
+    for machine in pool._probe_times_s:
+        if Path(__file__).with_name(f"stopped-{pool._group.addresses[machine][1]}").exists():
+            pool._probe_times_s[machine] -= pool._hang_timeout_s
+    probe_machines(pool)
+
+
+AgentPool.probe_machines = probe_and_expire
+"""
+
+
+@pytest.fixture
+def signal_worker(cluster, version_gate):
+    """Return a function that signals a worker's processes, for a launcher that starts later."""
+    with version_gate.limit_path.with_name("sitecustomize.py").open("a") as stream:
+        stream.write(EXPIRING_TIMEOUT)
+
+    def send_signal(worker, signal_number):
+        [agent] = [
+            child
+            for child in psutil.Process(worker.pid).children()
+            if child.cmdline()[-1].endswith(".agent")
+        ]
+        [port] = [entry.laddr.port for entry in agent.net_connections() if entry.status == "LISTEN"]
+        kill_tree(worker.pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            version_gate.limit_path.with_name(f"stopped-{port}").touch()
+
+    return send_signal
 
 
 def find_aggregator_pid(status):
@@ -76,7 +110,7 @@ def test_spanning_job_has_the_digest_of_one_machine(
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["lost", "paused"])
 def test_job_survives_the_aggregators_machine(
-    cluster, scenario_path, version_gate, tmp_path, signal_number
+    cluster, scenario_path, version_gate, signal_worker, tmp_path, signal_number
 ):
     version_gate.allow_versions(12)
     launcher = cluster.start_command(
@@ -90,7 +124,7 @@ def test_job_survives_the_aggregators_machine(
     )
     status = wait_for_version(tmp_path / "run", 2)
     victim = cluster.find_worker(find_aggregator_pid(status))
-    kill_tree(victim.pid, signal_number)
+    signal_worker(victim, signal_number)
     version_gate.allow_versions()
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     summary = read_json(tmp_path / "run/summary.json")
@@ -186,14 +220,14 @@ def test_sweep_reruns_the_jobs_of_a_lost_machine(
 
 
 def test_job_resumes_with_a_fenced_machine_and_a_root_that_lagged(
-    cluster, scenario_path, repository_directory, version_gate, tmp_path
+    cluster, scenario_path, repository_directory, version_gate, signal_worker, tmp_path
 ):
     version_gate.allow_versions(8)
     run = tmp_path / "run"
     arguments = ["run", scenario_path, "--output", run, *LONG_JOB, "--set=record.payloads=true"]
     launcher = cluster.start_command(*arguments, placement="spread")
     fenced = cluster.find_worker(find_aggregator_pid(wait_for_version(run, 2)))
-    kill_tree(fenced.pid, signal.SIGSTOP)
+    signal_worker(fenced, signal.SIGSTOP)
     version_gate.allow_versions(18)
     status = wait_for_version(run, read_json(run / "status.json")["version"] + 3)
     os.kill(status["coordinator_pid"], signal.SIGSTOP)  # what the hosts send now is never read

@@ -24,10 +24,11 @@ FULL_DISK = """
 import os
 os.statvfs = lambda path, read=os.statvfs: os.statvfs_result((*read(path)[:3], 0, 0, *read(path)[5:]))
 """
-# No host of this worker reaches another machine's, and nor does its agent.
+# No host of this worker reaches another machine's, and nor does its agent. Only that agent has a
+# short timeout, so that load fences no other machine.
 PARTITION = """
 import errno, os, socket, sys
-from orbitsplit.backends.cluster import tcp_peers
+from orbitsplit.backends.cluster import reachability
 
 if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
     silent = socket.create_server(("127.0.0.1", 0), backlog=0)
@@ -37,6 +38,8 @@ if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
         self, address if self.family == socket.AF_INET else target
     )
     os.register_at_fork(after_in_child=lambda: (silent.detach(), blocker.detach()))
+    create_reachability = reachability.Reachability
+    reachability.Reachability = lambda timeout_s: create_reachability(timeout_s / 15)
 """
 
 
@@ -81,9 +84,7 @@ def test_spread_job_fences_a_machine_that_cannot_reach_the_others(
 ):
     cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", PARTITION))
     arguments = ["run", scenario_path, "--output", tmp_path / "run", "--processes=6"]
-    launcher = cluster.start_command(
-        *arguments, "--set=runtime.hang_timeout_s=4", placement="spread"
-    )
+    launcher = cluster.start_command(*arguments, placement="spread")
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     assert read_json(tmp_path / "run/summary.json")["lost_machine_count"] == 1
 
