@@ -72,12 +72,8 @@ class Factory:
 
     def create_object(self, *values: object) -> Any:
         """Return the factory's result, or raise InputError. All calls share `modules`."""
-        module_count = len(self.modules.modules)
-        try:
-            return self._call_function(self.modules, values)
-        finally:
-            if len(self.modules.modules) != module_count:
-                self.modules.call_key = self._call_key
+        self.modules.call_key = self._call_key
+        return self._call_function(self.modules, values)
 
     def create_isolated_object(self, copies: ModuleCopies) -> Any:
         """Like `create_object`, in `copies` of the user's modules, which must be new."""

@@ -102,7 +102,7 @@ class ModuleCopies:
         self.enclose_late_import: Callable[[], contextlib.AbstractContextManager[None]] = (
             contextlib.nullcontext
         )
-        self.call_key: str | None = None  # of the factory's call, if that has executed a module
+        self.call_key: str | None = None  # of the factory's call, once there has been one
         self._builtins = vars(builtins) | {"__import__": self._import_module, _OWNER_NAME: self}
         self._locks: dict[str, threading.RLock] = {}
         self._construction_depth = 0
@@ -383,7 +383,7 @@ class _AliasLoader:
 def get_shared_copies(sources: Sources, call_key: str) -> ModuleCopies:
     """Return the copies that this process keeps of `sources`.
 
-    A module that the factory itself imports may depend on its seed and arguments, the `call_key`.
+    What the factory leaves in them may depend on its seed and arguments, the `call_key`.
     """
     candidates = _shared_copies.setdefault(sources, [])
     for copies in candidates:

@@ -114,6 +114,8 @@ def split_user_model(
     division = _select_division(traced, reference, frozen_names)
     if keeps_float64:
         division = division._replace(exact_names=_list_exact_buffers(plain_model, reference))
+    # The factory may change its module, so its last call precedes the guard's snapshot.
+    fingerprint = compute_fingerprint(create_module(None), input_shape)
     model = traced.split(division, is_guarded=True)
     step_count = _COUNTED_STEP_COUNT if traced.list_custom_layers() else 1
     former_counts = count_former_flops(traced.matrix_layers, bool(traced.untrained_parameter_names))
@@ -128,7 +130,7 @@ def split_user_model(
         model,
         flop_counts=(front, back),
         constant_buffer_names=constant_names,
-        fingerprint=compute_fingerprint(create_module(None), input_shape),
+        fingerprint=fingerprint,
     )
 
 

@@ -1,0 +1,21 @@
+# Loading one run changed the next run's model
+
+## Found by
+
+The independent test of the clients (`evaluate-keeps-other-runs-module-state`, `seeded-init-generator-refused`).
+
+## Symptom
+
+In one interpreter, the second of two jobs scored 0.375 instead of 0.775, because its factory had kept the first one's options in a global variable. A job whose layer was initialised from a module-level generator was refused.
+
+## Cause
+
+A process kept one copy of a factory's modules for all seeds and arguments, unless the call imported a module. The fingerprint's call of the factory followed the guard's snapshot, so the guard blamed a pass.
+
+## Fix
+
+Each seed and set of arguments has its own copies, and the fingerprint comes first. Cost: the top level runs once more for each of those in a process.
+
+## Test
+
+`tests/inference/test_module_state.py`.
