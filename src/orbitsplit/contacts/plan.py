@@ -6,6 +6,7 @@ of the scenario and the arguments, whatever was asked before and whatever is cac
 
 import hashlib
 import itertools
+import math
 import struct
 from collections.abc import Collection, Iterator
 from pathlib import Path
@@ -233,15 +234,34 @@ class ContactPlan:
             self._block_index, self._block = index, self.blocks.get_block(index)
         return self._block
 
+    def find_slowest_median_kbit_s(self) -> float:
+        """Return the lowest median rate that a plan file's crosslinks keep for a pass window.
+
+        Times with too few links for a connected constellation do not count. The default is infinity.
+        """
+        if self._table is None:
+            return math.inf
+        rows, window_us = _select_table_crosslinks(self._table), self.pass_window_us
+
+        def compute_median_kbit_s(time_us: int) -> float:
+            rates = select_overlapping(rows, time_us, time_us + 1)["kbit_s"]
+            return float(np.median(rates)) if len(rates) >= self.satellite_count else math.inf
+
+        changes_us = np.union1d(rows["start_us"], rows["end_us"])
+        return min(
+            (
+                max(compute_median_kbit_s(time_us + part * window_us // 2) for part in range(3))
+                for time_us in changes_us[:: len(changes_us) // DIAMETER_SAMPLE_COUNT + 1]
+            ),
+            default=math.inf,
+        )
+
     def _find_hop_diameter(self) -> int:
         """Return the initial hop diameter, unless a plan file has a much larger one later."""
         diameter = self.initial_hop_diameter
         if self._table is None:
             return diameter
-        contacts, count = self._table.contacts, self.satellite_count
-        rows = select_rows(
-            contacts, np.maximum(contacts["source"], contacts["destination"]) < count
-        )
+        rows, count = _select_table_crosslinks(self._table), self.satellite_count
         changes_us = np.union1d(rows["start_us"], rows["end_us"])
         later_diameter = max(
             (
@@ -271,6 +291,13 @@ class ContactPlan:
         """`time_us` may be far ahead, so its block does not become the current one."""
         crosslinks = self.blocks.get_block(time_us // BLOCK_US).crosslinks
         return select_overlapping(crosslinks, time_us, time_us + 1)
+
+
+def _select_table_crosslinks(table: TableSource) -> Rows:
+    rows = table.contacts
+    return select_rows(
+        rows, np.maximum(rows["source"], rows["destination"]) < table.satellite_count
+    )
 
 
 def build_contact_plan(

@@ -38,7 +38,7 @@ class Timing:
     # Gateways collect finished uploads, and relays release the clock, at the multiples of this
     # period, so that their events share slots.
     poll_us: int
-    crosslink_kbit_s: float  # the plan's median
+    crosslink_kbit_s: float  # the plan's median, at its slowest
     max_crosslink_kbit_s: float
     part_byte_count: int  # the largest part of a blob
     # Detection and election. None of these depends on the model.
@@ -165,7 +165,7 @@ def derive_timing(
     duration_us = max(to_microseconds(scenario.round.duration_s), slot_us)
     has_timer = scenario.round.commit_rule == "timer"
     rates_kbit_s = _list_crosslink_rates(scenario, plan)
-    kbit_s = float(np.median(rates_kbit_s))
+    kbit_s = min(float(np.median(rates_kbit_s)), plan.find_slowest_median_kbit_s())
     min_tick_us = compute_transmission_us(MIN_TICK_BYTE_COUNT, kbit_s)
     scale_us = max(min(window_us, max(duration_us, 12 * min_tick_us)), 24 * slot_us)
     tick_us = round_up(scale_us // 12, slot_us)
