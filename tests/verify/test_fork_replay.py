@@ -2,12 +2,14 @@
 
 import shutil
 
+import pytest
 from tests.experiment.releases import resume_run
 
-from orbitsplit import verify_run
+from orbitsplit import InputError, verify_run
 from orbitsplit.experiment.continuation.fork import initialize_fork
 from orbitsplit.experiment.continuation.replay import prepare_resume
 from orbitsplit.experiment.inputs import describe_inputs
+from orbitsplit.experiment.job import coordinator
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
 from orbitsplit.scenario import load_scenario
 
@@ -24,3 +26,25 @@ def test_copies_are_omitted_only_until_the_replay_has_caught_up(tmp_path):
     assert "replay" in verdict.format_text()
     (directory / "rewind.json").unlink()
     assert not verify_run(directory).passed
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_fork_that_is_interrupted_at_its_start_is_no_run_yet(tmp_path, monkeypatch, is_prepared):
+    """Without the replay's backup and watermark, `verify` would judge versions that have no logs."""
+    source, directory = resume_run(tmp_path / "source"), tmp_path / "fork"
+    scenario = load_scenario(source.path / "scenario.toml")
+    directory.mkdir()
+    initialize_fork(directory, scenario, describe_inputs(scenario), source.path, 2)
+
+    def interrupt(*arguments):
+        if is_prepared:
+            prepare_resume(*arguments)
+        raise InterruptedError
+
+    monkeypatch.setattr(coordinator, "prepare_resume", interrupt)
+    options = {"choose_process_limit": lambda _: 1, "resume": True, "cache_directory": None}
+    with pytest.raises(InterruptedError):
+        coordinator.execute_job(scenario, directory, **options)
+    with pytest.raises(InputError, match=r"run\.json"):
+        verify_run(directory)
+    assert resume_run(directory).summary["final_digest"] == source.summary["final_digest"]

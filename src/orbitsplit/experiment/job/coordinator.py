@@ -120,6 +120,8 @@ def execute_job(
     if resume:
         start = prepare_resume(directory, store, is_in_sweep)
         _create_directories(world, directory)
+    if not (directory / RUN_FILE).exists():  # Only now do a fork's records show that it replays.
+        _write_json(directory / RUN_FILE, describe_run(world))
     coordinator = JobCoordinator(
         world, directory, store, start, started, is_in_sweep, bool(pool_access or agents)
     )
@@ -478,8 +480,6 @@ def _create_directories(world: World, run_directory: Path) -> None:
     sync_parent(run_directory)
     for name in (SUMMARY_FILE, CONTACTS_FILE):  # an interruption may have truncated it
         (run_directory / name).unlink(missing_ok=True)
-    if not (run_directory / RUN_FILE).exists():
-        _write_json(run_directory / RUN_FILE, describe_run(world))
 
 
 def _write_json(path: Path, content: object) -> None:
