@@ -5,6 +5,7 @@ import functools
 import gzip
 import importlib
 import io
+import threading
 import warnings
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -81,10 +82,13 @@ class SavedChart:
     files: dict[str, str]  # Base64 by suffix. The page embeds them, so that a copy of it works.
 
 
+_style_lock = threading.RLock()  # Matplotlib's settings are those of the process.
+
+
 @contextmanager
 def use_report_style() -> Iterator[None]:
     """Replace the user's Matplotlib settings while figures are built and saved."""
-    with matplotlib.style.context(["default", _STYLE]), warnings.catch_warnings():
+    with _style_lock, matplotlib.style.context(["default", _STYLE]), warnings.catch_warnings():
         # The bundled font lacks some scripts; the page and the CSV files still have the text.
         warnings.filterwarnings("ignore", message="Glyph .* missing from")
         yield
