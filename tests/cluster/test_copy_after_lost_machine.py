@@ -15,9 +15,16 @@ from tests.cluster.loopback import (
 from orbitsplit.records import layout
 
 
-@pytest.mark.parametrize("can_replay", [True, False])
+MOVED_ORIGINAL = pytest.param(
+    False, True, marks=pytest.mark.xfail(strict=True, reason="the disks moved with the original")
+)
+
+
+@pytest.mark.parametrize(
+    ("can_replay", "is_original_moved"), [(True, True), (False, False), MOVED_ORIGINAL]
+)
 def test_copy_continues_after_its_original(
-    cluster, scenario_path, version_gate, tmp_path, can_replay
+    cluster, scenario_path, version_gate, tmp_path, can_replay, is_original_moved
 ):
     def start_job(name):
         options = ["--resume", "--processes=6", "--set=runtime.checkpoint_interval_s=1e6"]
@@ -43,8 +50,10 @@ def test_copy_continues_after_its_original(
         divergence_path = tmp_path / "copy" / layout.DIVERGENCE_FILE
         divergence_path.parent.mkdir(exist_ok=True)
         divergence_path.write_text("the replay did not reproduce version 3")
-    assert [start_job(name).wait(WAIT_TIMEOUT_S) for name in ("run", "copy")] == [0, 0]
-    summaries = [read_json(tmp_path / name / "summary.json") for name in ("run", "copy")]
+    assert start_job("run").wait(WAIT_TIMEOUT_S) == 0
+    original = (tmp_path / "run").rename(tmp_path / ("moved" if is_original_moved else "run"))
+    assert start_job("copy").wait(WAIT_TIMEOUT_S) == 0
+    summaries = [read_json(path / "summary.json") for path in (original, tmp_path / "copy")]
     assert summaries[0]["unplanned_faults"]
     if can_replay:
         assert summaries[0]["final_digest"] == summaries[1]["final_digest"]

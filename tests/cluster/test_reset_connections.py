@@ -13,6 +13,7 @@ from tests.cluster.test_listeners import TICKET, create_tls  # noqa: F401
 import orbitsplit
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.frames import Endpoint
+from orbitsplit.backends.cluster.reachability import Reachability
 from orbitsplit.backends.cluster.tcp_peers import TcpPeers
 from orbitsplit.backends.frames import EnvelopeBatch, PacketBody
 from orbitsplit.backends.transport import Poller
@@ -158,6 +159,18 @@ def test_last_frame_is_retransmitted_without_a_later_call():
         host.run_until(lambda: host.frames or next(counts) == 200)
         assert host.frames == [EnvelopeBatch(7, [])]
         assert host.proxy.reset_count == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a probe carries no bytes")
+def test_machine_that_gets_no_frame_through_is_unreachable():
+    with wire.create_listener("127.0.0.1") as agent, wire.create_listener("127.0.0.1") as listener:
+        proxy = Proxy(listener, agent.getsockname(), itertools.repeat(1))
+        reachability = Reachability(timeout_s=0)
+        with contextlib.closing(proxy):
+            for _ in range(20):
+                machines = reachability.list_unreachable({1: listener.getsockname()})
+                proxy.forward_bytes()
+    assert machines == [1]
 
 
 def test_spread_job_has_the_digest_of_one_machine(start_cluster, scenario_path, tmp_path):
