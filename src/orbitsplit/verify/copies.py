@@ -28,9 +28,7 @@ def check_copies(records: RunRecords, check: Check) -> None:
         )
         return
     if _is_unpacked_checkpoint(records):
-        check.omissions.append(
-            "the copies, because the disks are inside an earlier release's checkpoint"
-        )
+        check.omissions.append("the copies, because the disks are inside a checkpoint")
         return
     end_us, repair_us = records.end_us, 3 * records.pass_window_us
     crashes = [
