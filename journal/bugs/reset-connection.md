@@ -18,6 +18,7 @@ A host took a write to its socket for a delivery, and opened a new connection on
 packer's last version, so the receiver keeps only a count for each channel. A host's reply to commands, which lets the coordinator kill it, waits for the acknowledgements.
 
 It costs one acknowledgement for each 32 KiB, that much memory for each connection, and one more round trip for each batch of commands.
+On loopback and a shared machine, a job of 25 versions took 8.7, 10.7 and 9.6 s, alternating with 9.4, 7.1 and 8.1 s before.
 The first draft requested one acknowledgement after all retransmitted frames, so a backlog above the bytes between two resets would never have shrunk.
 
 A firewall that admits every handshake and resets every connection before its first frame still looks reachable to the probes, so it is retried without a fence.

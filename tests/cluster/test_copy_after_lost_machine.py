@@ -14,7 +14,6 @@ from tests.cluster.loopback import (
 
 from orbitsplit.records import layout
 
-
 MOVED_ORIGINAL = pytest.param(
     False, True, marks=pytest.mark.xfail(strict=True, reason="the disks moved with the original")
 )
