@@ -60,8 +60,10 @@ def run_python(*arguments, hash_seed="random"):
     return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
 
 
-def load_in_new_interpreter(run, hash_seed):
-    code = "import sys, orbitsplit; orbitsplit.load_run(sys.argv[1]).load_model()"
+def load_in_new_interpreter(run, hash_seed, factory=None):
+    code = (
+        f"import sys, orbitsplit; orbitsplit.load_run(sys.argv[1]).load_model(factory={factory!r})"
+    )
     return run_python("-c", code, run.path, hash_seed=hash_seed)
 
 
@@ -94,3 +96,12 @@ def test_load_model_refuses_another_model_than_that_of_the_job(run):
 def test_model_that_sorts_its_set_loads_with_any_hash_seed(tmp_path):
     run = run_with_hash_seed(tmp_path, "1", is_sorted=True)
     assert load_in_new_interpreter(run, "2").returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`factory` skips the check")
+def test_named_factory_is_refused_only_if_it_depends_on_the_hash_seed(run, tmp_path):
+    (path := tmp_path / "edited.py").write_text(CODE + "# edited")
+    result = load_in_new_interpreter(run, "2", f"{path}:create_model")
+    assert result.returncode == 1 and "PYTHONHASHSEED=0" in result.stderr
+    path.write_text(CODE.replace("in set(", "in sorted("))  # The user may name another function.
+    assert load_in_new_interpreter(run, "2", f"{path}:create_model").returncode == 0

@@ -119,3 +119,17 @@ def test_new_file_that_a_model_counts_but_never_opens_is_named(tmp_path):
     write_files(tmp_path, {"second.txt": ""})
     command = [sys.executable, "-m", "orbitsplit", "evaluate", run.path]
     assert subprocess.run(command, check=False).returncode == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no hash differs")
+@pytest.mark.parametrize("gain", [PROBES["listing"], "float(os.popen('sh read.sh').read())"])
+def test_job_is_not_extended_with_another_model(tmp_path, monkeypatch, gain):
+    monkeypatch.chdir(tmp_path)
+    files = {"model.py": format_model("import os", gain), "first.txt": "1"}
+    run_study(write_study(tmp_path, MODEL_SETTINGS, files | {"read.sh": "cat *.txt"}))
+    write_files(tmp_path, {"second.txt": "0"})
+    options = {"resume": True, "overrides": {"stop.max_versions": 3}}
+    with pytest.raises(InputError, match="another model"):
+        run_study(tmp_path, **options)
+    (tmp_path / "second.txt").unlink()
+    assert run_study(tmp_path, **options).summary["status"] == "finished"

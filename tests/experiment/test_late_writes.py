@@ -1,10 +1,15 @@
 """Caches and logs that the user's code first writes after the trial round."""
 
 import sqlite3
+import subprocess
+import sys
 
 import pytest
+from tests.cluster.loopback import wait_until
 from tests.experiment.studies import (
+    MODEL_SETTINGS,
     STRATEGY_SETTINGS,
+    format_model,
     format_strategy,
     get_merge_result,
     run_study,
@@ -69,6 +74,18 @@ WRITERS = {
         "TIMES = np.memmap(DIRECTORY / 'times.bin', float, 'r+')",
         "[TIMES.fill(uuid.uuid4().time_low), 1][1]",
     ),
+    "mapped_view": (
+        "TIMES = np.memmap(DIRECTORY / 'times.bin')",
+        "(summary.version > 2 and TIMES[2:].__setitem__(0, summary.version) or 1)",
+    ),
+    "converted_mapping": (
+        "TIMES = np.asarray(np.memmap(DIRECTORY / 'times.bin'))",
+        "(summary.version > 2 and TIMES.fill(summary.version) or 1)",
+    ),
+    "raw_mapping": (
+        "import mmap\nTIMES = mmap.mmap(os.open(DIRECTORY / 'times.bin', os.O_RDWR), 0)",
+        "(summary.version > 2 and TIMES.__setitem__(0, summary.version) or 1)",
+    ),
     "open_database": (DATABASE, "insert_row(summary.version, DATABASE)"),
     "write_ahead_log": (
         f"{DATABASE}DATABASE.execute('pragma journal_mode = wal')",
@@ -95,7 +112,7 @@ MAPPED_WRITE = pytest.mark.xfail(strict=True, reason="a write through a mapping 
 
 @pytest.mark.parametrize(
     "kind",
-    [pytest.param(kind, marks=[MAPPED_WRITE] * (kind == "mapped_array")) for kind in WRITERS],
+    [pytest.param(kind, marks=[MAPPED_WRITE] * ("mapp" in kind)) for kind in WRITERS],
 )
 def test_late_write_neither_stops_a_job_nor_its_extension(tmp_path, kind):
     study = write_writing_study(tmp_path, kind)
@@ -129,3 +146,44 @@ def test_database_is_announced_before_sqlite_creates_it(tmp_path):
     files = {"strategy.py": format_strategy(header, gain="create_database(summary.version)")}
     run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, files))
     assert run.summary["status"] == "finished", run.summary["reason"]
+
+
+@MAPPED_WRITE
+def test_layer_logs_to_a_mapped_array(tmp_path):
+    header = """
+        COUNTS = np.memmap(Path(__file__).with_name("counts.bin"), np.int64)
+
+        def count_pass():
+            COUNTS[0] += 1
+            return 1
+        """
+    files = {"model.py": format_model(header, "1", "count_pass()"), "counts.bin": "\0" * 8}
+    run = run_study(write_study(tmp_path, MODEL_SETTINGS, files), process_limit=3)
+    assert run.summary["status"] == "finished", run.summary["reason"]
+    assert any((tmp_path / "counts.bin").read_bytes())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each command lists its own writes")
+def test_concurrent_commands_share_a_late_cache(tmp_path):
+    header = """
+import time
+
+def wait_for_cache(version):
+    gain = read_cache(version, save_array, np.load)
+    if version == 2 and os.getenv("IS_DELAYED"):
+        os.makedirs(DIRECTORY / "waiting", exist_ok=True)
+        while not (DIRECTORY / "released").exists():
+            time.sleep(0.05)
+    return gain
+"""
+    files = {"strategy.py": format_strategy(HEADER + header, "wait_for_cache(summary.version)")}
+    study = write_study(tmp_path, STRATEGY_SETTINGS, files)
+    command = ["env", "IS_DELAYED=1", sys.executable, "-m", "orbitsplit", "run", "scenario.toml"]
+    options = ["--output=delayed", "--processes=1", "--set=stop.max_versions=3"]
+    with subprocess.Popen(command + options, cwd=study) as process:
+        try:
+            wait_until((study / "waiting").exists)
+            run_study(study, overrides={"stop.max_versions": 3})
+        finally:
+            (study / "released").mkdir()
+    assert process.returncode == 0

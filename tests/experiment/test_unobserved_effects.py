@@ -1,5 +1,7 @@
 """Effects on a model that no opened file and no training step shows."""
 
+import sys
+
 import numpy as np
 import pytest
 from tests.experiment.studies import (
@@ -9,18 +11,20 @@ from tests.experiment.studies import (
     write_files,
     write_study,
 )
+from tests.plugins.test_rare_effects import set_deadline
 
 from orbitsplit import load_scenario
 from orbitsplit.errors import JobError
 from orbitsplit.simulation.world import build_world
 
 
-def test_mapped_file_that_is_edited_during_a_job_stops_it(tmp_path):
+@pytest.mark.parametrize("mode", ["r", "r+"])
+def test_mapped_file_that_is_edited_during_a_job_stops_it(tmp_path, mode):
     # The shell's write stands for the user's. It happens once, after version 1.
     edit = f"cd {tmp_path}; rm pending 2>&- && dd if=new.npy of=gain.npy conv=notrunc status=none"
     header = f"""
         import os
-        GAIN = np.load(Path(__file__).with_name("gain.npy"), mmap_mode="r")
+        GAIN = np.load(Path(__file__).with_name("gain.npy"), mmap_mode="{mode}")
 
         def read_gain():
             if os.path.exists("{tmp_path}/run/versions/000001.json"):
@@ -78,18 +82,52 @@ def test_file_that_a_subprocess_finds_by_itself_is_an_input(tmp_path):
     assert "gain.txt" in (run_study(tmp_path).path / "inputs.json").read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one step in 16 is repeated")
-def test_unseeded_generator_of_a_library_in_one_step_ends_the_job(tmp_path, monkeypatch):
-    library = """
-        import os, random
-        draw_gain = lambda: random.Random().random() if os.getenv("NOISY") else 1
-        """
-    monkeypatch.syspath_prepend(write_files(tmp_path / "site-packages", {"noisy.py": library}))
-    source = format_model("import noisy", "1", "noisy.draw_gain()")
+LIBRARY = """
+    import os, random, time
+    draw_gain = lambda: random.Random().random() if os.getenv("NOISY") else 1
+
+    def is_late():
+        return time.time() > float(os.getenv("DEADLINE", "inf"))
+
+    def compute_gain():
+        return 1 + is_late()
+
+    class Sampler:
+        def draw_gain(self):
+            return draw_gain()
+
+        def __call__(self):
+            return self.draw_gain()
+
+    def advance_generator():
+        return GENERATOR.random() if os.getenv("NOISY") else 1
+
+    GENERATOR, SAMPLER, REGISTRY = random.Random(), Sampler(), {"gain": [draw_gain]}
+    """
+UNNAMED_FUNCTION = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="one step in 16 is repeated"
+)
+
+
+@UNNAMED_FUNCTION
+@pytest.mark.parametrize(
+    "function",
+    [
+        *("noisy.draw_gain", "noisy.compute_gain", "noisy.advance_generator"),
+        *("noisy.Sampler().draw_gain", "noisy.SAMPLER", "noisy.REGISTRY['gain'][0]"),
+        "SAMPLERS[0].draw_gain",
+        "getattr(noisy, 'draw_' + 'gain')",
+    ],
+)
+def test_generator_or_clock_of_a_library_in_one_step_ends_the_job(tmp_path, monkeypatch, function):
+    sys.modules.pop("noisy", None)
+    monkeypatch.syspath_prepend(write_files(tmp_path / "site-packages", {"noisy.py": LIBRARY}))
+    source = format_model("import noisy\nSAMPLERS = [noisy.Sampler()]", "1", f"{function}()")
     write_study(tmp_path, MODEL_SETTINGS, {"model.py": source})
     learner = build_world(load_scenario(tmp_path / "scenario.toml")).learner
     invitation = learner.start_back(learner.initial_version, 0).invitation
     monkeypatch.setenv("NOISY", "1")
+    set_deadline(monkeypatch)
     for seed in range(4):
         with pytest.raises(JobError, match="gave two results"):
             learner.start_front(invitation, 0, seed).forward()
