@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from orbitsplit.errors import JobError
 
-JOB_HASH_ENVIRONMENT = {"PYTHONHASHSEED": "0"}
+_JOB_HASH_ENVIRONMENT = {"PYTHONHASHSEED": "0"}
 
 _Result = TypeVar("_Result")
 
@@ -20,21 +20,26 @@ def has_job_hash_seed() -> bool:
     return not sys.flags.hash_randomization
 
 
+def build_job_environment() -> dict[str, str]:
+    """Return that of a new interpreter with a job's hash seed and this process's `sys.path`."""
+    module_path = os.pathsep.join(map(os.path.abspath, sys.path))
+    return os.environ | _JOB_HASH_ENVIRONMENT | {"PYTHONPATH": module_path}
+
+
 def restart_with_job_hash_seed() -> None:
     """Execute this process's command again, unless its environment fixes a hash seed."""
     if not os.environ.get("PYTHONHASHSEED", "").isdecimal():
         command = [sys.executable, *sys.orig_argv[1:]]
-        os.execve(sys.executable, command, os.environ | JOB_HASH_ENVIRONMENT)
+        os.execve(sys.executable, command, os.environ | _JOB_HASH_ENVIRONMENT)
 
 
 def call_with_job_hash_seed(function: Callable[[], _Result]) -> _Result:
     """Return the result of `function` in a new interpreter. Both must be picklable."""
-    module_path = os.pathsep.join(map(os.path.abspath, sys.path))
     with tempfile.NamedTemporaryFile() as result_file:
         process = subprocess.run(
             [sys.executable, "-P", "-m", __name__, result_file.name],
             input=pickle.dumps(function),
-            env=os.environ | JOB_HASH_ENVIRONMENT | {"PYTHONPATH": module_path},
+            env=build_job_environment(),
             check=False,
         )
         if process.returncode:

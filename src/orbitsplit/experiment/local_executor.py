@@ -35,12 +35,12 @@ from orbitsplit.experiment.fork_server import (
     TaskEnded,
     TaskStarted,
 )
-from orbitsplit.hash_seed import JOB_HASH_ENVIRONMENT
+from orbitsplit.hash_seed import build_job_environment
 from orbitsplit.records.layout import STATUS_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.system_limits import MAX_SHARED_JOB_COUNT, open_standard_streams
 
-SERVER_ENVIRONMENT = JOB_HASH_ENVIRONMENT | {
+SERVER_ENVIRONMENT = {
     # Every process computes on one thread, which also makes forking safe.
     "OMP_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
@@ -168,7 +168,6 @@ class LocalExecutor:
         self._step_times = StepTimes(table_descriptor)
         arguments = [str(server_end.fileno()), str(os.getpid()), json.dumps(self._machine)]
         arguments.append(str(table_descriptor))
-        module_path = os.pathsep.join(os.path.abspath(entry) for entry in sys.path)
         read_descriptor, write_descriptor = os.pipe()
         self._pipe_writer = open(write_descriptor, "wb")  # noqa: SIM115
         with server_end, open(table_descriptor, "rb"), open(read_descriptor, "rb"):
@@ -176,7 +175,7 @@ class LocalExecutor:
                 [sys.executable, "-P", "-m", "orbitsplit.experiment.fork_server", *arguments],
                 stdin=subprocess.DEVNULL,
                 pass_fds=[server_end.fileno(), table_descriptor, read_descriptor],
-                env=os.environ | SERVER_ENVIRONMENT | {"PYTHONPATH": module_path},
+                env=build_job_environment() | SERVER_ENVIRONMENT,
                 start_new_session=True,  # Ctrl-C reaches only the launcher.
             )
             continue_at_pipe_close(read_descriptor, self._server.pid)

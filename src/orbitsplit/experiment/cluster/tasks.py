@@ -35,6 +35,7 @@ from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
 from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.scheduler import POLL_INTERVAL_S
+from orbitsplit.hash_seed import build_job_environment
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import (
     DIVERGENCE_FILE,
@@ -286,9 +287,7 @@ def start_agent(
             [sys.executable, "-P", "-m", "orbitsplit.backends.cluster.agent"],
             stdin=subprocess.PIPE,
             pass_fds=[listener.fileno()],
-            env=os.environ
-            | SERVER_ENVIRONMENT
-            | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path))},
+            env=build_job_environment() | SERVER_ENVIRONMENT,
         )
         settings = AgentSettings(
             str(directory),
