@@ -20,8 +20,14 @@ Before its first write to a path, a process appends it to an unsynced list that 
 and on a cluster has the launcher ask every machine. A written file that a later call reads is logged for the job, so `verify` accepts it. SQLite's authorizer reports a statement before it writes.
 A file that is opened for an update is judged at the call's end, as a subprocess's argument is.
 
-The cost is one append for each written path and process. Still open: a write through a memory mapping, and a late file that another command writes, or a pool while the root is the launcher's machine.
+The cost is one append for each written path and process.
+
+A write through a mapping makes no system call. So the writing methods of `mmap.mmap` and `numpy.memmap` report the first one (`scenario/mapped_writes.py`), at the cost of a Python call for each, and a writable
+`memmap` is no state of a layer. The mode cannot decide it, because NumPy's default, `r+`, is common for inputs. Nor can the file's time, which would hide an edit during a pass.
+The first version left P2 `partial`, because a caller's process has no wrappers; there a file that the job has recorded as written may now change. [A pool's cache](worker-writes-lost.md) is accepted too.
+
+Still open: a write through a plain array or tensor that shares a mapping, and a late file that another command writes. The latter needs a list of writes that outlives a command and that all machines see.
 
 ## Test
 
-`tests/experiment/test_late_writes.py`, whose mapped array is an expected failure.
+`tests/experiment/test_late_writes.py`, whose converted mapping and concurrent commands are expected failures.

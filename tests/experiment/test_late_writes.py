@@ -107,12 +107,14 @@ def write_writing_study(directory, kind):
     return directory
 
 
-MAPPED_WRITE = pytest.mark.xfail(strict=True, reason="a write through a mapping counts as an edit")
+MAPPED_WRITE = pytest.mark.xfail(
+    strict=True, reason="a write through a plain array counts as an edit"
+)
 
 
 @pytest.mark.parametrize(
     "kind",
-    [pytest.param(kind, marks=[MAPPED_WRITE] * ("mapp" in kind)) for kind in WRITERS],
+    [pytest.param(kind, marks=[MAPPED_WRITE] * (kind == "converted_mapping")) for kind in WRITERS],
 )
 def test_late_write_neither_stops_a_job_nor_its_extension(tmp_path, kind):
     study = write_writing_study(tmp_path, kind)
@@ -148,7 +150,6 @@ def test_database_is_announced_before_sqlite_creates_it(tmp_path):
     assert run.summary["status"] == "finished", run.summary["reason"]
 
 
-@MAPPED_WRITE
 def test_layer_logs_to_a_mapped_array(tmp_path):
     header = """
         COUNTS = np.memmap(Path(__file__).with_name("counts.bin"), np.int64)

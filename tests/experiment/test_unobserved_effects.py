@@ -99,6 +99,9 @@ LIBRARY = """
         def __call__(self):
             return self.draw_gain()
 
+    def dispatch_call():
+        return globals()["draw_" + "gain"]()
+
     def advance_generator():
         return GENERATOR.random() if os.getenv("NOISY") else 1
 
@@ -109,7 +112,6 @@ UNNAMED_FUNCTION = pytest.mark.xfail(
 )
 
 
-@UNNAMED_FUNCTION
 @pytest.mark.parametrize(
     "function",
     [
@@ -117,6 +119,7 @@ UNNAMED_FUNCTION = pytest.mark.xfail(
         *("noisy.Sampler().draw_gain", "noisy.SAMPLER", "noisy.REGISTRY['gain'][0]"),
         "SAMPLERS[0].draw_gain",
         "getattr(noisy, 'draw_' + 'gain')",
+        pytest.param("noisy.dispatch_call", marks=UNNAMED_FUNCTION),
     ],
 )
 def test_generator_or_clock_of_a_library_in_one_step_ends_the_job(tmp_path, monkeypatch, function):

@@ -14,6 +14,7 @@ from typing import Any
 from orbitsplit.errors import is_user_file
 from orbitsplit.scenario import mirror_links
 from orbitsplit.scenario.file_requests import FileRequest
+from orbitsplit.scenario.mapped_writes import MAPPED_WRITE_EVENT
 from orbitsplit.scenario.module_copies import ModuleCopies, get_active_copies, get_frame_copies
 from orbitsplit.scenario.native_readers import (
     ARGUMENT_EVENT,
@@ -27,6 +28,7 @@ _EVENTS = frozenset(("open", "os.rename", "sqlite3.connect", "pickle.find_class"
     OPEN_EVENT,
     ARGUMENT_EVENT,
     SAVE_EVENT,
+    MAPPED_WRITE_EVENT,
 }
 _WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 # What these open is a library's own file, or source text for a traceback or for `inspect`.
@@ -84,6 +86,8 @@ def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
         sources.observer.handle_argument(sources, path)
     elif event == SAVE_EVENT:
         sources.observer.handle_save(sources, path)
+    elif event == MAPPED_WRITE_EVENT:
+        sources.observer.handle_mapped_write(sources, path)
     elif event == "sqlite3.connect":
         sources.observer.handle_database(sources, parse_database_path(path))
     else:

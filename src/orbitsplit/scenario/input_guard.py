@@ -186,6 +186,19 @@ class InputGuard(FileObserver):
     def handle_save(self, sources: Sources, opened_path: str) -> None:
         self.handle_open(sources, opened_path, True)
 
+    def handle_mapped_write(self, sources: Sources, real_path: str) -> None:
+        """The record has the file under the path by which the code has opened it."""
+        paths = [
+            *(word for _, word, _ in self._call_arguments),
+            *(file.opened_path for file in self._watched_files.values()),
+        ]
+        with file_observer.suspend_observing():
+            paths = [
+                path for path in paths if "\0" not in path and os.path.realpath(path) == real_path
+            ]
+        for path in paths or [real_path]:
+            self.handle_open(sources, path, True)
+
     def handle_import(self, sources: Sources, path: Path, digest: str) -> None:
         with file_observer.suspend_observing():
             if path not in self._written_paths:

@@ -13,6 +13,7 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
 
+from orbitsplit.scenario.mapped_writes import observe_mapped_writes
 from orbitsplit.scenario.mirror import create_parent, fetch_file, share_file
 
 OPEN_EVENT = "orbitsplit.open"  # with the path, and whether the file is opened for writing
@@ -24,6 +25,7 @@ _READERS = {
     "av": {"open": "file"},
     "ctypes": {"CDLL": "name"},
     "h5py": {"File": "name"},
+    "numpy": {},  # Only its writes through a mapping raise no event.
     "onnxruntime": {"InferenceSession": "path_or_bytes"},
     "safetensors": {"safe_open": "filename"},
     "safetensors.numpy": {"safe_open": "filename"},
@@ -91,6 +93,8 @@ def _execute_module(execute: Callable[[ModuleType], None], module: ModuleType) -
 def _wrap_module(module: ModuleType) -> None:
     if module.__name__ == "torch":
         vars(module)["save"] = _wrap_torch_save(module.save)
+    elif module.__name__ == "numpy":
+        observe_mapped_writes(module.memmap)
     for name, parameter_name in _READERS.get(module.__name__, {}).items():
         reader: Any = getattr(module, name, None)
         wrap = functools.partial(_wrap_reader, module.__name__, parameter_name)

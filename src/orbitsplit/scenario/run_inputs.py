@@ -61,6 +61,13 @@ class RunGuard(InputGuard):
         path = Path(file.path)
         return next(iterate_copies(path, file.digest, directories), path).absolute()
 
+    def _is_written(self, path: Path) -> bool:
+        """A caller's process does not observe all the writes that the job's processes did."""
+        digests = {file.digest for file in self._opened_files if file.name == path.name}
+        return super()._is_written(path) or (
+            digests == {WRITTEN} and path not in self.expected_files
+        )
+
     def _prepare_sources(self, sources: Sources) -> Sources:
         keys = self._list_keys(sources)
         files = [

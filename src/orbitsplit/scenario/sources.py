@@ -37,6 +37,9 @@ class FileObserver:
     def handle_save(self, sources: "Sources", opened_path: str) -> None:
         """Called if native code creates the file, which may be a cache."""
 
+    def handle_mapped_write(self, sources: "Sources", real_path: str) -> None:
+        """Called before the first write through a mapping of that file."""
+
     def handle_search(self, sources: "Sources") -> None:
         """Called before the code lists a directory, or looks whether a file exists."""
 

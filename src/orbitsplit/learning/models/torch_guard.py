@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from types import CodeType
+from types import CodeType, FunctionType
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -11,6 +11,7 @@ from torch import nn
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.models.library_functions import iterate_library_objects
 from orbitsplit.learning.models.logging_statements import list_result_names
 from orbitsplit.learning.models.stages import Batch
 from orbitsplit.learning.models.torch_reference import (
@@ -18,8 +19,14 @@ from orbitsplit.learning.models.torch_reference import (
     MAX_TIE_TOLERANCE,
     is_close,
 )
-from orbitsplit.learning.models.torch_snapshot import Changes, StateSnapshot, describe_late_state
+from orbitsplit.learning.models.torch_snapshot import (
+    GENERATOR_TYPES,
+    Changes,
+    StateSnapshot,
+    describe_late_state,
+)
 from orbitsplit.learning.models.torch_stage import TorchStage, is_custom
+from orbitsplit.learning.models.torch_state import list_names
 from orbitsplit.learning.seeding import save_generators
 from orbitsplit.scenario.clocks import CLOCK_NAMES, PausedClock
 from orbitsplit.scenario.input_guard import watch_call
@@ -54,10 +61,10 @@ def _watch_pass() -> Iterator[None]:
         raise JobError(str(error)) from error
 
 
-def _find_result_names(
+def _inspect_result_code(
     modules: Sequence[tuple[str, nn.Module]], tensors: Iterable[torch.Tensor]
-) -> set[str]:
-    """Return the names that the code of a pass uses for more than a log."""
+) -> StateSnapshot:
+    """Return a snapshot of what the code of a pass uses for more than a log."""
     constructors = {
         getattr(vars(kind).get("__init__"), "__code__", None)
         for _, module in modules
@@ -67,7 +74,17 @@ def _find_result_names(
     def list_used_names(code: CodeType) -> list[str]:
         return [] if code in constructors else list_result_names(code)
 
-    return StateSnapshot(modules, tensors, list_used_names).names
+    return StateSnapshot(modules, tensors, list_used_names)
+
+
+def _is_unrepeatable(value: object) -> bool:
+    """Return whether an installed package's object is a generator, or may use one or a clock."""
+    if type(value) is not FunctionType:
+        return issubclass(type(value), GENERATOR_TYPES)
+    return not (
+        _UNREPEATABLE_NAMES.isdisjoint(list_names(value.__code__))  # It parses no file.
+        or _UNREPEATABLE_NAMES.isdisjoint(list_result_names(value.__code__))
+    )
 
 
 class GuardedStage(TorchStage):
@@ -94,10 +111,15 @@ class GuardedStage(TorchStage):
         self._snapshot = StateSnapshot(modules, tensors)
         self._clock: PausedClock | None = PausedClock()
         self._evaluation_count = 0
-        is_suspect = not (
-            self._snapshot.names.isdisjoint(_UNREPEATABLE_NAMES)
-            or _find_result_names(modules, tensors).isdisjoint(_UNREPEATABLE_NAMES)
-        )
+        result_code = _inspect_result_code(modules, tensors)
+        library_objects = iterate_library_objects(result_code.objects, frozenset(result_code.names))
+        suspects = list(filter(_is_unrepeatable, library_objects))
+        self._clock_namespaces = self._snapshot.namespaces | {
+            id(item.__globals__): item.__globals__
+            for item in suspects
+            if type(item) is FunctionType
+        }
+        is_suspect = suspects or result_code.names & _UNREPEATABLE_NAMES
         self._repetition_period = 1 if is_suspect else REPETITION_PERIOD
 
     @_watch_pass()
@@ -182,7 +204,7 @@ class GuardedStage(TorchStage):
         if self._clock is None:
             return run()
         try:
-            with self._clock.replace_clock(self._snapshot.namespaces.values()):
+            with self._clock.replace_clock(self._clock_namespaces.values()):
                 return run()
         except Exception:
             restore_generators()

@@ -13,7 +13,6 @@ import random
 import sys
 import types
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,10 +20,12 @@ import torch
 from torch import nn
 
 from orbitsplit.errors import JobError
+from orbitsplit.learning.models.library_functions import is_installed
 from orbitsplit.learning.models.torch_state import (
     SCALAR_TYPES,
     describe_object,
     is_library,
+    is_mapped_file,
     list_names,
 )
 
@@ -32,13 +33,8 @@ Changes = dict[int, Sequence[Any]]  # the contents that differ from a snapshot's
 
 _ABSENT = object()
 _GLOBAL_GENERATORS = (vars(random)["_inst"], np.random.mtrand._rand, torch.default_generator)
-_STREAM_TYPES = (
-    random.Random,
-    np.random.Generator,
-    np.random.RandomState,
-    torch.Generator,
-    Iterator,
-)
+GENERATOR_TYPES = (random.Random, np.random.Generator, np.random.RandomState, torch.Generator)
+_STREAM_TYPES = (*GENERATOR_TYPES, Iterator)
 
 
 class _Variable(NamedTuple):
@@ -76,6 +72,7 @@ class StateSnapshot:
             if not isinstance(value, SCALAR_TYPES) and id(value) not in self._visited:
                 self._visited[id(value)] = value
                 self._add_object(description, value)
+        self.objects = list(self._visited.values())  # that the layers and their code refer to
         self._visited.clear()  # It kept temporary objects alive, so that no `id` was reused.
         self._contents = [variable.read() for variable in self._variables]
 
@@ -152,7 +149,7 @@ class StateSnapshot:
             if value.layout == torch.strided and not (value.is_meta or value.is_quantized):
                 add_variable(lambda: _read_tensor(value), functools.partial(_write_tensor, value))
         elif isinstance(value, np.ndarray):
-            if value.flags.writeable and not value.dtype.hasobject:
+            if value.flags.writeable and not (value.dtype.hasobject or is_mapped_file(value)):
                 add_variable(lambda: (value.tobytes(),), functools.partial(_write_array, value))
         elif isinstance(value, _STREAM_TYPES):
             add_variable(lambda: tuple(describe_object(value, set()).values()), None)
@@ -271,9 +268,7 @@ def describe_late_state(descriptions: list[str]) -> JobError:
 
 
 def _is_user_namespace(namespace: dict[str, Any]) -> bool:
-    directories = Path(namespace.get("__file__") or "").parts
-    is_installed = "site-packages" in directories or "dist-packages" in directories
-    return not (is_installed or is_library(namespace.get("__name__", "")))
+    return not (is_installed(namespace) or is_library(namespace.get("__name__", "")))
 
 
 def _is_user_class(kind: type) -> bool:

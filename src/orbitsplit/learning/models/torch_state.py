@@ -107,10 +107,15 @@ def _read_content(value: Any) -> object:
     if isinstance(value, torch.Tensor) and not (value.is_meta or nn.parameter.is_lazy(value)):
         return value.detach().to_dense().to(torch.complex128).numpy().tobytes()
     if isinstance(value, np.ndarray | np.generic):
-        return None if value.dtype.hasobject else value.tobytes()
+        return None if value.dtype.hasobject or is_mapped_file(value) else value.tobytes()
     if isinstance(value, SCALAR_TYPES) or type(value).__name__ == "count":  # of itertools
         return repr(value)
     return None
+
+
+def is_mapped_file(array: object) -> bool:
+    """Such a writable array is no state of a layer: other processes write to its file too."""
+    return isinstance(array, np.memmap) and array.mode in ("r+", "w+")
 
 
 def list_names(code: types.CodeType) -> list[str]:
