@@ -18,7 +18,9 @@ The private `sys.modules` wrote through to the real one. An archive's member was
 A user's module that the code registers belongs to its factory, and is in the real table only while that runs. An archive is an opened file. A trace notes whether a factory lists or tests files, and such jobs are equal only if the factories' paths are.
 An uncaught `FileNotFoundError` for a recorded file now counts as a changed input.
 
-Still open: a reader does not notice a new file that the code counts but never opens. Recording each listing and test was rejected, because code that numbers its logs or creates a cache's directory would be refused at every resume.
+A new file that the code counts but never opens went unnoticed. Recording each listing and test was rejected, because code that numbers its logs or creates a cache's directory would be refused at every resume.
+So would a study whose listed directory gains a second run. Instead, every load, resume and extension compares the model's [fingerprint](unfixed-hash-seed.md) with the job's, which also covers what a subprocess or a native library reads.
+The cost is one more call of `model.factory` in `evaluate`, `predict` and `export`. Still open: an effect of under 1% on those logits, and any effect on training alone or on a plug-in.
 
 ## Test
 

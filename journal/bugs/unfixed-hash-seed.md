@@ -20,6 +20,9 @@ A job's processes have `PYTHONHASHSEED=0`. `evaluate`, `predict` and `export` ex
 The Python API cannot change its caller's seed. So `run.json` has the logits of one clip under parameters that are drawn by name, and loading refuses a model whose logits differ by over 1%.
 Version 0's logits would not do: a head that starts at zero hides the difference. Building the model under a second seed before the job was rejected, because it misses half of the sets of two elements.
 
+With `factory=`, that check was skipped, so a copy of the same code gave another model without a message. A named factory may differ from the job's on purpose. If it does, a new interpreter with the job's hash seed
+computes its logits, and only a difference from those is refused.
+
 Cost: one more call of `model.factory` in a job and in the API's loads, and a second start of the interpreter in three commands. It was not timed.
 
 ## Test

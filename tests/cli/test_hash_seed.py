@@ -98,7 +98,6 @@ def test_model_that_sorts_its_set_loads_with_any_hash_seed(tmp_path):
     assert load_in_new_interpreter(run, "2").returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`factory` skips the check")
 def test_named_factory_is_refused_only_if_it_depends_on_the_hash_seed(run, tmp_path):
     (path := tmp_path / "edited.py").write_text(CODE + "# edited")
     result = load_in_new_interpreter(run, "2", f"{path}:create_model")

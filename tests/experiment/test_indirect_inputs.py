@@ -112,7 +112,6 @@ def test_moved_file_that_a_strategy_names_by_its_former_path_gives_no_violation(
     assert get_merge_result(verify_run(load_run(study / "run"))) == "partial"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a file's content is recorded")
 def test_new_file_that_a_model_counts_but_never_opens_is_named(tmp_path):
     files = {"model.py": format_model(gain=PROBES["listing"]), "first.txt": ""}
     run = run_study(write_study(tmp_path, MODEL_SETTINGS, files))
@@ -121,7 +120,6 @@ def test_new_file_that_a_model_counts_but_never_opens_is_named(tmp_path):
     assert subprocess.run(command, check=False).returncode == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no hash differs")
 @pytest.mark.parametrize("gain", [PROBES["listing"], "float(os.popen('sh read.sh').read())"])
 def test_job_is_not_extended_with_another_model(tmp_path, monkeypatch, gain):
     monkeypatch.chdir(tmp_path)
@@ -133,3 +131,12 @@ def test_job_is_not_extended_with_another_model(tmp_path, monkeypatch, gain):
         run_study(tmp_path, **options)
     (tmp_path / "second.txt").unlink()
     assert run_study(tmp_path, **options).summary["status"] == "finished"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is within the tolerance")
+def test_small_effect_of_a_listing_is_refused(tmp_path):
+    files = {"model.py": format_model(gain=f"1 + {PROBES['listing']} / 1000")}
+    run = run_study(write_study(tmp_path, MODEL_SETTINGS, files))
+    write_files(tmp_path, {"second.txt": ""})
+    with pytest.raises(InputError):
+        run.load_model()

@@ -41,7 +41,7 @@ class JobSize(msgspec.Struct, frozen=True):
 class Inspection(msgspec.Struct, frozen=True):
     """What only a process with the job's model can tell about a stored job."""
 
-    model_difference: str = ""  # from version 0, in a tensor's name, type or frozen values
+    model_difference: str = ""  # from version 0, in its tensors or in the function that it computes
     has_saved_state: bool = True  # a checkpoint of this build, or disks for a cold start
 
 

@@ -2,6 +2,7 @@
 
 import copy
 import functools
+from collections.abc import Callable
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,6 +21,7 @@ from orbitsplit.inference.pickling import register_reducers
 from orbitsplit.inference.rebuilding import rebuild_module
 from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.learning.models.torch_bindings import load_state
+from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint
 from orbitsplit.learning.process_settings import (
     ProcessSettings,
     isolate_caller,
@@ -140,15 +142,14 @@ def _build_model(
             model = torch_model.create_builtin_module(children, tensors)
             return model.eval(), ProcessSettings(), None
         guard = _create_guard(run, settings, factory)
-        settings, seed = guard.scenario.model, run.settings["seed"]
-        keeps_float64 = "former_format_version" not in run.settings
-        arguments = settings, input_shape, class_count, seed, keeps_float64
+        settings = guard.scenario.model
         with guard.guard_factories():
             model = rebuild_module(
-                functools.partial(torch_model.create_user_module, *arguments),
+                _bind_factory(run, settings),
                 input_shape,
-                run.info.get("model_fingerprint", []) if factory is None else [],
+                run.info.get("model_fingerprint", []),
                 f"{run.path}: model.factory = {settings.factory!r}",
+                functools.partial(_compute_reference, run.path, factory) if factory else None,
             )
         if (process_settings := read_process_settings()) != ProcessSettings():
             discard_reusable_sources()  # The next call needs the top level's effect too.
@@ -159,6 +160,25 @@ def _build_model(
             f"{path} does not fit {settings.factory!r}: {format_user_error(error)}"
         ) from error
     return model.eval(), process_settings, guard
+
+
+def _bind_factory(run: Run, settings: Model) -> Callable[[], nn.Sequential]:
+    from orbitsplit.learning.models.torch_model import create_user_module
+
+    input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
+    keeps_float64 = "former_format_version" not in run.settings
+    return functools.partial(
+        create_user_module, settings, input_shape, class_count, run.settings["seed"], keeps_float64
+    )
+
+
+def _compute_reference(run_directory: Path, factory: str) -> list[float]:
+    """Return the fingerprint of `factory`, in a disposable process."""
+    run = Run(run_directory)
+    guard = _create_guard(run, _convert_section(run, "model", Model), factory)
+    with guard.guard_factories():
+        model = _bind_factory(run, guard.scenario.model)()
+        return compute_fingerprint(model, tuple(run.info["model"]["input_shape"]))
 
 
 def load_preprocessing(run: Run, data_path: Path | None = None) -> Preprocessing:

@@ -8,9 +8,15 @@ import torch
 from torch import nn
 
 from orbitsplit.errors import InputError
-from orbitsplit.hash_seed import has_job_hash_seed
+from orbitsplit.hash_seed import call_with_job_hash_seed, has_job_hash_seed
 from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint, is_other_function
 from orbitsplit.learning.seeding import digest_generators
+
+_ORDER_CAUSE = "it iterates over a set of strings: start Python with PYTHONHASHSEED=0, which gives the job's order"
+_INPUT_CAUSE = (
+    "something that no hash records has changed, such as a directory's names, a file that a "
+    "subprocess reads or a library: restore it, or accept that model with --factory FILE.py:FUNCTION"
+)
 
 
 def rebuild_module(
@@ -18,10 +24,15 @@ def rebuild_module(
     input_shape: tuple[int, ...],
     fingerprint: Sequence[float],
     description: str,
+    compute_reference: Callable[[], Sequence[float]] | None,
 ) -> nn.Sequential:
-    """Raise InputError if the module is not the job's. `fingerprint` is empty if it is unknown."""
-    checks_order = bool(fingerprint) and not has_job_hash_seed()
-    if not checks_order and threading.active_count() == 1:
+    """Raise InputError if the module is not the job's. `fingerprint` is empty if it is unknown.
+
+    A factory that the user has named may differ from the job's, but not from itself with the job's
+    hash seed. Only it has the picklable `compute_reference`, which returns its fingerprint.
+    """
+    is_compared = bool(fingerprint) and not (compute_reference and has_job_hash_seed())
+    if not is_compared and threading.active_count() == 1:
         return create_module()
     sample, generator_digest = create_module(), digest_generators()
     model = create_module()
@@ -32,11 +43,14 @@ def rebuild_module(
             f"{description} has random constants, and another thread of this program drew from "
             "the global random generators while it ran. Give that thread its own generator"
         )
-    if checks_order and is_other_function(compute_fingerprint(sample, input_shape), fingerprint):
+    actual = compute_fingerprint(sample, input_shape) if is_compared else []
+    if compute_reference and is_other_function(actual, fingerprint):
+        fingerprint = call_with_job_hash_seed(compute_reference)
+    if is_other_function(actual, fingerprint):
+        causes = [] if has_job_hash_seed() else [_ORDER_CAUSE]
+        causes += [] if compute_reference else [_INPUT_CAUSE]
         raise InputError(
-            f"{description} gives another model here than in the job, probably because it "
-            "iterates over a set of strings. Start Python with PYTHONHASHSEED=0, which gives "
-            "the job's order"
+            f"{description} gives another model here than in the job. Probably {'. Or '.join(causes)}"
         )
     return model
 

@@ -10,7 +10,13 @@ from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.executor import Inspection
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
 from orbitsplit.learning.layout import parse_tensors
-from orbitsplit.records.layout import NODE_DIRECTORY, READER_LOG, find_record_root, omit_broadcast
+from orbitsplit.records.layout import (
+    NODE_DIRECTORY,
+    READER_LOG,
+    RUN_FILE,
+    find_record_root,
+    omit_broadcast,
+)
 from orbitsplit.records.log import read_rows
 from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.records.run import Run
@@ -49,6 +55,11 @@ def find_model_difference(world: World, run_directory: Path) -> str:
     for name in version_format.frozen_names:
         if stored[name].tobytes() != current[name].tobytes():
             return f"the frozen parameter {name} differs from version 0's"
+    if (fingerprint := world.learner.model_fingerprint) and (run_directory / RUN_FILE).exists():
+        from orbitsplit.learning.models.torch_fingerprint import is_other_function  # of PyTorch
+
+        if is_other_function(fingerprint, run.info.get("model_fingerprint", [])):
+            return "it now computes other logits from the same parameters"
     return ""
 
 

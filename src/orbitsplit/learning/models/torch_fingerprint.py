@@ -37,6 +37,8 @@ def is_other_function(actual: Sequence[float], expected: Sequence[float]) -> boo
     """Return whether two fingerprints exist, and differ by more than rounding."""
     if not actual or not expected:
         return False
+    if len(actual) != len(expected):
+        return True
     return math.dist(actual, expected) > _RELATIVE_TOLERANCE * math.hypot(*expected)
 
 
