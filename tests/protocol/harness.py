@@ -68,6 +68,7 @@ def create_context(world, node, boot_us=0, disk=None, backlog=None):
         list_keys=lambda: list(disk),
         get_link_backlog=lambda: backlog,
         is_transmitting=lambda node: False,
+        is_receiving=lambda node: True,
     )
     return NodeContext(world, node, boot_us, device)
 

@@ -85,3 +85,16 @@ def test_download_is_not_held_for_relays_that_have_overtaken_it(tmp_path, last_s
     fixture.gateway.handle_message(FIRST_RELAY, request)
     replies = [(relay, type(message)) for relay, message in fixture.collect_replies(1)]
     assert replies == [(0, m.VersionPart)] * (not is_held)
+
+
+@pytest.mark.parametrize("failure_s", [0, 20])
+def test_booking_of_a_silent_relay_goes_to_the_next_one(tmp_path, failure_s):
+    fixture = create_gateway(tmp_path)
+    context = fixture.context
+    context.device.is_transmitting = lambda node: False
+    context.device.is_receiving = lambda node: context.now_us < failure_s * SECOND_US
+    for relay in range(2):
+        fixture.request_upload(relay, 70 * BYTES_PER_S)
+    assert [relay for relay, _ in fixture.collect_replies(max(failure_s - 1, 0))] == [0]
+    ((relay, grant),) = fixture.collect_replies(5)
+    assert (relay, grant.byte_count) == (1, 70 * BYTES_PER_S)

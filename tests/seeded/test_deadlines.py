@@ -47,6 +47,7 @@ SEEDS = {
     "relays_that_prefetch_keep_the_uplink_full": 2008000375,
     "pause_drops_a_download": 7100299,
     "pause_drops_a_prefetch_during_an_upload": 2008002219,
+    "undeliverable_grant_keeps_its_booking": 2017000124,
     "aggregator_is_slow_from_the_start_of_its_term": 10026548,
     "aggregator_is_slowed_before_the_first_upload": 16000038,
     "pause_drops_a_download_late_in_the_pass": 23000998,

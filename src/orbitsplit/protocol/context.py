@@ -74,6 +74,9 @@ class Device(Protocol):
     def is_transmitting(self, relay_node: int) -> bool:
         """Return whether the downlink has a transfer to `relay_node` in its queue."""
 
+    def is_receiving(self, relay_node: int) -> bool:
+        """Return whether `relay_node` is transmitting on the uplink, or waits for its share of it."""
+
 
 class AdoptedVersion(NamedTuple):
     """A version that a relay has downloaded, and that can be the base of its training."""

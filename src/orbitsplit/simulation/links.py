@@ -76,6 +76,9 @@ class Links:
     def is_transmitting(self, relay_node: int) -> bool:
         return False
 
+    def is_receiving(self, relay_node: int) -> bool:
+        return False
+
     def receive_offers(self, now_us: int, offers: list[UplinkOffer]) -> None:
         """Only a satellite has an uplink."""
 
@@ -159,6 +162,9 @@ class SatelliteLinks(Links):
 
     def is_transmitting(self, relay_node: int) -> bool:
         return bool(self._downlink.list_transfers(self._node, relay_node))
+
+    def is_receiving(self, relay_node: int) -> bool:
+        return bool(self._uplink.list_transfers(relay_node, self._node))
 
     def receive_offers(self, now_us: int, offers: list[UplinkOffer]) -> None:
         if self._downlink.next_event_us <= now_us:

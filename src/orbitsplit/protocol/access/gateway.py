@@ -33,6 +33,7 @@ from orbitsplit.protocol.access.version_cache import VersionCache
 from orbitsplit.protocol.consensus.record import Outcome
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.policies import AdmissionRequest, Policies, rank_option
+from orbitsplit.protocol.timing import get_max_latency_us
 from orbitsplit.units import compute_transmission_us, to_seconds
 
 MAX_REPEAT_COUNT = 2  # of lost messages to a relay, until it is heard from
@@ -48,6 +49,7 @@ class Gateway:
         self._cache = VersionCache(context, submitter)
         self._server = DownloadServer(context, self._cache, self._downlink)
         self._expected_uploads_us: deque[int] = deque()  # from relays that are training
+        self._upload_due_us: dict[int, int] = {}  # by node, when its granted upload must have begun
         self._loss_counts: dict[int, int] = {}  # by node
         self._outcomes: dict[int, tuple[Outcome, int]] = {}  # by node, until no query can cross it
         self._prefetches: dict[int, WaitingRelay[m.DownloadRequest]] = {}
@@ -166,6 +168,7 @@ class Gateway:
         self._server.downloads.clear()
         self._uplink.bookings.clear()
         self._downlink.bookings.clear()
+        self._upload_due_us.clear()
         self._outcomes.clear()
         self._expected_uploads_us.clear()
 
@@ -219,6 +222,7 @@ class Gateway:
     def _serve_relays(self) -> None:
         context, cache, now_us = self._context, self._cache, self._context.now_us
         needs_version = False
+        self._cancel_unused_grants()
         self._serve_urgent_upload()
         for sender in self._uplink.iterate_waiting():
             # On an uncontended link, a stale upload would delay no other.
@@ -240,11 +244,35 @@ class Gateway:
         for budget in (self._uplink, self._downlink):
             if budget.waiting and budget.is_full():
                 context.advance_timer(self._serve_relays, budget.get_refill_us())
+        if self._uplink.waiting:
+            self._schedule_grant_check()
         if self._prefetches:
             needs_version |= self._serve_prefetches()
         if needs_version or (self._server.downloads and not cache.is_complete(cache.latest)):
             cache.query_version()
             context.advance_timer(self._serve_relays, cache.next_query_us)
+
+    def _cancel_unused_grants(self) -> None:
+        """Free the booking of a relay that has failed, has left, or never got its grant."""
+        context, uplink = self._context, self._uplink
+        for node, due_us in list(self._upload_due_us.items()):
+            if uplink.bookings[node].end_us <= context.now_us + context.timing.link_timeout_us:
+                del self._upload_due_us[node]
+            elif due_us <= context.now_us and not (
+                context.device.is_receiving(node) or context.device.is_transmitting(node)
+            ):
+                context.count_branch("unused_grant_cancelled")
+                del self._upload_due_us[node]
+                uplink.cancel_booking(node)
+
+    def _schedule_grant_check(self) -> None:
+        context = self._context
+        for node, due_us in self._upload_due_us.items():
+            check_us = (
+                due_us if due_us > context.now_us else context.now_us + context.timing.poll_us
+            )
+            if check_us < self._uplink.bookings[node].end_us - context.timing.poll_us:
+                context.advance_timer(self._serve_relays, check_us)
 
     def _is_staleness_known(self, relay: WaitingRelay[m.UploadRequest]) -> bool:
         known_until_us = max(self._cache.current_until_us, relay.request.fresh_until_us)
@@ -339,6 +367,9 @@ class Gateway:
                 digest_prefix, booking.byte_count, booking.end_us, booking.is_urgent
             )
             self._context.send(relay.node, grant)
+            latency_us = get_max_latency_us(self._environment.scenario, "relay")
+            timeout_us = (MAX_REPEAT_COUNT + 1) * self._context.timing.link_timeout_us
+            self._upload_due_us[relay.node] = self._context.now_us + timeout_us + 2 * latency_us
 
     def _is_uplink_oversubscribed(self, request: m.DownloadRequest) -> bool:
         """Ignore the uploads of relays that were served over W after the sender of `request`.
