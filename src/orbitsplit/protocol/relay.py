@@ -7,6 +7,9 @@ sends a nonce and learns the latest version from a write that began afterwards.
 After a round without a completed step, it trains again on the version that it holds, unless it
 learns of a later one first. A relay that is busy when a later version is due asks to prefetch it.
 A nonce also carries its request for a reservation (`access/turns.py`).
+
+If a commit may be overdue, there is no time to find a gateway slow or lost. On uncontended links, the
+other gateways then get a copy of the upload, and a later one gets its last bytes during the query.
 """
 
 from orbitsplit.contacts.plan import Contact
@@ -91,10 +94,9 @@ class Relay:
                     context.count_branch("slow_gateway_reported")
                     context.set_timer(self._send_request, context.now_us)
             case m.MissingBytes() if upload and upload.header.has_prefix(message.digest_prefix):
-                if sender in self._gateways and not upload.is_stale:
+                is_expected = sender in self._gateways and not upload.is_stale
+                if is_expected and upload.add_missing_bytes(sender, message.start, message.end):
                     context.count_branch("missing_bytes_sent_again")
-                    upload.add_unsent_bytes(message.start, message.end)
-                    upload.reporting_gateway = sender
                     self._schedule_request(0)
             case m.OutcomeReply() if upload:
                 self._receive_outcome(upload, message)
@@ -257,13 +259,45 @@ class Relay:
                 kind = "control" if upload.is_stale or not upload.start else "upload"
             elif is_uncontended and self._selector.backoff.count_timeouts(best.destination) < 2:
                 context.count_branch("upload_without_grant")
+                start = upload.start
                 self._upload_part(upload, best, None)
+                self._send_copies(upload, contacts, start, NEVER_US)
                 return
         for satellite in self._gateways:
             context.send(satellite, request, kind)
             if self._confirmed_us is None:  # The fetch overlaps the query.
                 context.send(satellite, self._create_download_request())
         context.set_timer(self._send_request, retry_us)
+        if self.upload and is_uncontended and isinstance(request, m.Submission):
+            reply_us = context.now_us + 2 * context.timing.link_timeout_us
+            self._send_copies(self.upload, contacts, 0, reply_us)
+
+    def _send_copies(
+        self, upload: Upload, contacts: list[Contact], start: int, until_us: int
+    ) -> None:
+        context = self._context
+        if not self._needs_copies(upload):
+            return
+        for contact in contacts:
+            if not self._selector.backoff.count_timeouts(contact.destination):
+                upload.send_copy(contact, start, until_us)
+        # A gateway that rises during the upload is asked for the missing bytes at once.
+        context.advance_timer(
+            self._send_request, self._plan.find_next_rise_us(self._relay, context.now_us)
+        )
+
+    def _needs_copies(self, upload: Upload) -> bool:
+        """Return whether a commit may be overdue, and a crosslink has room for each relay's copy."""
+        context, timing, header = self._context, self._context.timing, upload.header
+        if upload.is_stale or upload.is_pending or header.defect or self.is_stopped:
+            return False
+        overdue_us = upload.contribution.base_closed_us + 2 * timing.pass_window_us
+        byte_count = context.environment.relays.count * header.byte_count
+        return (
+            context.now_us > overdue_us
+            and max(self._download.version, self._adoptable_version - 1) <= header.base_version
+            and compute_transmission_us(byte_count, timing.crosslink_kbit_s) <= timing.tick_us // 2
+        )
 
     def _create_request(self) -> m.RelayMessage | None:
         if self._training_base:

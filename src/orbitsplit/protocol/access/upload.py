@@ -24,6 +24,7 @@ class Upload:
         self.reporting_gateway: int | None = None
         self.start = self._end = 0
         self._finish_us: dict[int, int] = {}  # by satellite, of the last part that it was sent
+        self._copy_offsets: dict[int, int] = {}  # by satellite whose last part was a copy
 
     def has_unsent_bytes(self) -> bool:
         return self.start < self._end and not (self.is_stale or self.header.defect)
@@ -33,6 +34,14 @@ class Upload:
             start, end = min(start, self.start), max(end, self._end)
         self.start, self._end = start, end
 
+    def add_missing_bytes(self, satellite: int, start: int, end: int) -> bool:
+        """Add the range that `satellite` reports, except a crossing copy. Return if any is left."""
+        end = min(end, self._copy_offsets.pop(satellite, end))
+        if start < end:
+            self.add_unsent_bytes(start, end)
+            self.reporting_gateway = satellite
+        return start < end
+
     def mark_pending(self) -> None:
         self.start, self.is_pending = self._end, True
 
@@ -40,6 +49,9 @@ class Upload:
         return max(self._finish_us.values(), default=0)
 
     def handle_undelivered(self, satellite: int, part: m.UploadPart) -> None:
+        if satellite in self._copy_offsets:  # The query finds out whether those bytes are needed.
+            self._copy_offsets[satellite] = self.header.byte_count
+            return
         self._finish_us.pop(satellite, None)
         self.reporting_gateway = None
         self.add_unsent_bytes(part.offset, part.offset + len(part.data))
@@ -64,22 +76,46 @@ class Upload:
 
     def send_part(self, contact: Contact, grant: m.UploadGrant | None) -> int:
         """Send the unsent bytes that fit `contact` and `grant`. Return when they should end."""
-        context, satellite = self._context, contact.destination
-        grant = grant or m.UploadGrant(b"", self.header.byte_count, 0)
-        start_us = max(context.now_us, self._finish_us.get(satellite, 0))
-        header_count = m.measure_message(m.UploadPart(self.header, self.start, b""))
-        header_count += LENGTH_PREFIX_BYTE_COUNT
-        capacity = int((contact.end_us - start_us) * contact.kbit_s / 8000) - header_count
-        offset, count = self.start, min(self._end - self.start, grant.byte_count, capacity)
+        satellite, grant = contact.destination, grant or m.UploadGrant(b"", self._end, 0)
+        capacity = self._count_capacity(contact, self.start, contact.end_us)
+        count = min(self._end - self.start, grant.byte_count, capacity)
         if count <= 0:
             return contact.end_us
+        self._copy_offsets.pop(satellite, None)
+        self._send_range(
+            contact, self.start, count, "urgent_upload" if grant.is_urgent else "upload"
+        )
         self.start += count
-        is_last_part = self.start == self.header.byte_count
+        self._finish_us[satellite] = finish_us = max(self._finish_us[satellite], grant.finish_us)
+        return contact.end_us if count == capacity else finish_us
+
+    def send_copy(self, contact: Contact, start: int, until_us: int) -> None:
+        """Send a gateway that has no part yet the last bytes from `start` on that fit `until_us`."""
+        end = self.header.byte_count
+        count = min(end - start, self._count_capacity(contact, end, min(until_us, contact.end_us)))
+        if count > 0 and contact.destination not in self._finish_us:
+            self._context.count_branch("upload_copied")
+            self._copy_offsets[contact.destination] = end - count
+            self._send_range(contact, end - count, count, "upload")
+
+    def _count_header_bytes(self, offset: int) -> int:
+        return m.measure_message(m.UploadPart(self.header, offset, b"")) + LENGTH_PREFIX_BYTE_COUNT
+
+    def _get_start_us(self, contact: Contact) -> int:
+        return max(self._context.now_us, self._finish_us.get(contact.destination, 0))
+
+    def _count_capacity(self, contact: Contact, offset: int, until_us: int) -> int:
+        byte_count = int((until_us - self._get_start_us(contact)) * contact.kbit_s / 8000)
+        return byte_count - self._count_header_bytes(offset)
+
+    def _send_range(self, contact: Contact, offset: int, count: int, kind: m.TrafficKind) -> None:
+        context, satellite, end = self._context, contact.destination, offset + count
+        is_last_part = end == self.header.byte_count
         context.append_history(
             events.UploadSent(*self.get_row_key(), satellite, offset, count, is_last_part)
         )
-        part = m.UploadPart(self.header, offset, self.payload[offset : self.start])
-        context.send(satellite, part, "urgent_upload" if grant.is_urgent else "upload")
-        finish_us = start_us + compute_transmission_us(header_count + count, contact.kbit_s)
-        self._finish_us[satellite] = finish_us = max(finish_us, grant.finish_us)
-        return contact.end_us if count == capacity else finish_us
+        context.send(satellite, m.UploadPart(self.header, offset, self.payload[offset:end]), kind)
+        duration_us = compute_transmission_us(
+            self._count_header_bytes(offset) + count, contact.kbit_s
+        )
+        self._finish_us[satellite] = self._get_start_us(contact) + duration_us
