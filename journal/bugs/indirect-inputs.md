@@ -22,6 +22,10 @@ A new file that the code counts but never opens went unnoticed. Recording each l
 So would a study whose listed directory gains a second run. Instead, every load, resume and extension compares the model's [fingerprint](unfixed-hash-seed.md) with the job's, which also covers what a subprocess or a native library reads.
 The cost is one more call of `model.factory` in `evaluate`, `predict` and `export`. Still open: an effect of under 1% on those logits, and any effect on training alone or on a plug-in.
 
+To record what a subprocess opens by itself, a prototype outside the repository put a seccomp listener on `openat` and read each path from `/proc/PID/mem`. It found the file behind `sh read.sh`, so observation is possible.
+But it cannot tell whether the result depends on a file. `git rev-parse HEAD`, which code often logs, gave `.git/HEAD` and the branch's file, and `git describe --dirty` also tracked files such as `notes.md`. As inputs, those would refuse
+every load and resume after the next commit. It also needs Linux 5.5 and system call numbers for each architecture. So it was not adopted, and native libraries were not tried with it.
+
 ## Test
 
 `tests/experiment/test_indirect_inputs.py`, whose last test is an expected failure.
