@@ -130,12 +130,8 @@ class SpanningJob:
 
     def add_lost_machines(self, machine_count: int) -> None:
         """Add the machines that a spread job's earlier attempts lost to its summary."""
-        summary = Run(self._directory).summary or {}
-        counts = {
-            key: summary.get(key, 0) + machine_count
-            for key in ("machine_count", "lost_machine_count")
-        }
-        write_json(self._directory / layout.SUMMARY_FILE, summary | counts)
+        summary = tasks.add_machine_counts(Run(self._directory).summary or {}, 0, machine_count)
+        write_json(self._directory / layout.SUMMARY_FILE, summary)
 
     def release_files(self) -> None:
         """A failed job may still need the disks of a fenced machine, so only a complete one does."""

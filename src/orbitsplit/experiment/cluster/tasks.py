@@ -367,6 +367,13 @@ def _has_filled_disk(directory: Path, result: TaskResult) -> bool:
     return any(os.strerror(number) in reason for number in (errno.ENOSPC, errno.EDQUOT))
 
 
+def add_machine_counts(summary: dict[str, Any], live_count: int, lost_count: int) -> dict[str, Any]:
+    return summary | {
+        "machine_count": summary.get("machine_count", 0) + live_count + lost_count,
+        "lost_machine_count": summary.get("lost_machine_count", 0) + lost_count,
+    }
+
+
 def _summarize_machine(directory: Path, lost_machine_count: int | None) -> None:
     """Count the root's machines too, except in a sweep. The job may have begun on another type."""
     run, record = Run(directory), read_machine_record(directory)
@@ -377,9 +384,8 @@ def _summarize_machine(directory: Path, lost_machine_count: int | None) -> None:
         return
     provenance = run.info["provenance"]
     cpu_names = sorted({read_cpu_name(), provenance["cpu"]})
+    summary = add_machine_counts(summary, 1, lost_machine_count)
     machines = {
-        "machine_count": summary.get("machine_count", 0) + 1 + lost_machine_count,
-        "lost_machine_count": summary.get("lost_machine_count", 0) + lost_machine_count,
         "cpu_types": cpu_names,
         "digests_may_differ": is_mixed
         or len(cpu_names) > 1
