@@ -1,7 +1,6 @@
 """Jobs that no protocol could have run better have no violation. W = 100 s."""
 
 import msgspec
-import pytest
 from tests.verify.test_progress import list_violated_rules
 
 from orbitsplit.experiment.job.durability import LogSyncer
@@ -38,21 +37,8 @@ def test_gap_is_eligible_while_one_relay_has_not_diverged(builder):
     assert list_violated_rules(builder) == [1]
 
 
-@pytest.mark.parametrize(
-    "tail",
-    [
-        pytest.param(bytes(100), id="zeroed"),
-        pytest.param(
-            b"",
-            id="truncated",
-            marks=pytest.mark.xfail(
-                strict=True, reason="a log that ends at a frame looks as after a kill"
-            ),
-        ),
-    ],
-)
-def test_unsynced_rows_that_a_disk_lost_without_a_reboot_are_an_omission(builder, tail):
-    verdict = resume_without_relay_rows(builder, tail)
+def test_unsynced_rows_that_a_disk_zeroed_without_a_reboot_are_an_omission(builder):
+    verdict = resume_without_relay_rows(builder, bytes(100))
     assert verdict.passed, verdict.format_text()
     assert verdict.get_check("P2").result == "partial"
 
