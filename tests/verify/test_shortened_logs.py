@@ -13,6 +13,7 @@ from orbitsplit import load_scenario
 from orbitsplit.experiment.inputs import describe_inputs
 from orbitsplit.experiment.output_directory import initialize_run_directory
 from orbitsplit.records.layout import DIVERGENCE_FILE
+from orbitsplit.records.written_lengths import get_length_directory
 
 LOG_NAME = "history/relay-0.log"
 # No log is synced after the start. The file `length` gets the length of LOG_NAME at version 1.
@@ -55,7 +56,6 @@ def resume_with_cold_start(directory):
     return resume_run(directory).verdict
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks as after a kill")
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_rows_that_a_disk_lost_without_a_reboot_are_an_omission(tmp_path, is_deleted):
     directory = run_killed_job(tmp_path / "run")
@@ -78,3 +78,4 @@ def test_kill_without_a_loss_leaves_no_omission(tmp_path):
     verdict = resume_with_cold_start(run_killed_job(tmp_path / "run"))
     assert verdict.passed, verdict.format_text()
     assert verdict.get_check("P2").result == "kept"
+    assert not get_length_directory(tmp_path / "run").exists()

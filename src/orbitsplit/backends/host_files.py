@@ -14,6 +14,7 @@ from orbitsplit.records.files import write_atomically, write_once
 from orbitsplit.records.layout import HISTORY_DIRECTORY, NODE_DIRECTORY, SNAPSHOT_DIRECTORY
 from orbitsplit.records.log import LogWriter, decode_rows
 from orbitsplit.records.shared_blobs import MIN_SHARED_BYTE_COUNT
+from orbitsplit.records.written_lengths import find_length_path
 from orbitsplit.simulation.drivers import format_history_name
 from orbitsplit.simulation.sensor_group import format_group_name
 from orbitsplit.simulation.storage import DiskLostError
@@ -27,12 +28,17 @@ class LogFiles:
         self._run_directory = run_directory
         self._open_limit = open_limit
         self._writers: dict[str, LogWriter] = {}  # least recently used first
-        self._checked: set[str] = set()  # for a torn tail, which reads the whole file
+        # Of the logs that were checked for a torn tail, which reads the whole file.
+        self._length_paths: dict[str, Path | None] = {}
 
     def get_writer(self, name: str) -> LogWriter:
         if (writer := self._writers.pop(name, None)) is None:
-            writer = LogWriter(self._run_directory / name, is_intact=name in self._checked)
-            self._checked.add(name)
+            is_intact = name in self._length_paths
+            length_path = self._length_paths.get(name) or find_length_path(
+                self._run_directory, name
+            )
+            writer = LogWriter(self._run_directory / name, is_intact, length_path)
+            self._length_paths[name] = length_path
             if len(self._writers) >= max(self._open_limit, 1):
                 self._writers.pop(next(iter(self._writers))).close()
         self._writers[name] = writer

@@ -15,6 +15,8 @@ from orbitsplit.records.events import LogsInterrupted
 from orbitsplit.records.layout import FINAL_WATERMARK_FILE, WATERMARK_FILE, find_record_root
 from orbitsplit.records.log import measure_whole_frames
 
+UNKNOWN_BOOT_ID = "unknown"  # It differs from every real one, so absent rows count as lost.
+
 
 class Watermark(msgspec.Struct):
     # Every row before this time is synced, except the moves and timeouts of an idle sensor, which
@@ -89,7 +91,9 @@ def fit_watermark(run_directory: Path, watermark: Watermark) -> Watermark:
             byte_counts[name] = measure_whole_frames(path, 0)
         else:
             del byte_counts[name]
-    return msgspec.structs.replace(watermark, time_us=0, boot_id="unknown", byte_counts=byte_counts)
+    return msgspec.structs.replace(
+        watermark, time_us=0, boot_id=UNKNOWN_BOOT_ID, byte_counts=byte_counts
+    )
 
 
 def read_boot_id() -> str:

@@ -27,7 +27,11 @@ from orbitsplit.experiment.continuation.rewind import (
     read_rewind,
 )
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
-from orbitsplit.experiment.job.durability import mark_logs_synced, replace_log
+from orbitsplit.experiment.job.durability import (
+    mark_logs_synced,
+    record_shortened_logs,
+    replace_log,
+)
 from orbitsplit.experiment.job.summary import is_unplanned_fault
 from orbitsplit.records import events, layout
 from orbitsplit.records.events import Row
@@ -146,6 +150,7 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
         divergence = (run_directory / layout.DIVERGENCE_FILE).read_text()
     if divergence:
         write_atomically(run_directory / layout.REPLAY_FAILURE_FILE, divergence.encode(), sync=True)
+    record_shortened_logs(run_directory)
     restore_backup(run_directory)
     restore_absent_versions(run_directory)
     store.load_checkpoints()

@@ -31,10 +31,16 @@ from orbitsplit.records.layout import (
 from orbitsplit.records.log import LogWriter, measure_whole_frames, truncate_unsynced_damage
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.watermark import (
+    UNKNOWN_BOOT_ID,
     Watermark,
     fit_watermark,
     read_boot_id,
     read_watermark,
+)
+from orbitsplit.records.written_lengths import (
+    delete_written_lengths,
+    has_shortened_log,
+    reset_written_lengths,
 )
 
 MIN_SYNC_INTERVAL_S = 10.0
@@ -65,6 +71,7 @@ class LogSyncer:
                     event_log.write([interruption])
         self._sync_logs(start_us)
         (run_directory / FINAL_WATERMARK_FILE).unlink(missing_ok=True)
+        reset_written_lengths(run_directory)
 
     def advance_watermark(self, time_us: int) -> None:
         """Sync the logs if that is due. Every row before `time_us` must have been written."""
@@ -87,6 +94,7 @@ class LogSyncer:
         sync_tree(self._directory, [*skipped_paths, *list_entries(self._directory).foreign])
         (self._directory / WATERMARK_FILE).unlink(missing_ok=True)
         sync_directory(self._directory)
+        delete_written_lengths(self._directory)
 
     @contextlib.contextmanager
     def record_failure(self) -> Iterator[None]:
@@ -160,6 +168,17 @@ def lower_watermark(run_directory: Path) -> None:
         fitted := fit_watermark(run_directory, stored)
     ) != stored:
         _write_watermark(root, fitted)
+
+
+def record_shortened_logs(run_directory: Path) -> None:
+    """Let written rows that a disk has lost count as after a reboot. No process of the job is running.
+
+    An unfinished replay's logs stand for the backup's, which are on the same disk.
+    """
+    root = find_record_root(run_directory, WATERMARK_FILE)
+    if has_shortened_log(run_directory) and (watermark := read_watermark(root)):
+        _write_watermark(root, msgspec.structs.replace(watermark, boot_id=UNKNOWN_BOOT_ID))
+    delete_written_lengths(run_directory)
 
 
 def replace_log(run_directory: Path, name: str, content: bytes) -> None:
