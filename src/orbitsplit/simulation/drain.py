@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
+from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol.archive.layout import compute_hop_us
 from orbitsplit.protocol.consensus.record import Member
 from orbitsplit.simulation.conditions import Conditions
@@ -142,7 +143,7 @@ class Drain:
     def _count_contacts(
         self, node: int, conditions: Conditions, since_us: int, now_us: int
     ) -> ContactTotal:
-        """Add the contacts of `node` since the last call to its total since `since_us`.
+        """Add the real contacts of `node` since the last call to its total since `since_us`.
 
         The total begins again whenever the relay's work has advanced.
         A contact in a planned partition does not count: it may not reach the aggregator.
@@ -156,10 +157,12 @@ class Drain:
             total = ContactTotal(since_us, since_us, since_us, byte_count)
             self._contact_totals[node] = total
         contacts = world.plan.list_ground_contacts(total.until_us, now_us)
-        for contact in contacts[contacts["source"] == node]:
-            satellite = int(contact["destination"])
-            start_us = max(int(contact["start_us"]), total.until_us)
-            end_us = min(int(contact["end_us"]), now_us)
+        for row in contacts[contacts["source"] == node].tolist():
+            satellite = (contact := Contact(*row)).destination
+            start_us = max(contact.start_us, total.until_us)
+            end_us = min(world.plan.get_real_end_us(contact), now_us)
+            if end_us <= start_us:
+                continue
             others = set(range(world.plan.satellite_count)) - {satellite}
             routes = world.router.find_routes(satellite, others, start_us, 0, horizon_us=0)
             if len(routes) == len(others):
@@ -168,7 +171,7 @@ class Drain:
                 if factor < 1:
                     total.slowed_us = min(total.slowed_us, start_us)
                 duration_us = int((end_us - start_us) * factor)
-                upload_us = compute_transmission_us(total.byte_count, float(contact["kbit_s"]))
+                upload_us = compute_transmission_us(total.byte_count, contact.kbit_s)
                 total.spare_us += max(duration_us - upload_us, 0)
                 total.byte_count *= max(1 - duration_us / max(upload_us, 1), 0)
                 total.last_contact_us = max(total.last_contact_us, end_us)
