@@ -148,7 +148,7 @@ def describe_training(inputs: Mapping[str, str]) -> dict[str, str]:
 
 def read_limit(inputs: Mapping[str, str], key: str) -> float:
     """Return the value of one of `LIMIT_KEYS`, or infinity if it stops no job."""
-    is_unset = key in TARGET_KEYS and not _has_target(inputs)
+    is_unset = key in TARGET_KEYS and not has_target(inputs)
     return math.inf if is_unset else float(inputs.get(key, math.inf))
 
 
@@ -160,7 +160,7 @@ def list_raised_limits(recorded: Mapping[str, str], current: Mapping[str, str]) 
 def format_conflicts(recorded: Mapping[str, str], current: Mapping[str, str]) -> str:
     """Like `format_differences`, without those with which a job can continue."""
     ignored_keys = set(list_raised_limits(recorded, current))
-    if not _has_target(current):
+    if not has_target(current):
         ignored_keys |= {"stop.target_metric", "stop.class_recall_versions", "stop.exempt_classes"}
         ignored_keys |= set(TARGET_KEYS)
     recorded, current = (
@@ -189,7 +189,7 @@ def require_same_inputs(
         )
 
 
-def _has_target(description: Mapping[str, str]) -> bool:
+def has_target(description: Mapping[str, str]) -> bool:
     return (
         float(description.get("stop.target_value", description.get("stop.target_macro_recall", 0)))
         > 0

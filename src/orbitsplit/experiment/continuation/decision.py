@@ -10,6 +10,7 @@ from orbitsplit.experiment.inputs import (
     LIMIT_KEYS,
     TARGET_KEYS,
     format_conflicts,
+    has_target,
     list_raised_limits,
     read_limit,
 )
@@ -78,7 +79,10 @@ def decide_continuation(
         if is_replaceable:
             return Continuation("start")
         return Refusal(f"was started with other settings or input files: {conflicts}")
-    stop_keys = {_KEYS_BY_STOP_REASON.get(stored.stop_reason or ""), *TARGET_KEYS}
+    stop_keys = {_KEYS_BY_STOP_REASON.get(stored.stop_reason or "")}
+    # A target that stays out of reach changes nothing. A removed one changes the status.
+    if (stored.summary or {}).get("reached_target", True) or not has_target(request.inputs):
+        stop_keys.update(TARGET_KEYS)
     if _has_drain_reached_timeout(stored.summary, stored.inputs):
         stop_keys.add(_GAP_LIMIT_KEY)
     is_extended = stored.stop_reason is not None and not stop_keys.isdisjoint(
