@@ -11,7 +11,6 @@ from orbitsplit.units import SECOND_US
 GAP_S = 5 * 3600
 
 
-@pytest.mark.xfail(strict=True, reason="no successor is found, so the aggregator keeps the round")
 @pytest.mark.parametrize("satellites", [(0, 3), (0, 0, 3), (0, 1, 3)], ids=str)
 def test_aggregator_hands_off_before_a_gap_of_five_hours(tmp_path, satellites):
     """`satellites` have one pass each, `GAP_S` apart. Then they take turns without a gap."""

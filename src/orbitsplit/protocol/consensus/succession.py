@@ -202,13 +202,28 @@ class Succession:
                     passes.setdefault(satellite, entry)
             if len(passes) >= CANDIDATE_COUNT:
                 break
-        if not passes:  # The successor needs no time for its own handoff if no pass follows.
-            end_us = time_us + context.timing.handoff_lead_us
-            last_passes = context.environment.plan.list_region_passes(time_us, end_us)
-            for entry in sorted(last_passes, key=lambda entry: -entry.end_us):
-                if entry.satellite in reachable and not self._monitor.is_suspected(entry.satellite):
-                    passes.setdefault(entry.satellite, entry)
-        return list(passes.values())[:CANDIDATE_COUNT]
+        candidates = list(passes.values()) or self._list_idle_satellites(reachable, time_us)
+        return candidates[:CANDIDATE_COUNT]
+
+    def _list_idle_satellites(self, reachable: set[int], time_us: int) -> list[RegionPass]:
+        """Return the satellites that can hold the round over no region, until a pass is found.
+
+        The result is empty if this one can, because it has no setting ahead.
+        """
+        context, end_us = self._context, time_us + self._context.timing.pass_window_us
+        passes = context.environment.plan.list_region_passes(context.now_us, end_us)
+        passing = {entry.satellite for entry in passes}
+        if self.anchor_region == NO_REGION and context.node not in passing:
+            return []
+        satellites = sorted(
+            filterfalse(self._monitor.is_suspected, reachable - passing),
+            key=lambda item: (
+                get_domain(item) == get_domain(context.node),
+                abs(item - context.node),
+                item,
+            ),
+        )
+        return [RegionPass(item, NO_REGION, time_us, end_us, 0) for item in satellites]
 
     def _probe_candidates(self) -> None:
         """Probe all candidates if the successor has missed a probe, or has yet to answer in time.
