@@ -65,7 +65,7 @@ def test_f1_satellite_fault_exempts_but_relay_fault_does_not(late):
     late.assert_violation("F1", "set at 300 s")
     late.add_fault("pause", [1], 275, 290)  # Another satellite could have been the successor.
     late.assert_violation("F1", "set at 300 s")
-    late.add_fault("pause", [0], 275, 290)
+    late.add_fault("pause", [0], 275, 300)
     counts = late.assert_clean().get_check("F1").measures["late_handoff_counts"]
     assert counts == {"a satellite fault intervened": 1}
 
@@ -105,7 +105,7 @@ def test_f1_loss_excuses_half_a_window(create_builder):
 
 def test_f1_exemption_within_the_promises_lasts_at_most_three_windows(create_builder):
     builder = create_builder(round_starts_s=(0, 200, 400, 600, 800))
-    builder.add_fault("link_outage", [4], 290, 700, rate_factor=0.01)
+    builder.add_fault("link_outage", [0], 290, 700, rate_factor=0.01)
     builder.events[2].time_us = 600 * SECOND_US
     builder.assert_clean()
     builder.events[2].time_us += 1
@@ -179,13 +179,11 @@ def test_f1_no_pass_to_hand_off_to(late):
     assert "no other satellite had a pass" in late.verify_files().get_check("F1").detail
 
 
-@pytest.mark.parametrize(
-    ("rise_s", "is_kept"), [(300 + 4 * 3600 - 1, False), (300 + 4 * 3600, True)]
-)
-def test_f1_next_pass_within_four_hours_needs_a_handoff(late, rise_s, is_kept):
+@pytest.mark.parametrize("rise_s", [300 + 4 * 3600 - 1, 300 + 4 * 3600])
+def test_f1_any_later_pass_needs_a_handoff(late, rise_s):
     late.contacts = [row for row in late.contacts if row[2] != 250]
     late.add_ground_contact(0, 1, rise_s, rise_s + 100)
-    assert late.verify_files().get_check("F1").passed == is_kept
+    late.assert_violation("F1", "set at 300 s")
 
 
 @pytest.mark.parametrize(
@@ -198,7 +196,7 @@ def test_f1_clock_stops_only_while_the_successor_is_cut_off(
     builder = create_builder(round_starts_s=(0, 200, 400, 600, 800))
     for relay in (0, 1):
         builder.add_ground_contact(relay, 2, 400, 700)
-    builder.add_fault("link_outage", [4], 290, 700, rate_factor=0.01)
+    builder.add_fault("link_outage", [0], 290, 700, rate_factor=0.01)
     builder.add_fault("partition", [victim], 500, 510)
     builder.events[2].time_us = term_s * SECOND_US
     assert builder.verify_files().get_check("F1").passed == is_kept

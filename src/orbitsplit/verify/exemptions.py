@@ -5,7 +5,7 @@ satellites that the relays can reach. A job that is killed and resumed has lost 
 """
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -80,7 +80,7 @@ def _sample_partitions(
     for time_us, next_us in itertools.pairwise(sorted(times_us)):
         components = list_components(records, crosslinks, time_us)
         live = set().union(*components)
-        quorum_side = _find_quorum_side(records, components, len(live), time_us)
+        quorum_side = find_quorum_side(records, components, time_us)
         in_view = uplinks.select_overlapping(time_us, time_us)
         covered_count, served_count = (
             len(np.unique(in_view.source[np.isin(in_view.destination, list(satellites))]))
@@ -92,13 +92,15 @@ def _sample_partitions(
         yield time_us, next_us, sorted(live - quorum_side), is_separated
 
 
-def list_components(records: RunRecords, crosslinks: Contacts, time_us: int) -> list[set[int]]:
-    """Return the sets of live satellites that the crosslinks connect at `time_us`."""
+def list_components(
+    records: RunRecords, crosslinks: Contacts, time_us: int, omitted: Collection[int] = ()
+) -> list[set[int]]:
+    """Return the sets of live satellites, less `omitted`, that the crosslinks connect at `time_us`."""
     faults = records.faults
     remaining = {
         satellite
         for satellite in range(records.names.satellite_count)
-        if not faults.is_silent(satellite, time_us, time_us)
+        if satellite not in omitted and not faults.is_silent(satellite, time_us, time_us)
     }
     for fault in faults.faults:
         if fault.kind == "partition" and fault.time_us <= time_us < fault.end_us:
@@ -113,10 +115,9 @@ def list_components(records: RunRecords, crosslinks: Contacts, time_us: int) -> 
     return components
 
 
-def _find_quorum_side(
-    records: RunRecords, components: list[set[int]], live_count: int, time_us: int
-) -> set[int]:
+def find_quorum_side(records: RunRecords, components: list[set[int]], time_us: int) -> set[int]:
     """Return the component that holds a quorum of the replicas, or the empty set."""
+    live_count = sum(map(len, components))
     components = sorted(
         (component for component in components if len(component) >= QUORUM_SIZE),
         key=len,

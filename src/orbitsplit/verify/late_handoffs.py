@@ -1,14 +1,14 @@
 """The causes for which F1 accepts a late or failed handoff. docs/guarantees.md lists them."""
 
-from collections.abc import Iterator
-
-import numpy as np
-from msgspec.structs import replace
-
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, SECOND_US
-from orbitsplit.verify.exemptions import find_exemptions, list_components, list_repair_periods
-from orbitsplit.verify.faults import is_disconnecting
+from orbitsplit.verify.deadlines import measure_cycle_costs
+from orbitsplit.verify.exemptions import (
+    find_exemptions,
+    find_quorum_side,
+    list_components,
+    list_repair_periods,
+)
 from orbitsplit.verify.intervals import (
     add_running_time,
     has_time_in_range,
@@ -18,7 +18,8 @@ from orbitsplit.verify.intervals import (
 from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.run_records import RunRecords
 
-_SUCCESSOR_HORIZON_US = 4 * 3600 * SECOND_US  # A later pass makes no successor yet.
+# A term over no region need not end for a pass that is further ahead.
+_SUCCESSOR_HORIZON_US = 4 * 3600 * SECOND_US
 
 
 def find_exemption(
@@ -33,11 +34,8 @@ def find_exemption(
         return "the fleet was stopped for a cold start"
     if contacts is None:
         return "not judged without contacts.csv"
-    if not _has_coming_pass(records, contacts, term.satellite, set_us):
-        set_us = _find_successor_rise_us(records, contacts, term.satellite, set_us)
-        if held_until_us <= set_us:
-            return "no other satellite had a pass to come"
-        term = replace(term, pass_end_us=set_us)
+    if not _has_coming_pass(records, contacts, term.satellite, set_us, NEVER_US):
+        return "no other satellite had a pass to come"
     if is_overdue(records, term, held_until_us):
         return None
     # F1 is kept once the successor has the state. A fault or a lost vote can delay its first write.
@@ -45,18 +43,16 @@ def find_exemption(
         row.predecessor == term.satellite and term.time_us <= row.time_us <= set_us
         for row in records.get_rows(events.HandoffArrived)
     )
+    is_excusable = has_arrived or _is_obstructed(records, contacts, term)
     recovery_start_us = set_us - records.pass_window_us // 2
-    is_recovering = term.cause == "takeover" and recovery_start_us <= term.time_us
     has_fault = records.faults.has_crashed(term.satellite, term.time_us + 1, set_us)
     has_fault |= has_time_in_range(records.faults.cold_starts_us, recovery_start_us, set_us)
-    has_fault |= has_fault_intervened(records, offers, set_us, set_us) and (
-        has_arrived or is_recovering or _is_obstructed(records, term, offers)
-    )
+    has_fault |= is_excusable and has_fault_intervened(records, offers, set_us, set_us)
     if has_fault and held_until_us <= _find_recovery_end_us(
         records, contacts, set_us, held_until_us
     ):
         return "a satellite fault intervened"
-    if is_disconnected(records, set_us, set_us):
+    if is_excusable and is_disconnected(records, set_us, set_us):
         return "the crosslinks were disconnected"
     links = records.scenario.links
     has_message_loss = (
@@ -69,29 +65,36 @@ def find_exemption(
     return None
 
 
-def _is_obstructed(
-    records: RunRecords, term: events.TermStarted, offers: list[events.HandoffStarted]
-) -> bool:
-    """Return whether the faults within W before the setting can keep the state from any successor.
+def _is_obstructed(records: RunRecords, contacts: Contacts, term: events.TermStarted) -> bool:
+    """Return whether the aggregator could not reach a quorum during the last possible handoff.
 
-    Up to two silent satellites cannot, unless one is the aggregator or they split the crosslinks.
+    That is one quorum write before the setting. A slowed satellite counts as cut off only if the
+    write would not fit, at its rate, between the start of that fault and the setting.
     """
     set_us, faults = term.pass_end_us, records.faults
-    since_us = set_us - records.pass_window_us
+    write_us = measure_cycle_costs(
+        records, contacts, records.max_payload_byte_count
+    ).quorum_write_us
+    start_us = max(set_us - write_us, 0)
     periods = list_repair_periods(records, records.involved_losses)
-    if measure_overlap_us(merge_intervals(periods), since_us, set_us):
+    if measure_overlap_us(merge_intervals(periods), start_us, set_us + 1):
         return True
-    silent_count = 0
-    for fault in _iterate_involved_faults(records, offers, set_us, set_us):
-        victims, first_us = faults.list_satellite_victims(fault), max(fault.time_us, since_us)
-        silent_count += len(victims)
-        if (
-            not is_disconnecting(fault)
-            or term.satellite in victims
-            or is_disconnected(records, first_us, first_us)
-        ):
+    recent = [item for item in faults.faults if item.time_us <= set_us and start_us <= item.end_us]
+    slowed = {
+        node
+        for fault in recent
+        if fault.kind == "link_outage" and (set_us - fault.time_us) * fault.rate_factor < write_us
+        for node in fault.nodes
+    }
+    crosslinks = contacts.select_overlapping(start_us, set_us).select_crosslinks(
+        records.names.satellite_count
+    )
+    edges_us = {set_us, *(fault.time_us for fault in recent), *crosslinks.end_us.tolist()}
+    for time_us in {start_us, *(edge_us for edge_us in edges_us if start_us < edge_us <= set_us)}:
+        components = list_components(records, crosslinks, time_us, slowed)
+        if term.satellite not in find_quorum_side(records, components, time_us):
             return True
-    return silent_count > 2
+    return False
 
 
 def _find_recovery_end_us(records: RunRecords, contacts: Contacts, set_us: int, end_us: int) -> int:
@@ -111,27 +114,15 @@ def _find_recovery_end_us(records: RunRecords, contacts: Contacts, set_us: int, 
 
 
 def _has_coming_pass(
-    records: RunRecords, contacts: Contacts, aggregator: int, time_us: int
+    records: RunRecords, contacts: Contacts, aggregator: int, start_us: int, end_us: int
 ) -> bool:
-    """Return whether another satellite, live at `time_us`, has contact with a relay after it."""
-    is_coming = (contacts.source >= records.names.satellite_count) & (contacts.end_us > time_us)
-    is_coming &= contacts.start_us < time_us + _SUCCESSOR_HORIZON_US
-    return any(
-        satellite != aggregator and not records.faults.is_silent(satellite, time_us, time_us)
-        for satellite in np.unique(contacts.destination[is_coming]).tolist()
-    )
-
-
-def _find_successor_rise_us(
-    records: RunRecords, contacts: Contacts, aggregator: int, set_us: int
-) -> int:
-    """Return the next rise of another satellite that is live from `set_us` on, or NEVER_US."""
+    """Return whether another satellite is live when its contact with a relay begins in the range."""
     rows = contacts.select_rows(contacts.source >= records.names.satellite_count)
-    rows = rows.select_rows((rows.destination != aggregator) & (rows.start_us > set_us))
-    rises = sorted(zip(rows.start_us.tolist(), rows.destination.tolist(), strict=True))
-    return next(
-        (rise_us for rise_us, node in rises if not records.faults.is_silent(node, set_us, rise_us)),
-        NEVER_US,
+    rows = rows.select_rows((rows.end_us > start_us) & (rows.start_us < end_us))
+    rises = zip(rows.destination.tolist(), rows.start_us.clip(min=start_us).tolist(), strict=True)
+    return any(
+        satellite != aggregator and not records.faults.is_silent(satellite, rise_us, rise_us)
+        for satellite, rise_us in rises
     )
 
 
@@ -155,7 +146,7 @@ def is_overdue(records: RunRecords, term: events.TermStarted, held_until_us: int
     )
     deadline_us = add_running_time(periods, term.pass_end_us, limit_us)
     return deadline_us < held_until_us and _has_coming_pass(
-        records, contacts, term.satellite, deadline_us
+        records, contacts, term.satellite, deadline_us, deadline_us + _SUCCESSOR_HORIZON_US
     )
 
 
@@ -172,15 +163,6 @@ def has_fault_intervened(
         faults.is_silent(node, since_us, end_us) for node in parties
     ):
         return True
-    return any(_iterate_involved_faults(records, offers, start_us, end_us))
-
-
-def _iterate_involved_faults(
-    records: RunRecords, offers: list[events.HandoffStarted], start_us: int, end_us: int
-) -> Iterator[events.FaultFired]:
-    """Yield the faults of the satellites involved in the range, or within W before it."""
-    faults, since_us = records.faults, start_us - records.pass_window_us
-    parties = {node for offer in offers for node in (offer.satellite, offer.successor)}
     for fault in faults.faults:
         last_us = fault.time_us if fault.kind == "crash" else fault.end_us
         victims = set(faults.list_satellite_victims(fault))
@@ -195,7 +177,8 @@ def _iterate_involved_faults(
             or any(records.roles.is_involved(node, first_us, end_us) for node in side)
             for side in sides
         ):
-            yield fault
+            return True
+    return False
 
 
 def has_unreliable_crosslinks(records: RunRecords) -> bool:
