@@ -108,7 +108,7 @@ class BatteriesReported(RelayRow, tag=12):
 class TrainingComputed(RelayRow, tag=13):
     """The worker's result, as the relay's driver received it. Only `verify` reads this row.
 
-    `max_duration_us` is the planned timeouts of all steps, plus the time of the sensors' transfers.
+    `max_duration_us` is the invited sensors' timeouts of all steps, plus the time of their transfers.
     A training that had transfers but no result has an empty digest.
     """
 
@@ -116,12 +116,14 @@ class TrainingComputed(RelayRow, tag=13):
     payload_digest: bytes
     byte_count: int
     max_duration_us: int
+    idle_us: int = 0  # summed over the steps that a timer ended, from their last reply
 
 
 class TrainingExtended(RelayRow, tag=14):
     """A sensor's transfer will end later than the planned timeouts or the previous such row explain.
 
     `max_duration_us` is that of `TrainingComputed`, up to this transfer. Only `verify` reads this row.
+    A training also begins with one if its timeouts are not those of the fleet's slowest sensor.
     """
 
     base_version: int

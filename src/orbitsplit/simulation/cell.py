@@ -56,6 +56,9 @@ class SensorLink(NamedTuple):
 
 class Cell:
     transfer_us = 0  # the summed durations of the round's transfers, as in `SensorTransfer`
+    planned_us = 0  # the round's summed timeouts, as of its start
+    idle_us = 0  # as in `TrainingComputed`
+    _reply_us = NEVER_US  # the last arrival of a reply in the open step
     _explained_us = NEVER_US  # The round's planned timeouts and logged transfers last until then.
 
     def __init__(self, world: World, conditions: Conditions, relay: int, boot_us: int) -> None:
@@ -89,7 +92,7 @@ class Cell:
     def start_round(self, now_us: int, horizon_us: int, base: AdoptedVersion) -> None:
         world, trainer = self._world.get_phase(base.info.number), self.trainer
         self._time_us, self._transfers, self.transfer_us = now_us, {}, 0
-        self._explained_us = now_us + world.timing.max_training_us
+        self.idle_us, self._reply_us = 0, NEVER_US
         silent = {
             sensor for sensor in trainer.silent_sensors if now_us < self._links[sensor].end_us
         }
@@ -100,6 +103,11 @@ class Cell:
         if not sensors:
             self.hold_us, self.result_us = now_us, now_us + self._slot_us
             return
+        self._explained_us = cast(Invitation, trainer.effects.sends[-1][1]).expires_us
+        self.planned_us = self._explained_us - now_us
+        if self.planned_us != world.timing.max_training_us:
+            row = TrainingExtended(now_us, self.relay, base.info.number, self.planned_us)
+            trainer.effects.history.append(row)
         self._departures, self._unreached = [], set()
         for sensor in sensors:
             relay, _, end_us = world.mobility.get_attachment(sensor, now_us)
@@ -156,7 +164,7 @@ class Cell:
 
     def skip_to(self, now_us: int) -> None:
         """Resume after a pause: everything that is overdue happens at `now_us`."""
-        self._time_us = now_us
+        self._time_us, self._reply_us = now_us, max(self._reply_us, now_us)
 
     def cut_links(self, now_us: int, sensors: set[int]) -> bool:
         """Close the links to `sensors`. Return whether this cell has one."""
@@ -201,10 +209,12 @@ class Cell:
         events, trainer = self._events, self.trainer
         while not self.exchange and (time_us := self._get_pending_us()) <= self._get_limit_us():
             self._time_us, was_training = time_us, trainer.is_training()
+            row_count = len(trainer.effects.history)
             if events and events[0][0] <= time_us:
                 if isinstance(message := events[0][2], (Activations, FrontWeights)):
                     heapq.heappop(events)
                     if received := self._select_open(message, time_us):
+                        self._reply_us = time_us
                         trainer.handle_message(time_us, received)
                 else:
                     self._start_exchange()
@@ -212,6 +222,9 @@ class Cell:
                 trainer.handle_departure(time_us, heapq.heappop(self._departures)[1])
             elif trainer.handle_timeout(time_us, self._find_busy_links(time_us)):
                 self.has_new_candidates = True
+            if len(trainer.effects.history) > row_count:  # The trainer logs the end of each step.
+                self.idle_us += max(time_us - self._reply_us, 0)
+                self._reply_us = NEVER_US
             self._transmit_sends()
             if was_training and not trainer.is_training():
                 self._record_end(time_us)
@@ -494,8 +507,7 @@ class Cell:
         self.transfer_us += duration_us
         tag = transfer.message.tag
         if transfer.busy_until_us > self._explained_us and self.trainer.is_current(tag):
-            timing = self._world.get_phase(tag.base_version).timing
-            max_duration_us = timing.max_training_us + self.transfer_us
+            max_duration_us = self.planned_us + self.transfer_us
             self._explained_us = tag.invited_us + max_duration_us
             self.trainer.effects.history.append(
                 TrainingExtended(now_us, self.relay, tag.base_version, max_duration_us)

@@ -237,7 +237,6 @@ class RelayDriver(Driver):
         result = self._result
         if self._training_base and (result or self.cell.transfer_us):
             version = self._training_base.info.number
-            timing = self.context.environment.get_phase(version).timing
             self.context.append_history(
                 TrainingComputed(
                     self.context.now_us,
@@ -245,7 +244,8 @@ class RelayDriver(Driver):
                     version,
                     result.payload_digest if result else b"",
                     len(result.update.payload) if result else 0,
-                    timing.max_training_us + self.cell.transfer_us,
+                    self.cell.planned_us + self.cell.transfer_us,
+                    self.cell.idle_us,
                 )
             )
 
