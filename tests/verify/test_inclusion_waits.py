@@ -62,8 +62,22 @@ def test_an_attempt_that_outlasts_the_staleness_limit_does_not_count(starved):
     assert not list_late_waits(starved)
 
 
-def test_a_turn_without_a_step_begins_the_wait_again(starved):
+@pytest.mark.parametrize("kind", ["crash", "pause"])
+@pytest.mark.parametrize(("period_s", "is_late"), [(500, True), (40, False)])
+def test_repeated_faults_of_a_relay_cost_only_the_attempts_that_they_interrupt(
+    starved, kind, period_s, is_late
+):
+    for time_s in range(210, 2800, period_s):
+        starved.add_fault(kind, [RELAY_NODE], time_s, time_s + 1)
+    assert bool(list_late_waits(starved)) == is_late
+
+
+def test_a_turn_without_a_step_begins_the_wait_again_only_if_sensors_can_have_failed(starved):
+    starved.facts["sensor_duty_cycles_us"] = []
+    starved.settings["mobility"] = {"mobile_fraction": 0.0}
     add_failed_attempts(starved, staleness=0)
+    assert list_late_waits(starved)
+    starved.add_fault("crash", SENSOR_NODES[:1], 210)
     assert not list_late_waits(starved)
 
 

@@ -70,7 +70,16 @@ def test_slow_first_step_that_a_crash_interrupts_is_no_violation(tmp_path, slowe
     rows = select_rows(trial.read_history(), events.TrainingExtended)
     durations_us = [trial.world.timing.max_training_us, *(row.max_duration_us for row in rows)]
     assert max(durations_us) > 3000 * SECOND_US
-    assert {row.relay for row in rows} == (set() if slowed_s is None else {1})
+    assert {row.relay for row in rows} == ({0} if slowed_s is None else {1})
+    assert all(row.max_duration_us < 100 * SECOND_US for row in rows if row.relay == 0)
+
+
+def test_slow_sensor_of_another_relay_explains_no_unfinished_training(starved):  # noqa: F811
+    starved.facts["max_training_duration_s"] = 5000.0
+    add_attempt(starved, 1, 210)
+    assert not list_late_waits(starved)
+    starved.history.append(events.TrainingExtended(210 * SECOND_US, 1, 1, 40 * SECOND_US))
+    assert list_late_waits(starved)
 
 
 @pytest.mark.parametrize("end_s", [None, 2701])
@@ -78,7 +87,7 @@ def test_pause_in_a_training_excuses_no_earlier_wait(starved, end_s):  # noqa: F
     starved.add_fault("pause", [RELAY_NODE], 2001, 2700 if end_s else 9000)
     add_attempt(starved, 10, 2000, computed_s=end_s, end_s=end_s)
     (violation,) = list_late_waits(starved)
-    assert "from 200 s to 2001 s" in violation
+    assert violation.endswith("ended at 1000 s")
 
 
 def test_independent_checker_counts_no_pause_as_training(monkeypatch, pytestconfig):

@@ -39,15 +39,16 @@ def select_rows(builder, row_type, base_version):
     ]
 
 
-def add_computed_rows(builder):
-    """Add the workers' results. The timeouts and transfers of a training explain 40 s."""
+def add_computed_rows(builder, explained_s=40, idle_s=0):
+    """Add the workers' results. The timeouts and transfers of a training explain `explained_s`."""
+    durations_us = explained_s * SECOND_US, idle_s * SECOND_US
     digests = {
         (row.relay, row.base_version): row.payload_digest
         for row in builder.history
         if isinstance(row, events.ContributionSent)
     }
     rows = [
-        events.TrainingComputed(row.time_us, *key, digests[key], 200, 40 * SECOND_US)
+        events.TrainingComputed(row.time_us, *key, digests[key], 200, *durations_us)
         for row in builder.history
         if isinstance(row, events.TrainingFinished) and (key := (row.relay, row.base_version))
     ]
@@ -86,7 +87,7 @@ def test_late_handoff_after_the_crash_of_one_replica_violates_f1(late_handoff):
     late_handoff.assert_violation("F1", "set at 300 s")
 
 
-def test_handoff_after_a_gap_of_over_four_hours_is_due_at_the_next_rise(builder):
+def test_handoff_after_a_gap_of_over_four_hours_is_due_at_the_setting(builder):
     builder.contacts = [
         (*row[:3], 30_000, row[4]) for row in builder.contacts if "relay" not in row[0] + row[1]
     ]
@@ -94,10 +95,34 @@ def test_handoff_after_a_gap_of_over_four_hours_is_due_at_the_next_rise(builder)
     builder.add_ground_contact(0, 1, 20_000, 20_100)
     builder.events[2].pass_end_us = 20_100 * SECOND_US
     builder.add_transmission(1, 2, 20_060, 20_061, 10)
-    builder.events[2].time_us = 19_990 * SECOND_US
     assert builder.verify_files().get_check("F1").passed
-    builder.events[2].time_us = 20_050 * SECOND_US
-    assert not builder.verify_files().get_check("F1").passed
+    builder.events[2].time_us = 19_990 * SECOND_US
+    builder.assert_violation("F1", "set at 300 s")
+
+
+@pytest.mark.parametrize(
+    ("fault", "is_kept"),
+    [
+        (("link_outage", [4], 290, 400, 0.01), False),
+        (("link_outage", [0], 250, 400, 0.5), False),
+        (("link_outage", [0], 250, 400, 0.001), True),
+        (("link_outage", [2, 3, 4], 250, 400, 0.001), True),
+        (("partition", [4], 290, 305), False),
+        (("partition", [0], 290, 305), True),
+        (("pause", [0], 275, 290), False),
+        (("pause", [2, 3, 4], 210, 220), False),
+        (("pause", [2, 3, 4], 210, 305), True),
+    ],
+)
+def test_fault_excuses_a_late_handoff_only_if_it_leaves_no_quorum(late_handoff, fault, is_kept):
+    late_handoff.add_fault(*fault)
+    assert late_handoff.verify_files().get_check("F1").passed == is_kept
+
+
+def test_late_handoff_after_a_takeover_violates_f1(late_handoff):
+    late_handoff.add_fault("crash", [4], 255)
+    late_handoff.events[0] = events.TermStarted(265 * SECOND_US, 0, "takeover", 0, 300 * SECOND_US)
+    late_handoff.assert_violation("F1", "set at 300 s")
 
 
 def test_late_handoff_on_contacts_that_hardly_fail_violates_f1(late_handoff):
@@ -127,6 +152,15 @@ def test_relay_that_idles_after_its_last_step_violates_p4(create_builder):
     assert list_violated_rules(late) == []  # as before format 4, without the workers' results
     add_computed_rows(late)
     assert list_violated_rules(late) == [1]
+
+
+@pytest.mark.parametrize(("idle_s", "rules"), [(0, []), (700, [1])])
+def test_wait_for_a_dropped_sensor_does_not_prolong_the_cycle(create_builder, idle_s, rules):
+    late = create_builder(round_starts_s=(0, 200, 400, 1200, 1400), upload_times_s={2: 1199})
+    for row in select_rows(late, events.TrainingFinished | events.ContributionSent, 2):
+        row.time_us = 1199 * SECOND_US
+    add_computed_rows(late, 800, idle_s)
+    assert list_violated_rules(late) == rules
 
 
 def test_planned_training_far_above_every_real_one_hides_no_gap(late):

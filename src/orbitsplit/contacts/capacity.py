@@ -18,7 +18,7 @@ class Capacity:
         self._edges_s, self._rates = edges_s, rates
         self._totals = np.concatenate(([0.0], np.cumsum(rates * np.diff(edges_s))))
 
-    def compute_end_s(self, start_s: FloatArray, byte_count: float) -> FloatArray:
+    def compute_end_s(self, start_s: FloatArray, byte_count: float | FloatArray) -> FloatArray:
         """Return when a transfer from each of `start_s` ends, or infinity after the horizon."""
         totals = np.interp(start_s, self._edges_s, self._totals) + byte_count
         indices = np.searchsorted(self._totals, totals)

@@ -33,7 +33,7 @@ from orbitsplit.verify.intervals import (
 )
 from orbitsplit.verify.links import Contacts, count_hops
 from orbitsplit.verify.run_records import RunRecords, format_time
-from orbitsplit.verify.trainings import iterate_credited_trainings, list_training_durations_us
+from orbitsplit.verify.trainings import iterate_busy_trainings, list_training_durations_us
 from orbitsplit.verify.transfers import Transfers
 
 # Where a relay's cycle misses 3W by very little, the search tries a step of W / this.
@@ -385,7 +385,7 @@ class Deadlines:
         """By relay, each completed training that took over the planned time, without a crash."""
         records = self._records
         periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
-        for relay, (start_us, end_us) in iterate_credited_trainings(records):
+        for relay, (start_us, end_us) in iterate_busy_trainings(records):
             node = records.names.satellite_count + relay
             if end_us - start_us > self._trainings_us[relay] and not records.faults.has_crashed(
                 node, start_us, end_us

@@ -214,6 +214,15 @@ def _list_unused_stays(records: RunRecords) -> list[_Stay]:
     return _follow_moves(records, locations)
 
 
+def can_sensors_move(records: RunRecords) -> bool:
+    mobility = records.scenario.mobility
+    return (
+        mobility.mobile_fraction > 0
+        or mobility.trace_path is not None
+        or any(fault.kind == "move" for fault in records.faults.faults)
+    )
+
+
 def _follow_moves(records: RunRecords, locations: _Locations) -> list[_Stay]:
     """Return when each sensor of `locations` had charge, and was certainly attached to which relay.
 
@@ -222,12 +231,7 @@ def _follow_moves(records: RunRecords, locations: _Locations) -> list[_Stay]:
     for move in records.get_rows(SensorMoved):
         if move.sensor in locations:
             locations[move.sensor].append((move.time_us, False, move.relay))
-    mobility, names = records.scenario.mobility, records.names
-    can_move = (
-        mobility.mobile_fraction > 0
-        or mobility.trace_path is not None
-        or any(fault.kind == "move" for fault in records.faults.faults)
-    )
+    names, can_move = records.names, can_sensors_move(records)
     depletions_us = _find_depletion_times_us(records)
     stays = []
     for sensor, rows in locations.items():

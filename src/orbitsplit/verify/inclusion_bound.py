@@ -89,20 +89,23 @@ class InclusionBound:
         loss_factor: float,
         add_commits: Callable[[FloatArray, int], FloatArray],
         excluded: Sequence[Interval] = (),
+        crash_counts: float | FloatArray = 0,
     ) -> FloatArray:
         """Return the deadline of a wait from each of `starts_s`, or infinity after the horizon.
 
         `add_commits` maps times to those of the given number of commits later. An attempt does not
-        count if it overlaps one of the merged periods in `excluded`.
+        count if it overlaps one of the merged periods in `excluded`. A crash ends the relay's turn,
+        so each of a wait's `crash_counts` adds the turns again.
         """
         fetch_count = loss_factor * self._costs.fetch_byte_count
         upload_count = loss_factor * self._costs.upload_byte_count
         shared_downlink = self._downlinks.build_capacity(relay, is_shared=True)
         shared_uplink = self._uplinks.build_capacity(relay, is_shared=True)
         # The two directions queue concurrently, so the slower one determines a turn.
+        turn_counts = TURN_COUNT * (1 + crash_counts)
         times_s = np.maximum(
-            shared_downlink.compute_end_s(starts_s, TURN_COUNT * fetch_count),
-            shared_uplink.compute_end_s(starts_s, TURN_COUNT * upload_count),
+            shared_downlink.compute_end_s(starts_s, turn_counts * fetch_count),
+            shared_uplink.compute_end_s(starts_s, turn_counts * upload_count),
         )
         samples_s = self._samples_s
         downlink = self._downlinks.build_capacity(relay)

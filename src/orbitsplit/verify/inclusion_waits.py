@@ -1,7 +1,8 @@
 """F2: a relay that has contact and can train is included within the bound of `inclusion_bound.py`.
 
-A wait begins with the job, or at the relay's last inclusion. It begins again after a restart or a
-pause of the relay, and after a turn in which the relay itself had nothing valid to contribute.
+A wait begins with the job, or at the relay's last inclusion. It begins again after a cold start,
+and after a turn in which the relay itself had nothing valid to contribute. A crash or a pause of the
+relay costs the attempt that it interrupts, and a crash also its turn.
 """
 
 import bisect
@@ -19,10 +20,12 @@ from orbitsplit.units import SECOND_US, to_microseconds, to_seconds
 from orbitsplit.verify.cycle import compute_loss_factor
 from orbitsplit.verify.deadlines import measure_cycle_costs
 from orbitsplit.verify.empty_relays import (
+    can_sensors_move,
     list_empty_periods,
     list_silent_periods,
 )
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
+from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.ground_links import GroundLinks
 from orbitsplit.verify.inclusion_bound import (
     ATTEMPT_COUNT,
@@ -93,9 +96,6 @@ class _WaitChecker:
         starts_us = self._list_wait_starts_us()
         for relay in range(records.names.relay_count):
             times_us = {first_us, last_us, *records.faults.cold_starts_us, *starts_us[relay]}
-            for fault in records.faults.list_node_faults(records.names.satellite_count + relay):
-                if fault.kind in ("crash", "pause"):
-                    times_us.update((fault.time_us, fault.end_us))
             edges_us = sorted(time_us for time_us in times_us if first_us <= time_us <= last_us)
             yield from (_Wait(relay, *pair) for pair in itertools.pairwise(edges_us))
 
@@ -113,9 +113,32 @@ class _WaitChecker:
         silent_periods = list_silent_periods(records)
         for row in records.get_rows(events.TrainingFinished):
             is_silent = find_time_inside(silent_periods[row.relay], row.time_us) == row.time_us
-            if not row.clip_count and (is_silent or not self._is_abandoned(row)):
+            if not row.clip_count and (
+                is_silent or (self._can_lose_sensors(row) and not self._is_abandoned(row))
+            ):
                 starts_us[row.relay].append(row.time_us)
         return starts_us
+
+    def _can_lose_sensors(self, row: events.TrainingFinished) -> bool:
+        """Return whether a fault or a setting can have kept the invited sensors from their step."""
+        records, phase, names = self._records, self._phase, self._records.names
+        start_us = records.training_starts_us.get((row.relay, row.base_version), row.time_us)
+        return bool(
+            can_sensors_move(records)
+            or records.facts.sensor_duty_cycles_us != []
+            or phase.energy.deplete_batteries
+            or phase.round.step_timeout_s
+            or any(item.tier == "sensor" and item.late_fraction for item in phase.links.impairments)
+            or any(
+                node == names.satellite_count + row.relay
+                or node >= names.satellite_count + names.relay_count
+                for fault in records.faults.faults
+                if is_disconnecting(fault)
+                and fault.time_us <= row.time_us
+                and start_us <= fault.end_us
+                for node in fault.nodes
+            )
+        )
 
     def _is_abandoned(self, row: events.TrainingFinished) -> bool:
         """Return whether the first training on its base version had gone stale when it ended."""
@@ -138,13 +161,25 @@ class _WaitChecker:
             region_name = (
                 facts.region_names[facts.relay_regions[relay]] if facts.region_names else ""
             )
+            faults = records.faults.list_node_faults(records.names.satellite_count + relay)
+            downtimes = [
+                (fault.time_us, fault.end_us + 1)
+                for fault in faults
+                if fault.kind in ("crash", "pause")
+            ]
+            crashes = [fault for fault in faults if fault.kind == "crash"]
+            crash_counts = [
+                sum(item.time_us < wait.end_us and wait.start_us <= item.end_us for item in crashes)
+                for wait in relay_waits
+            ]
             deadlines_s = bound.compute_deadlines_s(
                 relay,
                 np.array([wait.start_us for wait in relay_waits]) / SECOND_US,
                 self._attempts_s[relay],
                 compute_loss_factor(records.scenario, region_name),
                 self._add_commits,
-                excluded,
+                merge_intervals(excluded + downtimes),
+                np.array(crash_counts, float),
             )
             for wait, deadline_s in zip(relay_waits, deadlines_s.tolist(), strict=True):
                 if deadline_s * SECOND_US + 1 < wait.end_us:

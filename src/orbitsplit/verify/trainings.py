@@ -6,7 +6,12 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from orbitsplit.records.events import GradientsSent, TrainingFinished, TrainingStarted
+from orbitsplit.records.events import (
+    GradientsSent,
+    TrainingComputed,
+    TrainingFinished,
+    TrainingStarted,
+)
 from orbitsplit.units import to_microseconds
 from orbitsplit.verify.empty_relays import iterate_completed_trainings
 from orbitsplit.verify.intervals import (
@@ -47,6 +52,14 @@ def iterate_credited_trainings(records: RunRecords) -> Iterator[tuple[int, Inter
         yield relay, _limit_period(records, relay, period, base_version)
 
 
+def iterate_busy_trainings(records: RunRecords) -> Iterator[tuple[int, Interval]]:
+    """Yield likewise each completed training, less its waits for sensors that then did not reply."""
+    for relay, period, base_version in iterate_completed_trainings(records):
+        start_us, end_us = _limit_period(records, relay, period, base_version)
+        result = _find_result(records, relay, start_us, base_version)
+        yield relay, (start_us, end_us - (result.idle_us if result else 0))
+
+
 def iterate_credited_attempts(records: RunRecords) -> Iterator[tuple[int, Interval]]:
     """Yield likewise each training with a sensor, also if it ended without a step or in a crash.
 
@@ -80,20 +93,31 @@ def _limit_period(records: RunRecords, relay: int, period: Interval, base_versio
     return start_us, min(end_us, start_us + explained_us)
 
 
+def _find_result(
+    records: RunRecords, relay: int, start_us: int, base_version: int
+) -> TrainingComputed | None:
+    rows = records.computed_trainings.get((relay, base_version), ())
+    return next((row for row in rows if row.time_us > start_us), None)
+
+
 def _find_explained_duration_us(
     records: RunRecords, relay: int, period: Interval, base_version: int
 ) -> int | None:
     """Return the time of a training's timeouts and transfers, or None if the logs may lack it."""
     (start_us, end_us), key = period, (relay, base_version)
-    results = [row for row in records.computed_trainings.get(key, ()) if row.time_us > start_us]
+    result = _find_result(records, relay, start_us, base_version)
     extensions = [
         row for row in records.training_extensions.get(key, ()) if start_us <= row.time_us <= end_us
     ]
     planned_s = records.facts.max_training_duration_s
-    if not results and (planned_s is None or records.interruptions.has_relay_gap(relay, *period)):
+    if not result and (planned_s is None or records.interruptions.has_relay_gap(relay, *period)):
         return None
-    duration_us = results[0].max_duration_us if results else to_microseconds(planned_s or 0)
-    return max([duration_us, *(row.max_duration_us for row in extensions)])
+    durations_us = [row.max_duration_us for row in extensions]
+    if result:
+        durations_us.append(result.max_duration_us)
+    elif all(row.time_us > start_us for row in extensions):
+        durations_us.append(to_microseconds(planned_s or 0))
+    return max(durations_us)
 
 
 def _measure_pauses_us(records: RunRecords, relay: int, period: Interval) -> int:
