@@ -25,12 +25,9 @@ MAX_ATTEMPT_IN_WINDOWS = 12
 SAMPLES_PER_WINDOW = 16
 
 
-def list_wait_starts(run, coverage, commit_times_s):
-    """By relay: its inclusions, its own faults, and its turns that had no valid result."""
-    starts_s = {
-        relay: [edge_s for item in coverage.faults[relay] if not item[2] for edge_s in item[:2]]
-        for relay in run.relays
-    }
+def list_wait_starts(run, commit_times_s):
+    """By relay: its inclusions, and its results that were not valid."""
+    starts_s = {relay: [] for relay in run.relays}
     for version, entry in run.entries:
         starts_s[entry["relay"]].append(commit_times_s.get(version, math.inf))
     for row in run.events["contribution_refused"]:
@@ -48,8 +45,33 @@ def is_abandoned(run, row, first_start_s):
     )
 
 
+def can_sensors_hinder(run, relay, start_s, end_s):
+    """Return whether a fault or a setting can have slowed or stopped the sensors of `relay`."""
+    scenario, links = run.scenario, run.scenario["links"]
+    mobility = scenario.get("mobility", {})
+    return bool(
+        links["loss_fraction"]
+        or any(entry["tier"] == "sensor" for entry in links.get("impairments", ()))
+        or mobility.get("mobile_fraction")
+        or mobility.get("trace_path")
+        or run.info.get("sensor_duty_cycles_us") != []
+        or run.events["battery_depleted"]
+        or scenario.get("round", {}).get("step_timeout_s")
+        or any(
+            node == relay or node.startswith("sensor")
+            for row in run.fleet_events["fault_fired"]
+            if row["time_s"] <= end_s
+            and (row["kind"] == "move" or start_s <= (row["end_s"] or math.inf))
+            for node in row["nodes"]
+        )
+    )
+
+
 def measure_trainings(run):
-    """Return by relay its longest training less pauses, and the periods after its empty ones."""
+    """Return by relay its longest training less pauses, and the periods after its empty ones.
+
+    Without a hindrance, no training outlasts its timeouts, and each completes a step.
+    """
     pauses = defaultdict(list)
     for row in run.fleet_events["fault_fired"]:
         for node in row["nodes"] if row["kind"] == "pause" else ():
@@ -59,17 +81,21 @@ def measure_trainings(run):
     rows = run.events["training_finished"] + run.events["training_started"]
     for row in sorted(rows, key=lambda row: row["time_s"]):
         relay, time_s, spans = row["client"], row["time_s"], empty_spans[row["client"]]
+        first_start_s = first_starts_s.setdefault((relay, row.get("base_version")), time_s)
+        is_empty = row.get("sensor_count") == 0
         if row["event"] == "training_started":
             started_s[relay] = time_s
             if spans:
                 spans[-1][1] = min(spans[-1][1], time_s)
         else:
             unpaused = apply_faults([(started_s.get(relay, time_s), time_s, 1, "")], pauses[relay])
-            longest_s[relay] = max(longest_s[relay], sum(span[1] - span[0] for span in unpaused))
-        first_start_s = first_starts_s.setdefault((relay, row.get("base_version")), time_s)
-        if row.get("sensor_count") == 0 or (
-            row.get("clip_count") == 0 and not is_abandoned(run, row, first_start_s)
-        ):
+            duration_s = sum(span[1] - span[0] for span in unpaused)
+            if can_sensors_hinder(run, relay, first_start_s, time_s):
+                is_empty = not (row["clip_count"] or is_abandoned(run, row, first_start_s))
+            else:
+                duration_s = min(duration_s, run.info.get("max_training_duration_s", math.inf))
+            longest_s[relay] = max(longest_s[relay], duration_s)
+        if is_empty:
             spans.append([time_s, math.inf])
     return longest_s, empty_spans
 
@@ -104,8 +130,16 @@ def find_wait_deadline(run, coverage, commits_s, relay, training_s, start_s, end
     )
     fetch_count = factor * (run.info["version_byte_count"] + ROUND_TRIP_BYTE_COUNT)
     upload_count = factor * (run.info["update_byte_count"] + ROUND_TRIP_BYTE_COUNT)
+    faults = [row for row in run.fleet_events["fault_fired"] if relay in row["nodes"]]
+    downtimes = [
+        (row["time_s"], row["end_s"] or math.inf, row["kind"])
+        for row in faults
+        if row["kind"] in ("crash", "pause")
+    ]
+    crash_count = sum(kind == "crash" and a < end_s and start_s <= b for a, b, kind in downtimes)
+    turn_count = TURN_COUNT * (1 + crash_count)  # A crash ends the relay's turn.
     time_s = max(
-        send_bytes(share_budget(run, spans, direction), start_s, TURN_COUNT * byte_count, 0)[0]
+        send_bytes(share_budget(run, spans, direction), start_s, turn_count * byte_count, 0)[0]
         for spans, direction, byte_count in (
             (downlink, "downlink", fetch_count),
             (uplink, "uplink", upload_count),
@@ -114,7 +148,7 @@ def find_wait_deadline(run, coverage, commits_s, relay, training_s, start_s, end
     staleness = run.scenario["round"]["max_staleness_versions"]
     max_attempt_s = min(staleness + 1, MAX_ATTEMPT_IN_WINDOWS) * window_s
     excluded = [(loss_s, loss_s + window_s / 2) for loss_s, _ in list_involved_losses(run)]
-    excluded += coverage.exemptions
+    excluded += coverage.exemptions + downtimes
 
     def finish_attempt(time_s):
         for first_s in np.arange(min(time_s, end_s), end_s, window_s / SAMPLES_PER_WINDOW):
@@ -149,7 +183,7 @@ def check_inclusion_waits(run):
     first_s = max((commit_times_s.get(fork["version"], stop_s) for fork in forks), default=0)
     cold_starts_s = [row["time_s"] for row in run.fleet_events["cold_started"]]
     trainings_s, empty_spans = measure_trainings(run)
-    for relay, starts_s in list_wait_starts(run, coverage, commit_times_s).items():
+    for relay, starts_s in list_wait_starts(run, commit_times_s).items():
         spans = empty_spans[relay] + coverage.silent_spans.get(relay, [])
         edges_s = {first_s, stop_s, *cold_starts_s, *starts_s, *(s for span in spans for s in span)}
         for start_s, end_s in pairwise(sorted(s for s in edges_s if first_s <= s <= stop_s)):

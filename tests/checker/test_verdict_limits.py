@@ -123,15 +123,43 @@ def test_pass_window_is_compared_with_the_first_hours_of_orbits(import_module, t
     assert statistics.median(run.read_planned_passes_s()) == pytest.approx(run.window_s, rel=0.02)
 
 
-def test_training_abandoned_as_stale_does_not_restart_the_wait(import_module):
+def create_starved_run():
     """A version commits every 200 s, and makes all earlier work stale. A training takes 20 s."""
+    run = create_run([(0, END_S)])
+    run.scenario["round"] = {"commit_rule": "timer", "max_staleness_versions": 0}
+    run.scenario["admission"] = {"policy": "longest_unserved"}
+    run.manifests = [{"version": number, "time_s": 200 * number} for number in range(101)]
+    run.get_commit_times = lambda: {item["version"]: item["time_s"] for item in run.manifests}
+    return run
 
+
+@pytest.mark.parametrize("kind", ["crash", "pause"])
+@pytest.mark.parametrize(("period_s", "is_late"), [(700, True), (150, False)])
+def test_faults_of_a_relay_do_not_restart_the_wait(import_module, kind, period_s, is_late):
+    run = create_starved_run()
+    for time_s in range(10, END_S, period_s):
+        add_fault(run, kind, ["relay-0"], time_s, time_s + 1)
+    assert bool(list(import_module("inclusion").check_inclusion_waits(run))) == is_late
+
+
+def test_unhindered_training_without_a_step_hides_no_wait(import_module):
+    run, check_waits = create_starved_run(), import_module("inclusion").check_inclusion_waits
+    run.info |= {"sensor_duty_cycles_us": [], "max_training_duration_s": 40}
+    for version in range(0, 99, 3):
+        for event, fields in (
+            ("training_started", {"time_s": 200 * version + 1, "sensor_count": 1}),
+            ("training_finished", {"time_s": 200 * version + 600, "clip_count": 0}),
+        ):
+            row = {"event": event, "client": "relay-0", "base_version": version}
+            run.events[event].append(row | fields)
+    assert list(check_waits(run))
+    add_fault(run, "crash", ["sensor-0"], 0, END_S)
+    assert not list(check_waits(run))
+
+
+def test_training_abandoned_as_stale_does_not_restart_the_wait(import_module):
     def list_late_waits(duration_s):
-        run = create_run([(0, END_S)])
-        run.scenario["round"] = {"commit_rule": "timer", "max_staleness_versions": 0}
-        run.scenario["admission"] = {"policy": "longest_unserved"}
-        run.manifests = [{"version": number, "time_s": 200 * number} for number in range(101)]
-        run.get_commit_times = lambda: {item["version"]: item["time_s"] for item in run.manifests}
+        run = create_starved_run()
         for version in range(99):
             row, end_s = {"client": "relay-0", "base_version": version}, 200 * version + 201
             for event, fields in (
