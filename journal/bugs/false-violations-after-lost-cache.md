@@ -16,18 +16,25 @@ Only a new boot id showed that written rows could be absent.
 
 A kill leaves at most an incomplete last frame. So a zeroed or otherwise damaged frame beyond the watermark now counts like a reboot.
 
-A log that is merely shorter looks exactly as after a kill, and stays a violation. Excusing it would excuse every absent row after every kill. The independent checker still needs complete logs.
+A log that is merely shorter looks exactly as after a kill. Excusing it would excuse every absent row after every kill. The independent checker still needs complete logs.
 
 No checker can tell the two apart from the run directory. A disk that drops a relay's last frames, and a faulty relay that never wrote them before the kill, leave the same bytes in every file.
-These designs were considered, and none was built:
+So the evidence must be outside it. After each append, the writer of a history log sets the size of a sparse file in `/dev/shm` to the log's length.
+A resume that finds a shorter log treats the interruption as a reboot. That record lasts exactly as long as the boot id that it supplements, and uses no pages.
+
+It costs an `lseek` and a `truncate` for each append: 5.6 to 6.3 µs of CPU instead of 1.4 to 1.7 µs for 100 bytes, in three alternating runs. A job that is killed and never resumed leaves its directory of empty inodes until the reboot.
+Without the record, as in a new container or under another path, the false violations remain. To count its absence as a loss would excuse dropped rows in every copied run.
+
+These designs were rejected:
 
 | Design | Why not |
 |---|---|
 | Call every such finding unconfirmed | A period can be most of a short job, so it would also hide P4's misses after a plain kill. |
 | Treat a log that ends at a frame as shortened | That is how a kill usually leaves it, while a disk cuts at a page. |
 | Sync the logs, or their lengths, before each version | It does not cover the rows after the last version, on which the nodes' synced disks depend. |
-| Keep each log's length in shared memory | It is sound, but every writer on every machine would need a file that outlives the job. |
+
+The record in memory was at first rejected too, on the wrong assumption that every machine writes logs. Only the job's root does.
 
 ## Test
 
-`tests/verify/test_false_violations.py`, with an expected failure for the shorter log.
+`tests/verify/test_false_violations.py`, and `tests/verify/test_shortened_logs.py` on real jobs, with an expected failure for a moved run.

@@ -22,7 +22,7 @@ An attempt that a crash or the job's end interrupted before that row at first st
 The simulator now logs `TrainingExtended` when it starts or slows a sensor's transfer that will end later than the planned timeouts and the previous such row explain.
 Such an attempt counts up to its last row, or for `max_training_duration_s` of `run.json`. An ordinary training has no such row. A run that began without that key is judged as before.
 
-The planned timeouts are those of the fleet's slowest sensor, so one very slow sensor loosens this limit for every relay.
+The planned timeouts were at first those of the fleet's slowest sensor, so one very slow sensor loosened this limit for every relay. They are now those of the invited sensors.
 
 ## Test
 

@@ -27,7 +27,14 @@ Each allowance was added for a real case, and was wider than that case needed.
 | W/2 on lossy crosslinks, and 3W on unreliable ones | Only if the handoff arrived before the setting, which is all that F1 asks | A miss of F1 in geometry 1000092148, with 20% failed contacts, of 149 jobs |
 | 3W after a fault | W/2 for each victim, and the time that a satellite is paused, slowed or partitioned | |
 | W/2 after the crash or pause of a replica or the successor | No excuse for up to two, except as docs/guarantees.md lists | Misses of F1 in seeds 23000047, 23000606 and 23000746. They pass with the later protocol, which hands off to a replica, and none of 717 seeds then violates F1. |
-| Any delay without another satellite's pass within four hours | The handoff is due at the next rise. | |
+| Any delay without another satellite's pass within four hours | None. A first step made the handoff due at the next rise, which still passed one that was hours late. | A bug: [round-stays-during-long-gap.md](round-stays-during-long-gap.md) |
+| Any slowed or partitioned involved satellite, and any fault of the aggregator within W | Only if the aggregator has no quorum during the last quorum write before the setting | A miss of F1 in seed 31000103 |
+| A takeover within W/2 of the setting | None. The election can prefer a replica that does not set. | |
+| A real training in P4's cycle included this protocol's timeouts | The simulator logs the time from each step's last reply to the timer that ended it, and that is subtracted. | |
+| A new wait after the relay's crash or pause | It costs the attempt that it interrupts, and a crash the two turns. | |
+| A new wait after every training without a step | Only if a fault or a setting can have removed its sensors | |
+| An unfinished attempt counted up to the timeouts of the fleet's slowest sensor | Those of its invited sensors, which the simulator logs at its start if they differ | |
+| Any finished attempt, in the independent checker | At most the planned timeouts, unless a fault or a setting can have hindered its sensors | |
 | The planned training, in the independent checker | At most the relay's longest whole training, except in a fork | |
 | A new wait after every training without a result, in the independent checker | Not if it went stale within its planned time | |
 | Steps of W/256 and W/40 between interval starts | `verify` skips only a range over which the cycle's times are linear, and halves the step otherwise. The independent checker advances by the excess, between all edges. | |
@@ -53,20 +60,28 @@ Each allowance was added for a real case, and was wider than that case needed.
 
 ### Needed by every protocol
 
-F1 cannot hold if the aggregator itself is lost, paused, slowed or cut off, from before its state has crossed until it sets: no message leaves it in time.
-The same holds if crosslinks separate it from the others, or if each satellite that it sends to is paused in turn, because the promises limit only losses.
+- **F1 without a quorum.** A protocol may hand off as late as one quorum write before the setting, and a fault can begin just before whichever time it chooses.
+  If the aggregator is lost or silent from then on, no message leaves it. If it is cut off from a quorum, P4 makes the other side take over and P1 forbids a second aggregator, so no open link leads to the successor.
+- **F1 without another satellite's pass** has no successor to judge.
+- **A training on slow links.** Each step needs its messages, so the configured training cannot be faster than the links of the sensors that it uses.
+- **An interrupted attempt.** A relay that is down cannot fetch, train or upload. One that crashes before every upload is in no version under any protocol.
+  If its crash did not end its turn, it would keep the others waiting.
+- **A turn without valid work.** A relay learns that its invited sensors have failed only after it has been served, and an invalid result may not be merged.
+  That can repeat in every turn.
 
 ### Still open
 
 These remain, without a proof that every protocol needs them in full:
 
-- F1 excuses a late handoff after any involved satellite is slowed or partitioned, and after a takeover within W/2 of the setting.
-- P4's cycle is prolonged by a real training. No protocol can train faster than slowed sensors, but the limit also includes this protocol's timeouts.
-  An incomplete campaign without that allowance found no miss; it was not tested further.
-- F2's wait begins again after a relay's restart or pause. No protocol includes a relay that restarts before every upload, but one restart need not cost a whole bound.
-- F2 counts an unfinished attempt up to the timeouts of the fleet's slowest sensor. The independent checker does not limit a finished attempt by the worker's row.
+- F1 accepts a split of the crosslinks even if the plan announces it, and a long one for 3W.
+- P4's cycle follows a real training with a slow sensor that replied, although a protocol could have dropped that sensor.
+- A turn without a step begins the whole wait again, and the test for its cause is coarse: any mobility, or the fault of any sensor during it, suffices.
+- The independent checker counts a hindered training in full, because `history` does not export the simulator's rows.
+
+The bound after a crash is now stricter than the protocol's design. A first restart, or one with an empty disk, also forgets the stale attempts, so a relay that crashes
+late in a long wait could miss it. No seed did.
 
 ## Test
 
-`tests/verify/test_unlisted_allowances.py`, `tests/verify/test_links.py` and `tests/checker/test_verdict_limits.py`.
-The exposed misses are expected failures in `tests/seeded/test_deadlines.py` and `tests/faults/test_late_handoffs.py`.
+`tests/verify/test_unlisted_allowances.py`, `tests/verify/test_links.py`, `tests/verify/test_inclusion_waits.py`, `tests/verify/test_unexplained_attempts.py`, `tests/simulation/test_idle_time.py` and `tests/checker/test_verdict_limits.py`.
+The exposed misses are expected failures in `tests/seeded/test_deadlines.py` and `tests/seeded/test_late_takeover.py`.

@@ -13,7 +13,7 @@ from orbitsplit import load_scenario
 from orbitsplit.experiment.inputs import describe_inputs
 from orbitsplit.experiment.output_directory import initialize_run_directory
 from orbitsplit.records.layout import DIVERGENCE_FILE
-from orbitsplit.records.written_lengths import get_length_directory
+from orbitsplit.records.written_lengths import delete_written_lengths, get_length_directory
 
 LOG_NAME = "history/relay-0.log"
 # No log is synced after the start. The file `length` gets the length of LOG_NAME at version 1.
@@ -65,6 +65,16 @@ def test_rows_that_a_disk_lost_without_a_reboot_are_an_omission(tmp_path, is_del
     verdict = resume_with_cold_start(directory)
     assert verdict.passed, verdict.format_text()
     assert verdict.get_check("P2").result == "partial"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lengths are kept by path")
+def test_rows_that_a_disk_lost_before_a_move_are_an_omission(tmp_path):
+    directory = run_killed_job(tmp_path / "run")
+    os.truncate(directory / LOG_NAME, int((tmp_path / "length").read_text()))
+    try:
+        assert resume_with_cold_start(directory.rename(tmp_path / "moved")).passed
+    finally:
+        delete_written_lengths(directory)
 
 
 def test_rows_that_a_relay_never_wrote_are_a_violation(tmp_path):
