@@ -135,6 +135,9 @@ def is_overdue(records: RunRecords, term: events.TermStarted, held_until_us: int
     # The round cannot move while the satellite with the next pass is cut off.
     rows = contacts.select_rows(contacts.source >= records.names.satellite_count)
     rows = rows.select_rows((rows.destination != term.satellite) & (rows.end_us > term.pass_end_us))
+    if term.anchor_region < 0 and term.cause != "takeover":  # The round has just left that pass.
+        predecessor = records.roles.find_aggregator(term.time_us - 1)
+        rows = rows.select_rows((rows.destination != predecessor) | (rows.start_us > term.time_us))
     successor = rows.destination[rows.start_us.argmin()] if len(rows.source) else None
     periods = merge_intervals(
         exemptions.periods
