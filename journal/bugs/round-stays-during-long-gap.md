@@ -16,6 +16,8 @@ The search for a successor covers four hours. Without a result, the aggregator k
 
 It then hands off to a reachable satellite without a pass. That term is over no region, and hands off when the search finds a pass, or when its own satellite is about to have one. A longer search was no option, because the plan retains only so many blocks. The cost is one more handoff for each such gap.
 
+The new terms exposed a false violation in geometry 10435. `verify` took the predecessor's ending pass for the next one, and so did not see that the satellite with the next pass was cut off.
+
 ## Test
 
 `tests/protocol/test_long_coverage_gap.py`
