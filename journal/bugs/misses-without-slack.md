@@ -21,6 +21,7 @@ The random geometries, the seeded trials, and a directed job on a ring.
   confirmed by a change, is that the other relays' requests preempt it.
 - **1007100221.** On links of 0.34 kbit/s, the fetch ends 2.8 s after the ideal one, probably behind the last contribution's outcome. The gateway and its successor crash 0.4 s after the ideal upload's end.
 - **10790.** The crosslinks form six groups of four, which join briefly in pairs. Only the successor moves towards the next pass, and the quorum stays behind.
+  The first pass's group is not joined to the second's until after that pass. Reaching a later one takes changes of replicas through several groups, each during a join of two to five minutes.
 - **The ring.** Every quorum crosses a slow link, which carries 187 KB in 5,000 s. A commit needs about 24 KB of it, so a protocol could meet the deadline.
   This one queues 13.8 MB of repeated writes on one such link in that time, and 272 KB of replies on another: neither backs off with the link's real rate.
 

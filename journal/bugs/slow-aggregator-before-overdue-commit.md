@@ -20,7 +20,7 @@ After an outage of all sensors, the commit is due as soon as the ideal cycle end
 - A reply that is sent in the slot of its request avoids the same satellites.
 
 In 200 directed trials, all sensors were down for 4W, and the aggregator or a replica was slowed up to 0.8W before their return. 35 missed a deadline before, 7 of them of rule 1.
-Afterwards 23 did, 3 of rule 1, and all are among the 35. That was measured before the margin of half a second was added. Most of the rest have a slowed gateway, or a slowdown within seconds of the upload.
+Afterwards 22 did, 3 of rule 1, and all are among the 35. Most of the rest have a slowed gateway, or a slowdown within seconds of the upload.
 
 Cost: in such a round, 0.25 s of up to five links' time for each test, at the lowest priority, and at most the size of four updates. A job that commits within every 2W sends none.
 
