@@ -23,7 +23,6 @@ def test_higher_target_runs_nothing(tmp_path):
     assert resume_without_replay(tmp_path / "run", overrides) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="a cold start cancels every stop")
 @pytest.mark.parametrize("limit", [{"stop.max_versions": 2}, {"stop.max_time_s": 1000}], ids=str)
 def test_cold_start_after_a_removed_target_keeps_the_stop(tmp_path, limit):
     expected = resume_run(tmp_path / "run", TARGET | limit).summary
