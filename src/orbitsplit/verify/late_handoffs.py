@@ -116,12 +116,17 @@ def _find_recovery_end_us(records: RunRecords, contacts: Contacts, set_us: int, 
 def _has_coming_pass(
     records: RunRecords, contacts: Contacts, aggregator: int, start_us: int, end_us: int
 ) -> bool:
-    """Return whether another satellite is live when its contact with a relay begins in the range."""
+    """Return whether another satellite is live when its contact with a relay begins in the range.
+
+    For a range that ends, it must also be live at `start_us`, when it would have to take the round.
+    """
     rows = contacts.select_rows(contacts.source >= records.names.satellite_count)
     rows = rows.select_rows((rows.end_us > start_us) & (rows.start_us < end_us))
     rises = zip(rows.destination.tolist(), rows.start_us.clip(min=start_us).tolist(), strict=True)
     return any(
-        satellite != aggregator and not records.faults.is_silent(satellite, rise_us, rise_us)
+        satellite != aggregator
+        and not records.faults.is_silent(satellite, rise_us, rise_us)
+        and (end_us == NEVER_US or not records.faults.is_silent(satellite, start_us, start_us))
         for satellite, rise_us in rises
     )
 
