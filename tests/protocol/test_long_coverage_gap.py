@@ -1,9 +1,11 @@
 """F1 when the next pass is beyond the search for a successor."""
 
+import itertools
+
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
 from tests.seeded import contact_plans
-from tests.seeded.promises import select_rows
+from tests.seeded.promises import ViolationError, select_rows
 
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
@@ -28,3 +30,36 @@ def test_aggregator_hands_off_before_a_gap_of_five_hours(tmp_path, satellites):
     assert terms[1].cause == "handoff"
     assert terms[1].time_us <= WINDOW_S * SECOND_US
     assert sum(term.time_us < last_s * SECOND_US for term in terms) <= 3 * len(satellites)
+
+
+def create_sparse_scenario(directory, overrides):
+    """Ten satellites all have crosslinks to each other, and take turns with a pass every two hours."""
+    overrides = {"stop.max_commit_gap_s": 2 * GAP_S} | overrides
+    scenario, end_s = create_ring_scenario(directory, 10, 1, overrides=overrides), 100_000
+    rows = []
+    for pair in itertools.combinations(range(10), 2):
+        rows += contact_plans.format_contact(
+            *(f"satellite-{item}" for item in pair), 0, end_s, 2000
+        )
+    for index, start_s in enumerate(range(0, end_s, 7200)):
+        names = f"satellite-{index % 10}", "relay-0"
+        rows += contact_plans.format_contact(*names, start_s, start_s + WINDOW_S, 64)
+    contact_plans.write_contact_plan(directory / "plan.csv", rows)
+    return scenario
+
+
+def test_idle_satellite_holds_the_round_while_the_next_two_are_down(tmp_path):
+    fault = {
+        "kind": "crash",
+        "targets": ["satellite-1", "satellite-2"],
+        "at_s": 5,
+        "duration_s": 3000,
+    }
+    trial = run_job(create_sparse_scenario(tmp_path, {"faults": [fault]}), 3100)
+    assert select_rows(trial.events, events.TermStarted)[1].time_us <= WINDOW_S * SECOND_US
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="live successors stay suspected")
+def test_idle_satellite_hands_off_although_half_of_the_contacts_fail(tmp_path):
+    overrides = {"links.contact_failure_fraction": 0.5, "seed": 9}
+    run_job(create_sparse_scenario(tmp_path, overrides), 3100)
