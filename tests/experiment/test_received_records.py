@@ -18,8 +18,9 @@ from tests.experiment.test_deletion import (
     write_files,
 )
 
-from orbitsplit import InputError, load_run, run_job
+from orbitsplit import InputError, load_run, run_job, verify_run
 from orbitsplit.backends.cluster.archive import pack_files
+from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.errors import RestartError
 from orbitsplit.experiment.continuation.checkpoint_copy import (
     CheckpointCopy,
@@ -162,6 +163,24 @@ def test_copy_keeps_the_users_files_and_the_cluster_id(sources, extended_directo
     assert list_missing_files(extended_directory, names) == []
     assert len(load_run(extended_directory).manifests) == 5
     assert not (extended_directory / "checkpoints/copy").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="the restored copy has no disks")
+@pytest.mark.parametrize("is_replay_failed", [False, True], ids=["replay", "cold_start"])
+def test_restored_copy_has_disks(sources, extended_directory, tmp_path, is_replay_failed):
+    send_checkpoint(sources / "killed", extended_directory)
+    restore_checkpoint_copy(extended_directory)
+    shutil.rmtree(extended_directory / "checkpoints")
+    versions = read_versions(extended_directory)
+    assert recover_versions(extended_directory, tmp_path / "recovered/versions") == 5
+    assert read_versions(tmp_path / "recovered") == versions
+    assert verify_run(extended_directory).passed
+    if is_replay_failed:
+        (extended_directory / "before-replay").mkdir()
+        (extended_directory / "before-replay/divergence.txt").write_text("another build")
+    run = resume_job(extended_directory)
+    assert run.verdict.passed and bool(run.summary["replay_failure"]) == is_replay_failed
+    assert versions.items() <= read_versions(extended_directory).items()
 
 
 def test_copy_that_lacks_a_version_leaves_the_runs_own(sources, extended_directory, tmp_path):
