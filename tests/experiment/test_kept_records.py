@@ -39,7 +39,6 @@ def other_device_directory(tmp_path):
         yield Path(directory)
 
 
-@pytest.mark.xfail(strict=True, reason="the rewind discards a version at the time of the stop")
 def test_extension_keeps_a_final_version_at_the_time_limit(long_run, tmp_path):
     time_s, directory = long_run.read_commit_times_s()[3], tmp_path / "run"
     short_run = resume_job(directory, [f"stop.max_time_s={time_s}"])
@@ -53,7 +52,6 @@ def test_extension_keeps_a_final_version_at_the_time_limit(long_run, tmp_path):
     assert_same_record(directory, long_run.path)
 
 
-@pytest.mark.xfail(strict=True, reason="a rename fails with EXDEV")
 @pytest.mark.parametrize("name", ["versions", "audit", "nodes", "history"])
 def test_extension_with_a_directory_on_another_file_system(
     long_run, tmp_path, other_device_directory, name

@@ -165,7 +165,6 @@ def test_copy_keeps_the_users_files_and_the_cluster_id(sources, extended_directo
     assert not (extended_directory / "checkpoints/copy").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="the restored copy has no disks")
 @pytest.mark.parametrize("is_replay_failed", [False, True], ids=["replay", "cold_start"])
 def test_restored_copy_has_disks(sources, extended_directory, tmp_path, is_replay_failed):
     send_checkpoint(sources / "killed", extended_directory)

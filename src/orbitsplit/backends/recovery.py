@@ -139,7 +139,7 @@ def recover_versions(run_directory: Path, output_directory: Path) -> int:
     if not (run_directory / NODE_DIRECTORY).is_dir():
         if (run_directory / UNPACKED_COPY_FILE).exists():
             with tempfile.TemporaryDirectory(prefix="orbitsplit-") as directory:
-                _extract_checkpoint_disks(run_directory, Path(directory))
+                extract_checkpoint_disks(run_directory, Path(directory))
                 return recover_versions(Path(directory), output_directory)
         raise InputError(f"{run_directory} is not a run directory: it has no nodes/")
     if output_directory.exists() and (
@@ -159,20 +159,20 @@ def recover_versions(run_directory: Path, output_directory: Path) -> int:
     )
 
 
-def _extract_checkpoint_disks(run_directory: Path, directory: Path) -> None:
-    """Write the satellites' disks in the run's only checkpoint to `nodes/` of `directory`."""
+def extract_checkpoint_disks(run_directory: Path, directory: Path) -> None:
+    """Write the nodes' disks in the run's only checkpoint to `nodes/` of `directory`."""
     files = LogFiles(run_directory, open_limit=0)
     (directory / NODE_DIRECTORY).mkdir()
-    for path in run_directory.glob(f"{CHECKPOINT_DIRECTORY}/*/satellite-*"):
+    patterns = (f"{CHECKPOINT_DIRECTORY}/*/{kind}-*" for kind in ("satellite", "relay"))
+    for path in (path for pattern in patterns for path in run_directory.glob(pattern)):
         reader = StateReader(files, f"{CHECKPOINT_DIRECTORY}/{path.parent.name}", {})
         with contextlib.suppress(JobError):  # Other disks have copies of a damaged one's versions.
             values = reader.read_disk_values(path.name)
             (target := directory / NODE_DIRECTORY / path.name).mkdir()
             (target / DISK_FILE).write_bytes(encode_disk(values))
-    first = next(read_versions(list_satellite_disks(directory)))
-    if is_partial_version(
-        first.file
-    ):  # No checkpoint has the frozen part, which each file begins with.
+    first = next(read_versions(list_satellite_disks(directory), 0), None)
+    # No checkpoint has the frozen part, which each file begins with.
+    if first and is_partial_version(first.file):
         file = Run(run_directory).get_version_path(first.info.number).read_bytes()
         install_frozen_part(directory, file[: len(file) - len(split_file(first.file)[1])])
 

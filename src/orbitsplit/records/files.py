@@ -2,9 +2,11 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import hashlib
 import os
+import shutil
 import stat
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
@@ -81,6 +83,32 @@ def rename_exclusively(source: Path, target: Path) -> None:
     except FileExistsError:
         raise InputError(f"{target}: already exists, and is never overwritten") from None
     source.replace(target)
+
+
+def move_entry(source: Path, target: Path) -> None:
+    """Move a file, link or tree, also to another file system. After a kill, repeat the call.
+
+    `target` never has a partial file, and a copy is synced before its source is deleted.
+    """
+    try:
+        source.replace(target)
+    except OSError as error:
+        if error.errno != errno.EXDEV:
+            raise
+        if source.is_dir() and not source.is_symlink():
+            target.mkdir(exist_ok=True)
+            sync_directory(target.parent)
+            for path in list(source.iterdir()):
+                move_entry(path, target / path.name)
+            source.rmdir()
+            return
+        temporary_path = _get_temporary_path(target)
+        shutil.copy2(source, temporary_path, follow_symlinks=False)
+        if not temporary_path.is_symlink():
+            sync_paths([temporary_path])
+        temporary_path.replace(target)
+        sync_directory(target.parent)
+        source.unlink()
 
 
 def write_once(path: Path, data: bytes) -> None:

@@ -9,7 +9,7 @@ import shutil
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
-from orbitsplit.records.files import sync_directory, sync_paths
+from orbitsplit.records.files import move_entry, sync_directory, sync_paths
 from orbitsplit.records.layout import (
     BACKUP_DIRECTORY,
     DRAIN_DIRECTORY,
@@ -104,7 +104,7 @@ def _move_files(source: Path, target: Path, names: Iterable[Path]) -> None:
     parents: set[Path] = set()
     for name in names:
         (target / name).parent.mkdir(parents=True, exist_ok=True)
-        (source / name).replace(target / name)
+        move_entry(source / name, target / name)
         parents |= {target, (target / name).parent, (source / name).parent}
     sync_paths(list(parents))
 

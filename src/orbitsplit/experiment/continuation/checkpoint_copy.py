@@ -1,6 +1,6 @@
 """The copy of a job's last checkpoint that the launcher keeps while a cluster's worker runs the job.
 
-It is not a run, because it has no disks. The launcher stores its archives as they arrive, and the
+It is not a run, because it has no `nodes/`. The launcher stores its archives as they arrive, and the
 job that continues from it unpacks them. Logs and versions only grow, so each byte travels once.
 """
 
@@ -16,6 +16,7 @@ import msgspec
 
 from orbitsplit.backends.cluster.archive import Archive, compress_content, unpack_files
 from orbitsplit.backends.host_files import LogFiles
+from orbitsplit.backends.recovery import extract_checkpoint_disks
 from orbitsplit.errors import InputError, JobError, RestartError
 from orbitsplit.experiment.continuation.installation import create_staging_directory
 from orbitsplit.experiment.continuation.received_records import accept_staged_records
@@ -69,7 +70,7 @@ def pack_checkpoint(directory: Path, byte_counts: Mapping[str, int]) -> Checkpoi
                 increment[path], sizes[path] = compress_content(content), len(content)
         state = {
             path: compress_content((directory / path).read_bytes())
-            for path in checkpoint.list_paths()
+            for path in (*checkpoint.list_paths(), layout.CLOCK_FILE)  # A cold start needs it.
             if path not in sizes
         }
     except (InputError, JobError, OSError):
@@ -131,12 +132,15 @@ def restore_checkpoint_copy(run_directory: Path) -> None:
     if (state_path := _find_state_path(run_directory)) is None:
         return
     staging = create_staging_directory(run_directory)
-    store = CheckpointStore(staging)
-    with contextlib.suppress(*_DAMAGE_ERRORS, InputError):
+    store, has_disks = CheckpointStore(staging), False
+    with contextlib.suppress(*_DAMAGE_ERRORS, InputError, JobError):
         _unpack_copy(state_path, staging)
         _restore_merged_payloads(staging)
         store.load_checkpoints()
-    if store.checkpoints:
+        if store.checkpoints:
+            extract_checkpoint_disks(staging, staging)  # They replace the run's own disks.
+            has_disks = True
+    if has_disks:
         with contextlib.suppress(RestartError):
             accept_staged_records(run_directory)
     remove_entries(run_directory, [layout.STAGING_DIRECTORY, layout.CHECKPOINT_COPY_DIRECTORY])

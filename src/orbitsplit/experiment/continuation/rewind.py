@@ -11,16 +11,17 @@ import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.output_directory import read_json, write_json
-from orbitsplit.records.events import TrainingStopped
+from orbitsplit.records.events import BATTERIES_DEPLETED, TrainingStopped
 from orbitsplit.records.layout import REWIND_FILE, RUN_FILE
 from orbitsplit.records.run import Run
-from orbitsplit.units import to_microseconds
+from orbitsplit.units import to_microseconds, to_seconds
 
 
 class Rewind(msgspec.Struct):
     time_us: int  # the first that is discarded
     version_count: int | None = None  # if set, the other versions are discarded too
     fork_source: str | None = None
+    keeps_version_at_time: bool = False  # a version that commits at `time_us` is the final one
 
 
 def read_rewind(run_directory: Path) -> Rewind | None:
@@ -38,8 +39,13 @@ def find_stop(run: Run) -> TrainingStopped | None:
 
 def request_extension(run_directory: Path) -> None:
     """Have the job discard its drain, if it has begun one."""
-    if (stop := find_stop(Run(run_directory))) and read_rewind(run_directory) is None:
-        write_rewind(run_directory, Rewind(stop.time_us))
+    run = Run(run_directory)
+    if (stop := find_stop(run)) and read_rewind(run_directory) is None:
+        is_at_limit = stop.reason == "max_time" and (
+            to_seconds(stop.time_us) <= run.settings["stop"].get("max_time_s", 0)
+        )
+        is_kept = is_at_limit or stop.reason == BATTERIES_DEPLETED
+        write_rewind(run_directory, Rewind(stop.time_us, keeps_version_at_time=is_kept))
 
 
 def read_kept_commit_times_us(run: Run, rewind: Rewind | None) -> dict[int, int]:
@@ -55,7 +61,7 @@ def read_kept_commit_times_us(run: Run, rewind: Rewind | None) -> dict[int, int]
         for number, time_us in times_us.items()
         if rewind is None
         or (
-            time_us < rewind.time_us
+            time_us < rewind.time_us + rewind.keeps_version_at_time
             and (rewind.version_count is None or number < rewind.version_count)
         )
     }
