@@ -17,7 +17,7 @@ The relay uploaded to one gateway. It asked for the missing bytes a tick after t
 A commit may be overdue 2W after the close of the upload's base, if the relay knows no later version. On uncontended links it then sends a copy to every other gateway in view,
 queries a gateway as soon as that rises, and sends it the payload's last bytes during the query. It makes no copies if those of all relays would fill a crosslink for half a tick.
 
-Of the campaign's 400 jobs, 64 missed a deadline before this fix and [that of unused grants](unused-grant-keeps-booking.md), and 50 after: 15 pass, and one more misses. Misses of rule 1 fell from 20 to 15.
+Of the campaign's 400 jobs, 64 missed a deadline before this fix and [that of unused grants](unused-grant-keeps-booking.md), and 50 after: 15 pass, and one more missed, until a cancelled booking brought the others forward. Misses of rule 1 fell from 20 to 15.
 The effect on the seeded campaign's rate was not measured; 600 new seeds have no violation. Cost: one more upload for each gateway in view, also after a planned gap without a fault.
 
 These remain. In the 50 jobs, 25 have a slowdown, 18 a paused satellite and 7 a relay's fault:

@@ -15,7 +15,8 @@ Only its planned end released a booking, whether the grant was undeliverable or 
 ## Fix
 
 While relays wait, the gateway checks three link timeouts after a grant, and then at every poll, that the relay's link is in use. Otherwise it cancels the booking.
-That covers a relay that fails during its upload, which a reaction to the undeliverable grant would not. Cost: a gateway with a queue wakes at every poll.
+The bookings behind it move forward. The first version left them late, so another upload became urgent and preempted one that was about to end.
+The check covers a relay that fails during its upload, which a reaction to the undeliverable grant would not. Cost: a gateway with a queue wakes at every poll.
 
 ## Test
 

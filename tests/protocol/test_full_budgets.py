@@ -98,3 +98,18 @@ def test_booking_of_a_silent_relay_goes_to_the_next_one(tmp_path, failure_s):
     assert [relay for relay, _ in fixture.collect_replies(max(failure_s - 1, 0))] == [0]
     ((relay, grant),) = fixture.collect_replies(5)
     assert (relay, grant.byte_count) == (1, 70 * BYTES_PER_S)
+
+
+def test_cancelled_booking_brings_forward_the_one_behind_it(tmp_path):
+    fixture = create_gateway(tmp_path)
+    fixture.context.device.is_transmitting = lambda node: False
+    fixture.context.device.is_receiving = lambda node: node != FIRST_RELAY
+    fixture.announce_version(0)
+    for relay, upload_s in enumerate((5, 30)):
+        fixture.request_upload(relay, upload_s * BYTES_PER_S)
+    fixture.request_upload(2, 10 * BYTES_PER_S)
+    grants = fixture.collect_replies(60)
+    assert [(relay, grant.finish_us // SECOND_US) for relay, grant in grants[1:]] == [
+        (1, 35),
+        (2, 43),
+    ]

@@ -133,6 +133,19 @@ class Budget(Generic[Request]):
         self.bookings.pop(node, None)
         self._update_booked_until()
 
+    def release_booking(self, node: int) -> None:
+        """Cancel the running booking of `node`, and bring forward those that waited for it."""
+        released = self.bookings[node]
+        rest_count = (released.end_us - self._context.now_us) * released.kbit_s / 8000
+        gain_us = compute_transmission_us(min(released.byte_count, rest_count), self.kbit_s)
+        for item in self._list_running(node):
+            is_behind = (
+                item.end_us > released.end_us and item.kbit_s + released.kbit_s > self.kbit_s
+            )
+            if is_behind and not item.rest_us:
+                item.end_us -= gain_us
+        self.cancel_booking(node)
+
     def _update_booked_until(self) -> None:
         self.booked_until_us, used_kbit_s = 0, 0.0
         for item in reversed(self._list_running()):

@@ -263,7 +263,7 @@ class Gateway:
             ):
                 context.count_branch("unused_grant_cancelled")
                 del self._upload_due_us[node]
-                uplink.cancel_booking(node)
+                uplink.release_booking(node)
 
     def _schedule_grant_check(self) -> None:
         context = self._context
