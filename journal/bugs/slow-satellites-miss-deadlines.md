@@ -61,5 +61,6 @@ two more failed, and the aggregator was then paused or cut off. They had 814 req
 ## Test
 
 tests/protocol/test_impaired_satellites.py and test_slow_gateways.py have the directed tests, and an expected failure for the copies that are all lost or slow.
-test_missed_deadlines.py has the four cases and `uploads_share_slow_gateway`; that one and `aggregator_fault_after_gap` are expected to fail. The mutations `candidate_ignores_witness` and
+test_missed_deadlines.py has the four cases and `uploads_share_slow_gateway`, which has passed since [unused grants](unused-grant-keeps-booking.md) are cancelled. Its cause remains:
+`uploads_share_longer_slowdown`, whose fault is 9 s longer, and `aggregator_fault_after_gap` are expected to fail. The mutations `candidate_ignores_witness` and
 `witness_replaces_every_copy` guard the witnesses. No test shows the priority of votes by itself.

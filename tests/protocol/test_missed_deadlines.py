@@ -23,7 +23,8 @@ OPEN_MISS = pytest.mark.xfail(
         "two_losses_and_slow_replica",
         "slow_gateway_delays_delivery",
         pytest.param("aggregator_fault_after_gap", marks=OPEN_MISS),
-        pytest.param("uploads_share_slow_gateway", marks=OPEN_MISS),
+        "uploads_share_slow_gateway",
+        pytest.param("uploads_share_longer_slowdown", marks=OPEN_MISS),
     ],
 )
 def test_job_meets_its_deadlines(name, tmp_path):
