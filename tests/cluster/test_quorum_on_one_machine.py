@@ -2,6 +2,7 @@
 
 import itertools
 
+import pytest
 from tests.cluster.loopback import (
     WAIT_TIMEOUT_S,
     kill_tree,
@@ -30,6 +31,25 @@ sensor_step_s = 30
 relay_step_s = 1
 learning_rate = 0.005
 """
+# It extends the version gate: relay 0's process is killed once, at a replay's first version.
+KILL_IN_REPLAY = """
+import os, signal
+
+
+def install_gate(coordinator_type, install_limit=install_gate):
+    install_limit(coordinator_type)
+    publish_version = coordinator_type.publish_version
+
+    def kill_and_publish(coordinator, published):
+        if coordinator._replay and not (marker := Path(__file__).with_name("killed")).exists():
+            marker.touch()
+            for entry in coordinator._cluster.describe_processes():
+                if "relay-0" in entry["nodes"]:
+                    os.kill(entry["pid"], signal.SIGKILL)
+        return publish_version(coordinator, published)
+
+    coordinator_type.publish_version = kill_and_publish
+"""
 
 
 def write_scenario(directory):
@@ -47,13 +67,23 @@ def write_scenario(directory):
     return directory / "scenario.toml"
 
 
-def test_job_survives_the_loss_of_that_machine(cluster, version_gate, tmp_path):
+@pytest.mark.parametrize(
+    "has_fault_in_replay",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the replay diverges"))],
+)
+def test_job_survives_the_loss_of_that_machine(
+    cluster, version_gate, tmp_path, has_fault_in_replay
+):
+    if has_fault_in_replay:
+        with version_gate.limit_path.with_name("sitecustomize.py").open("a") as stream:
+            stream.write(KILL_IN_REPLAY)
     path, directory = write_scenario(tmp_path), tmp_path / "run"
     expected = run_job(path, tmp_path / "local", process_limit=1, report=False)
     commit_s = expected.training_metrics[3]["time_s"]
     version_gate.allow_versions(2)
+    options = ["--processes=6", "--set=runtime.checkpoint_interval_s=1e6"]
     launcher = cluster.start_command(
-        "run", path, "--output", directory, "--processes=6", placement="spread"
+        "run", path, "--output", directory, *options, placement="spread"
     )
     status = wait_for_version(directory, 2)
     (worker,) = {
@@ -66,6 +96,7 @@ def test_job_survives_the_loss_of_that_machine(cluster, version_gate, tmp_path):
     kill_tree(worker.pid)
     version_gate.allow_versions()
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
+    assert version_gate.limit_path.with_name("killed").exists() == has_fault_in_replay
     summary = read_json(directory / "summary.json")
     assert (summary["final_digest"], summary["lost_machine_count"]) == (
         expected.summary["final_digest"],

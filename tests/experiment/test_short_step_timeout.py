@@ -36,3 +36,18 @@ def test_limit_is_exact(tmp_path):
     overrides = SHORT_TIMEOUT | {"round.step_timeout_s": reply_s}
     run = resume_run(tmp_path / "run", overrides | {"training.steps_per_round": 1})
     assert run.summary["status"] == "finished"
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the highest latency counts")
+def test_overridden_latency_does_not_count(tmp_path):
+    impairments = [{"tier": "sensor", "latency_s": latency_s} for latency_s in (200, 0)]
+    overrides = {"round.step_timeout_s": 100, "links.impairments": impairments}
+    assert resume_run(tmp_path / "run", overrides).summary["status"] == "finished"
+
+
+def test_latency_of_all_regions_counts(tmp_path):
+    impairments = [{"tier": "sensor", "latency_s": 200}]
+    with pytest.raises(InputError, match="step_timeout_s = 100"):
+        resume_run(
+            tmp_path / "run", {"round.step_timeout_s": 100, "links.impairments": impairments}
+        )
