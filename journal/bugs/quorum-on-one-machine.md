@@ -18,6 +18,8 @@ If a loss that should be tolerated takes a quorum or all holders of a shard, the
 
 Rejected: counting copies by domain would make commits wait for four replicas in every job, spread or not, and a successor from another domain can be a worse pass.
 
+A review killed one process during that replay. The replay diverged, and its cold start lacked the version, so the job failed as before. An unplanned fault during a spread job's replay now ends the attempt, and the replay starts again. A process that dies in five replays in succession fails the job, which keeps its disks and versions.
+
 ## Test
 
 `tests/cluster/test_quorum_on_one_machine.py`. The original case now exits with 0; its script then fails, because the history no longer has the fault that it prints.

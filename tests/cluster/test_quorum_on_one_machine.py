@@ -67,10 +67,7 @@ def write_scenario(directory):
     return directory / "scenario.toml"
 
 
-@pytest.mark.parametrize(
-    "has_fault_in_replay",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the replay diverges"))],
-)
+@pytest.mark.parametrize("has_fault_in_replay", [False, True])
 def test_job_survives_the_loss_of_that_machine(
     cluster, version_gate, tmp_path, has_fault_in_replay
 ):

@@ -282,6 +282,11 @@ class JobCoordinator:
             self._needs_checkpoint = self._cluster is not None
             self._has_lost_disks |= isinstance(row, FaultFired) and row.disk == "empty"
             is_undone = self._is_in_sweep and not has_resumed_cold(self._events)
+            if self._cluster and self._replay and isinstance(row, FaultFired):
+                # The replay would diverge, and its cold start can lack a lost machine's versions.
+                if lost_count := self._cluster.get_lost_machine_count():
+                    raise MachinesLostError(lost_count)
+                is_undone = True
             if is_undone and isinstance(row, FaultFired):
                 raise RestartError(f"unplanned faults: {[describe_fault(self._world, row)]}")
 
