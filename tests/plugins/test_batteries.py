@@ -197,7 +197,6 @@ def test_job_ends_when_the_last_live_sensor_is_depleted(run_tiny, kind, target, 
     assert verdict.passed, verdict.format_text()
 
 
-@pytest.mark.xfail(strict=True, reason="the job ends before the move")
 @pytest.mark.parametrize("timing", [{"at_s": 3600}, {"at_s": 0, "delay_s": 3600}], ids=str)
 def test_job_waits_for_a_scheduled_move_from_a_lost_relay(run_tiny, timing):
     """The other relays' sensors are depleted at about 2,400 s."""

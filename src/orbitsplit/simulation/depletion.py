@@ -1,10 +1,11 @@
 """Decides when the batteries have ended training."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 import numpy as np
 
 from orbitsplit.records.events import FaultFired
+from orbitsplit.simulation.faults import FaultSchedule
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
@@ -28,21 +29,22 @@ class DepletionMonitor:
         elif row.end_us == NEVER_US and not row.rate_factor:
             self._lost_nodes.update(row.nodes)
 
-    def is_exhausted(self, now_us: int) -> bool:
+    def is_exhausted(self, now_us: int, faults: FaultSchedule) -> bool:
         """Return whether a sensor is depleted, and every other one with a clip is too or is lost."""
         if not self._depleted_sensors:
             return False
+        moving_nodes = self._moved_nodes | faults.list_movable_nodes() if self._lost_nodes else ()
         return all(
-            sensor in self._depleted_sensors or self._is_lost(sensor, now_us)
+            sensor in self._depleted_sensors or self._is_lost(sensor, now_us, moving_nodes)
             for sensor in map(int, np.flatnonzero(self._world.partition.clip_counts))
         )
 
-    def _is_lost(self, sensor: int, now_us: int) -> bool:
+    def _is_lost(self, sensor: int, now_us: int, moving_nodes: Container[int]) -> bool:
         names = self._world.names
         node = names.satellite_count + names.relay_count + sensor
         if node in self._lost_nodes:
             return True
-        if node in self._moved_nodes or not self._lost_nodes:
+        if node in moving_nodes or not self._lost_nodes:
             return False
         relay, _, next_move_us = self._world.mobility.get_attachment(sensor, now_us)
         return names.satellite_count + relay in self._lost_nodes and next_move_us == NEVER_US

@@ -133,6 +133,17 @@ class FaultSchedule:
         times_us += [entry.time_us for entry in self._pending if entry.index in crashes]
         return min(times_us, default=NEVER_US)
 
+    def list_movable_nodes(self) -> set[int]:
+        """Return the nodes that a `move` which has yet to fire can target."""
+        pending_indices = {entry.index for entry in self._pending}
+        return {
+            node
+            for state in self._states
+            if state.fault.kind == "move"
+            and (state.armed_us != NEVER_US or state.index in pending_indices)
+            for node in state.fixed_nodes
+        }
+
     def handle_trigger(self, now_us: int, trigger: str) -> None:
         for state in self._states:
             if state.awaits_trigger(trigger) and state.armed_us <= now_us:

@@ -294,7 +294,7 @@ class Simulation:
             self._stop_if_exhausted()
 
     def _stop_if_exhausted(self) -> None:
-        if self._depletion.is_exhausted(self.now_us):
+        if self._depletion.is_exhausted(self.now_us, self.faults):
             self.request_stop(events.BATTERIES_DEPLETED)
 
     def replace_dead_hosts(self) -> list[str]:
