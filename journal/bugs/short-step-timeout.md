@@ -14,7 +14,7 @@ Only the upper limit of a training's duration was checked.
 
 ## Fix
 
-A new job or sweep is refused with the fastest reply's time, and `plan` gives that reason. Latency counts only if no impairment is limited to a region, so a feasible job is never refused.
+A new job or sweep is refused with the fastest reply's time, and `plan` gives that reason. The latency is the lowest that applies to any region. The first fix took the highest of all entries, and a review found that it refused a feasible job whose later entry overrode an earlier one.
 
 ## Test
 

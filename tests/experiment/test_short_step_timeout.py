@@ -38,7 +38,6 @@ def test_limit_is_exact(tmp_path):
     assert run.summary["status"] == "finished"
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the highest latency counts")
 def test_overridden_latency_does_not_count(tmp_path):
     impairments = [{"tier": "sensor", "latency_s": latency_s} for latency_s in (200, 0)]
     overrides = {"round.step_timeout_s": 100, "links.impairments": impairments}

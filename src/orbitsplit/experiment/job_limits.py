@@ -23,6 +23,8 @@ from orbitsplit.protocol.consensus.record import REPLICA_COUNT
 from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
 from orbitsplit.records.layout import REPLAYED_ENTRIES, RUN_FILE, find_record_root
 from orbitsplit.scenario.link_budget import check_crosslink_rate
+from orbitsplit.scenario.sections.network import Impairment
+from orbitsplit.simulation.link_quality import get_link_quality
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US
 
@@ -44,8 +46,12 @@ def explain_short_step_timeout(world: World) -> str | None:
     scenario, sensors = world.scenario, world.sensors
     if not scenario.round.step_timeout_s:
         return None
-    if any(entry.region for entry in scenario.links.impairments):  # Others may have less latency.
-        scenario = replace(scenario, links=replace(scenario.links, impairments=()))
+    latency_us = min(
+        get_link_quality(scenario.links, "sensor", region).latency_us
+        for region in world.relays.region_names
+    )
+    fastest = Impairment(tier="sensor", latency_s=latency_us / SECOND_US)
+    scenario = replace(scenario, links=replace(scenario.links, impairments=(fastest,)))
     first_us = min(
         compute_step_durations(scenario, world.learner, kbit_s, step_us).first_us
         for kbit_s, step_us in set(
