@@ -30,14 +30,16 @@ from orbitsplit.experiment.cluster.workers import WorkerTable
 LONG_JOB = ["--set=stop.max_versions=25", "--processes=12"]
 LARGE_MODEL = "--set=model.hidden_units=[96]"  # its packets' bodies are detached
 # The root's timeout for an agent expires once the test has stopped it, and never because of load.
+# The silence is the fence timeout of the default `hang_timeout_s` of 60 s.
 EXPIRING_TIMEOUT = """
+import time
 from orbitsplit.backends.cluster.agent_pool import AgentPool
 
 
 def probe_and_expire(pool, probe_machines=AgentPool.probe_machines):
     for machine in pool._probe_times_s:
         if Path(__file__).with_name(f"stopped-{pool._group.addresses[machine][1]}").exists():
-            pool._probe_times_s[machine] -= pool._hang_timeout_s
+            pool._probe_times_s[machine] = time.monotonic() - (2 * 60 + 1)
     probe_machines(pool)
 
 
