@@ -172,7 +172,8 @@ class _ReasonChecker:
             start_us = sent.time_us if sent and sent.time_us <= row.time_us else 0
             node = self._records.names.satellite_count + row.relay
             if not self._records.faults.has_crashed(node, start_us, row.time_us):
-                return "its relay had not crashed"
+                cause = "the job ended first, and " if row.reason == "job_ended" else ""
+                return f"{cause}its relay had not crashed"
         elif isinstance(row, events.ContributionSuperseded):
             bases = self._rising_bases[row.relay]
             index = bisect.bisect_right(bases, row.time_us, key=lambda item: item[0])
