@@ -44,7 +44,6 @@ def create_model(input_shape, class_count, kind):
     head = nn.Linear(8, class_count)
     return nn.Sequential(nn.Conv2d(input_shape[0], 8, 3), *pooling, LAYERS[kind](), head)
 """
-OPEN = pytest.mark.xfail(strict=True, reason="each phase has the tensors of its own factory call")
 
 
 @pytest.mark.parametrize(
@@ -53,8 +52,8 @@ OPEN = pytest.mark.xfail(strict=True, reason="each phase has the tensors of its 
         "frozen_constant",
         "trained_constant",
         "cached_layer",
-        pytest.param("frozen_draw", marks=OPEN),
-        pytest.param("buffer_draw", marks=OPEN),
+        "frozen_draw",
+        "buffer_draw",
     ],
 )
 def test_fork_without_a_change_equals_its_source(tmp_path, kind):

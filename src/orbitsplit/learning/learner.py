@@ -37,7 +37,8 @@ from orbitsplit.learning.training.plugin_sessions import (
 )
 from orbitsplit.learning.training.sessions import BackSession, FrontSession, TrainingSetup
 from orbitsplit.learning.version_format import VersionFormat
-from orbitsplit.records.layout import BROADCAST_PREFIX
+from orbitsplit.records.layout import BROADCAST_PREFIX, omit_broadcast
+from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.files import list_factories
 from orbitsplit.scenario.sections.learning import Strategy
@@ -63,7 +64,12 @@ class Learner:
     """Starts sessions and evaluates versions. Many sessions may be open at once, on one thread."""
 
     def __init__(
-        self, scenario: Scenario, dataset: Dataset, partition: Partition, relay_count: int
+        self,
+        scenario: Scenario,
+        dataset: Dataset,
+        partition: Partition,
+        relay_count: int,
+        initial_tensors: Tensors | None = None,
     ) -> None:
         training = scenario.training
         self._scenario, self.dataset, self.partition = scenario, dataset, partition
@@ -75,6 +81,7 @@ class Learner:
             scenario.seed,
             training,
             keeps_float64=scenario.former_format_version is None,
+            initial_tensors=initial_tensors,
         )
         frozen_names = model.division.frozen_names if model.division else ()
         tensors, untrained_names = model.initial_tensors, {*model.buffer_names, *frozen_names}
@@ -181,6 +188,17 @@ class Learner:
     def initial_version(self) -> bytes:
         """Only a copy evaluates this."""
         return self._initial_bytes.tobytes()
+
+    def parse_initial_tensors(self) -> Tensors:
+        """Return the `state_dict` of version 0, with its frozen parameters."""
+        file = complete_version(self.initial_version, self.version_format.frozen_part.data)
+        return omit_broadcast(parse_tensors(file))
+
+    def record_streams(self) -> None:
+        """Accept that later calls of the model's factory have advanced its module's generators."""
+        for stage in self._model.front.stages + self._model.back.stages:
+            if record_streams := getattr(stage, "record_streams", None):
+                record_streams()
 
     @functools.cached_property
     def _model(self) -> SplitModel:
@@ -389,12 +407,19 @@ def _name_stages(model: SplitModel) -> list[list[str]]:
 
 
 def build_learner(
-    scenario: Scenario, dataset: Dataset, partition: Partition, relay_count: int | None = None
+    scenario: Scenario,
+    dataset: Dataset,
+    partition: Partition,
+    relay_count: int | None = None,
+    initial_tensors: Tensors | None = None,
 ) -> Learner:
-    """Return a checked learner. `relay_count` defaults to that of the scenario's fleet."""
+    """Return a checked learner. `relay_count` defaults to that of the scenario's fleet.
+
+    `initial_tensors` are those of an earlier learner of the same job in this process.
+    """
     if relay_count is None:
         relay_count = build_relays(scenario).count
-    learner = Learner(scenario, dataset, partition, relay_count)
+    learner = Learner(scenario, dataset, partition, relay_count, initial_tensors)
     # In the later rounds, each witness has what another round or node left in it.
     has_plugins = any(key in _ROUND_FACTORY_KEYS for key in list_factories(scenario))
     for _ in range(TRIAL_ROUND_COUNT if has_plugins else 1):

@@ -88,8 +88,9 @@ def build_world(
 def _add_phases(world: World) -> World:
     """Give a fork its earlier settings. The protocol keeps the timeouts with which it began."""
     phases: list[World] = []
+    initial_tensors = world.learner.parse_initial_tensors()
     for scenario in world.scenario.list_phases():
-        learner = build_learner(scenario, world.dataset, world.partition)
+        learner = build_learner(scenario, world.dataset, world.partition, None, initial_tensors)
         sensors = build_sensors(scenario, world.relays, learner.sensor_step_s)
         timing = derive_timing(scenario, world.plan, sensors, world.relays.count, learner)
         if not phases:
@@ -113,5 +114,7 @@ def _add_phases(world: World) -> World:
             )
         )
         check_fault_targets(phases[-1], world.names)
+    for phase in (world, *phases):
+        phase.learner.record_streams()
     timing = replace(phases[0].timing, max_training_us=phases[-1].timing.max_training_us)
     return replace(world, timing=timing, phases=tuple(phases))

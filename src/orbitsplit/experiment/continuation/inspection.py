@@ -9,16 +9,13 @@ from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_vers
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.executor import Inspection
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
-from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.records.layout import (
     NODE_DIRECTORY,
     READER_LOG,
     RUN_FILE,
     find_record_root,
-    omit_broadcast,
 )
 from orbitsplit.records.log import read_rows
-from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.cold_start import check_against_history, find_highest_record
 from orbitsplit.simulation.world import World
@@ -43,8 +40,7 @@ def find_model_difference(world: World, run_directory: Path) -> str:
     if not run.get_version_path(0).exists():
         return ""
     stored = run.load_version(0)
-    file = complete_version(world.learner.initial_version, version_format.frozen_part.data)
-    current = omit_broadcast(parse_tensors(file))
+    current = world.learner.parse_initial_tensors()
     for name in sorted(stored.keys() | current.keys()):
         stored_type, current_type = (
             f"{tensors[name].dtype}{list(tensors[name].shape)}" if name in tensors else "absent"

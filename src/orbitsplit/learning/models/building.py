@@ -30,17 +30,21 @@ def build_split_model(
     seed: int,
     training: Training = _DEFAULT_TRAINING,
     keeps_float64: bool = True,
+    initial_tensors: Tensors | None = None,
 ) -> SplitModel:
     """Return both halves and version 0. PyTorch is imported only if a stage needs it.
 
     A user's model is compared with plain autograd on some of the training `images`, in batches of
-    the sizes that `training` gives.
+    the sizes that `training` gives. It starts from any `initial_tensors`, because a later call of
+    its factory in one process may return other values than the first.
     """
     path = settings.initial_weights_path
     load_tensors = None if path is None else functools.partial(_load_initial_tensors, Path(path))
     if settings.factory is not None:
         from orbitsplit.learning.models.torch_model import split_user_model
 
+        if initial_tensors:
+            load_tensors = functools.partial(_select_other_tensors, initial_tensors)
         return split_user_model(
             settings, training, images, class_count, seed, load_tensors, keeps_float64
         )
@@ -72,6 +76,14 @@ def _build_builtin_model(
         traced = TracedModel(module, settings.cut, input_shape, class_count)
         model = traced.split(Division(False, True))
     return dataclasses.replace(model, flop_counts=count_builtin_flops(children, settings.cut))
+
+
+def _select_other_tensors(tensors: Tensors, model: SplitModel) -> Tensors:
+    """Return `tensors`, or none if `model` has them already."""
+    is_equal = all(
+        value.tobytes() == tensors[name].tobytes() for name, value in model.initial_tensors.items()
+    )
+    return {} if is_equal else {name: tensors[name].copy() for name in model.initial_tensors}
 
 
 def _load_initial_tensors(path: Path, model: SplitModel) -> Tensors:

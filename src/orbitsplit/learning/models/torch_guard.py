@@ -122,6 +122,9 @@ class GuardedStage(TorchStage):
         is_suspect = suspects or result_code.names & _UNREPEATABLE_NAMES
         self._repetition_period = 1 if is_suspect else REPETITION_PERIOD
 
+    def record_streams(self) -> None:
+        self._snapshot.record_streams()
+
     @_watch_pass()
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
         is_repeated = self._custom_layers and seed % self._repetition_period == 0

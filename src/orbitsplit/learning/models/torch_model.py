@@ -89,13 +89,13 @@ def split_user_model(
 
     def create_module(tensors: Tensors | None) -> nn.Sequential:
         module = create_user_module(settings, input_shape, class_count, seed, keeps_float64)
-        if tensors is not None:
+        if tensors:
             _load_state(module, tensors)
         return module
 
     traced, tensors = TracedModel(create_module(None), cut, input_shape, class_count), None
-    if load_tensors:  # The first pass may fill a cache, so it must follow the load.
-        tensors = load_tensors(traced.split(plain_division))
+    if load_tensors and (tensors := load_tensors(traced.split(plain_division))):
+        # The first pass may fill a cache, so it must follow the load.
         traced = TracedModel(create_module(tensors), cut, input_shape, class_count)
     plain_model = traced.split(plain_division)
     reference = Reference(create_module(tensors), cut, plain_model, training, images, class_count)

@@ -88,6 +88,12 @@ class StateSnapshot:
                 changes[index] = contents
         return changes
 
+    def record_streams(self) -> None:
+        """Take the snapshot of the generators and iterators again."""
+        for index, variable in enumerate(self._variables):
+            if variable.write is None:
+                self._contents[index] = variable.read()
+
     def replace_changes(self, changes: Changes) -> Changes:
         """Make `changes` the only differences from the snapshot, and return the previous ones."""
         previous = self.find_changes()
