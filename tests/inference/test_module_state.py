@@ -2,10 +2,12 @@
 
 import numpy as np
 import pytest
+import torch
 from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
 from torch import nn
 
-from orbitsplit import evaluate_run, run_job
+from orbitsplit import InputError, evaluate_run, run_job
+from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint, is_other_function
 
 CODE = """
 import functools
@@ -63,14 +65,12 @@ def test_loading_one_run_does_not_change_the_next(tmp_path):
     assert [type(run.load_model()[3]) for run in (first, second)] == [nn.Tanh, nn.ReLU]
 
 
-@pytest.mark.xfail(strict=True, reason="the fingerprint depends on persistent buffers")
 def test_buffers_may_come_from_a_seeded_generator(tmp_path):
     run = train_model(tmp_path / "run", "create_with_generator")
     for _ in range(2):
         assert evaluate_run(run)["loss"] == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
 
 
-@pytest.mark.xfail(strict=True, reason="the models share the module's tensors")
 @pytest.mark.parametrize("function_name", ["create_with_constant", "create_with_backbone"])
 def test_loading_a_version_does_not_change_an_earlier_model(tmp_path, function_name):
     run = train_model(tmp_path / "run", function_name)
@@ -79,3 +79,65 @@ def test_loading_a_version_does_not_change_an_earlier_model(tmp_path, function_n
     for version, model in enumerate(models):
         for name, expected in run.load_version(version).items():
             assert np.array_equal(model.state_dict()[name], expected), (version, name)
+
+
+def test_version_0_is_needed_only_if_the_factory_creates_other_values(tmp_path):
+    repeatable = train_model(tmp_path / "repeatable", "create_with_options")
+    advancing = train_model(tmp_path / "advancing", "create_with_generator")
+    for run in (repeatable, advancing):
+        run.load_model()
+        run.get_version_path(0).unlink()
+    repeatable.load_model()
+    with pytest.raises(InputError, match="needs version 0"):
+        advancing.load_model()
+
+
+class Counter(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("updated", torch.zeros(()))
+        self.register_buffer("replaced", torch.zeros(()))
+
+    def forward(self, values):
+        self.updated += 1
+        self.replaced = self.replaced + 1
+        return values
+
+
+class Logarithm(nn.Module):
+    def __init__(self, order):
+        super().__init__()
+        self.order = order
+
+    def forward(self, values):
+        return values.log()[:, self.order]
+
+
+def copy_state(model):
+    return {name: value.numpy().copy() for name, value in model.state_dict().items()}
+
+
+def test_fingerprint_leaves_the_model_unchanged():
+    model = nn.Sequential(nn.Linear(4, 4), Counter(), nn.Dropout().eval(), nn.Linear(4, 2))
+    model[0].requires_grad_(False)
+    tensors, expected = model.state_dict(keep_vars=True), copy_state(model)
+    views = model.state_dict()
+    assert compute_fingerprint(model, (4,), {name: np.array(expected[name] + 1) for name in views})
+    for name, tensor in model.state_dict(keep_vars=True).items():
+        assert tensor is tensors[name]
+        assert tensor.data_ptr() == views[name].data_ptr()
+        assert np.array_equal(views[name], expected[name])
+    assert [layer.training for layer in model] == [True, True, False, True]
+
+
+@pytest.mark.parametrize("front", ["none", "frozen", "trained"])
+def test_fingerprint_distinguishes_models_that_need_positive_values(front):
+    filters = nn.Linear(16, 16, bias=False).requires_grad_(front == "trained")
+    nn.init.eye_(filters.weight)
+    fingerprints = []
+    for order in ([*range(16)], [*reversed(range(16))]):
+        first = nn.Identity() if front == "none" else filters
+        model = nn.Sequential(first, Logarithm(order), nn.Linear(16, 4))
+        model[2].weight.data, model[2].bias.data = torch.eye(4, 16), torch.zeros(4)
+        fingerprints.append(compute_fingerprint(model, (16,), copy_state(model)))
+    assert is_other_function(*fingerprints)

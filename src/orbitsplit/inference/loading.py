@@ -1,5 +1,6 @@
 """Rebuilds a version's PyTorch model and its preprocessing from a run directory."""
 
+import contextlib
 import copy
 import functools
 from collections.abc import Callable
@@ -19,6 +20,7 @@ from orbitsplit.data.preprocessing import Preprocessing, describe_preprocessing
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.inference.pickling import register_reducers
 from orbitsplit.inference.rebuilding import rebuild_module
+from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint
@@ -127,10 +129,7 @@ def load_model(run: Run, version: int | None, factory: str | None) -> nn.Sequent
 def _build_model(
     run: Run, version: int, factory: str | None
 ) -> tuple[nn.Sequential, ProcessSettings, RunGuard | None]:
-    tensors = {name: value.copy() for name, value in run.load_version(version).items()}
-    path = run.get_version_path(version)
-    if hash_if_readable(path) != run.read_manifest(version).get("digest"):
-        raise InputError(f"{path}: it differs from its manifest; `orbitsplit recover` rebuilds it")
+    tensors, path = _load_checked_version(run, version), run.get_version_path(version)
     settings = _convert_section(run, "model", Model)
     input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
     is_builtin = (factory or settings.factory) is None
@@ -148,6 +147,7 @@ def _build_model(
                 _bind_factory(run, settings),
                 input_shape,
                 run.info.get("model_fingerprint", []),
+                _load_fingerprint_tensors(run),
                 f"{run.path}: model.factory = {settings.factory!r}",
                 functools.partial(_compute_reference, run.path, factory) if factory else None,
             )
@@ -160,6 +160,21 @@ def _build_model(
             f"{path} does not fit {settings.factory!r}: {format_user_error(error)}"
         ) from error
     return model.eval(), process_settings, guard
+
+
+def _load_checked_version(run: Run, version: int) -> Tensors:
+    tensors = {name: value.copy() for name, value in run.load_version(version).items()}
+    path = run.get_version_path(version)
+    if hash_if_readable(path) != run.read_manifest(version).get("digest"):
+        raise InputError(f"{path}: it differs from its manifest; `orbitsplit recover` rebuilds it")
+    return tensors
+
+
+def _load_fingerprint_tensors(run: Run) -> Tensors:
+    """Return version 0, or none if it is lost. Most factories create the same values again."""
+    with contextlib.suppress(InputError):
+        return _load_checked_version(run, 0) if run.info.get("model_fingerprint") else {}
+    return {}
 
 
 def _bind_factory(run: Run, settings: Model) -> Callable[[], nn.Sequential]:
@@ -178,7 +193,8 @@ def _compute_reference(run_directory: Path, factory: str) -> list[float]:
     guard = _create_guard(run, _convert_section(run, "model", Model), factory)
     with guard.guard_factories():
         model = _bind_factory(run, guard.scenario.model)()
-        return compute_fingerprint(model, tuple(run.info["model"]["input_shape"]))
+        input_shape = tuple(run.info["model"]["input_shape"])
+        return compute_fingerprint(model, input_shape, _load_fingerprint_tensors(run))
 
 
 def load_preprocessing(run: Run, data_path: Path | None = None) -> Preprocessing:

@@ -1,36 +1,79 @@
 """Identifies the function that a model's code computes, whatever its trained weights are."""
 
+import contextlib
+import itertools
 import math
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from typing import Any
 
 import numpy as np
 import torch
 from torch import nn
 
+from orbitsplit.learning.layout import Tensors
+from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 
 _RELATIVE_TOLERANCE = 1e-2  # Another CPU type may round a quantising layer differently.
 
 
-def compute_fingerprint(model: nn.Module, input_shape: tuple[int, ...]) -> list[float]:
-    """Return one clip's logits after replacing the parameters with values seeded by their names.
+def compute_fingerprint(
+    model: nn.Module, input_shape: tuple[int, ...], initial_tensors: Tensors
+) -> list[float]:
+    """Return one clip's logits for version 0, with trained parameters seeded by their names.
 
-    The list is empty if `model` rejects those values.
+    The result depends on no value that loading a version replaces, unless `initial_tensors` is
+    empty. It is empty if `model` rejects every attempt. The `state_dict` is left unchanged.
     """
-    try:
-        with torch.no_grad():
-            for name, parameter in model.named_parameters():
-                if parameter.is_floating_point() and not nn.parameter.is_lazy(parameter):
-                    values = _draw_values(name, parameter.shape)
-                    scale = math.sqrt(2 / max(1, math.prod(parameter.shape[1:])))
-                    parameter.copy_(values * scale if parameter.ndim > 1 else values.sigmoid())
+    # A logarithm needs positive clips, and after a trained layer also that layer's own weights.
+    clips = _draw_values("", (2, *input_shape))
+    for draws_parameters, values in itertools.product((True, False), (clips, clips.sigmoid())):
+        with contextlib.suppress(Exception), torch.no_grad(), _preserve_state(model):
+            if initial_tensors:
+                load_state(model, {name: value.copy() for name, value in initial_tensors.items()})
+            if draws_parameters:
+                _draw_parameters(model)
             seed_generators(CONSTRUCTION_SEED)
             model.eval()
-            logits = model(_draw_values("", (2, *input_shape)))[0]
-    except Exception:
-        return []
-    return logits.tolist() if logits.isfinite().all() else []
+            if (logits := model(values.clone())[0]).isfinite().all():
+                return logits.tolist()  # type: ignore[no-any-return]
+    return []
+
+
+@contextlib.contextmanager
+def _preserve_state(model: nn.Module) -> Iterator[None]:
+    """Give the `state_dict` temporary memory, because other instances may share its tensors."""
+    state = {id(tensor): tensor for tensor in model.state_dict(keep_vars=True).values()}
+    values = [(each, each.data) for each in state.values() if not nn.parameter.is_lazy(each)]
+    modes = [(module, module.training) for module in model.modules()]
+    tables: list[Any] = [
+        table for module in model.modules() for table in (module._parameters, module._buffers)
+    ]
+    entries = [(table, *item) for table in tables for item in table.items() if id(item[1]) in state]
+    try:
+        for tensor, value in values:
+            tensor.data = value.clone()
+        model.train()
+        yield
+    finally:
+        try:
+            model.train()  # It clears a layer's cache for evaluation.
+        finally:
+            for table, key, tensor in entries:
+                table[key] = tensor
+            for tensor, value in values:
+                tensor.data = value
+            for module, is_training in modes:
+                module.training = is_training
+
+
+def _draw_parameters(model: nn.Module) -> None:
+    for name, parameter in model.named_parameters():
+        if parameter.requires_grad and not nn.parameter.is_lazy(parameter):
+            values = _draw_values(name, parameter.shape)
+            scale = math.sqrt(2 / max(1, math.prod(parameter.shape[1:])))
+            parameter.copy_(values * scale if parameter.ndim > 1 else values.sigmoid())
 
 
 def is_other_function(actual: Sequence[float], expected: Sequence[float]) -> bool:

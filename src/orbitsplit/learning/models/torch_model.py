@@ -115,7 +115,7 @@ def split_user_model(
     if keeps_float64:
         division = division._replace(exact_names=_list_exact_buffers(plain_model, reference))
     # The factory may change its module, so its last call precedes the guard's snapshot.
-    fingerprint = compute_fingerprint(create_module(None), input_shape)
+    fingerprint = compute_fingerprint(create_module(None), input_shape, plain_model.initial_tensors)
     model = traced.split(division, is_guarded=True)
     step_count = _COUNTED_STEP_COUNT if traced.list_custom_layers() else 1
     former_counts = count_former_flops(traced.matrix_layers, bool(traced.untrained_parameter_names))
