@@ -105,3 +105,13 @@ def test_extension_restores_a_damaged_version_before_its_checkpoint(sources, tmp
     path.write_bytes(path.read_bytes()[:-4] + b"XXXX")
     assert resume_run(directory, {"stop.max_versions": 6}).verdict.passed
     assert_same_record(directory, sources / "long")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the digest is compared")
+def test_extension_restores_a_manifest_that_is_damaged_outside_its_digest(sources, tmp_path):
+    directory = shutil.copytree(sources / "short", tmp_path / "run")
+    path = load_run(directory).get_version_path(1).with_suffix(".json")
+    content = path.read_bytes()
+    path.write_bytes(msgspec.json.encode(msgspec.json.decode(content) | {"contributions": []}))
+    resume_run(directory, {"stop.max_versions": 6})
+    assert path.read_bytes() == content

@@ -206,3 +206,13 @@ def test_job_waits_for_a_scheduled_move_from_a_lost_relay(run_tiny, timing):
     ]
     summary = run_tiny("run", ENERGY | {"mobility.mobile_fraction": 0, "faults": faults}).summary
     assert (summary["reason"], summary["depleted_sensor_count"]) == ("batteries_depleted", 48)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a moved sensor's relay is unknown")
+def test_job_ends_although_a_moved_sensor_is_at_a_lost_relay(run_tiny):
+    faults = [
+        {"kind": "move", "at_s": 0, "targets": ["sensor-0"]},
+        {"kind": "crash", "at_s": 1, "targets": [f"relay-{index}" for index in range(1, 6)]},
+    ]
+    summary = run_tiny("run", ENERGY | {"mobility.mobile_fraction": 0, "faults": faults}).summary
+    assert summary["reason"] == "batteries_depleted"
