@@ -16,6 +16,8 @@ A replay compares only the versions after its checkpoint. The earlier ones were 
 
 A version that differs from its manifest is restored like an absent one. Cost: a continuation hashes every stored version once. It was not timed.
 
+Still open: a manifest that is damaged in another field than its digest. Finding that needs a comparison with the disks at every resume.
+
 ## Test
 
 `test_extension_restores_a_damaged_version_before_its_checkpoint` in `tests/experiment/test_continued_results.py`.
