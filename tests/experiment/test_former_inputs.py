@@ -1,0 +1,84 @@
+"""A job of an earlier format continues with inputs that only later releases refuse."""
+
+import json
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from tests.experiment.releases import SCENARIO_PATH, resume_run
+
+from orbitsplit import InputError, evaluate_run, load_scenario
+from orbitsplit.records.files import hash_file
+from orbitsplit.simulation.world import build_world
+
+LABELS = np.arange(24) % 3
+IMAGES = (np.random.default_rng(1).normal(size=(3, 8, 8))[LABELS]).astype(np.float32)
+ARRAYS = {
+    "train_images": IMAGES,
+    "train_labels": LABELS,
+    "test_images": IMAGES,
+    "test_labels": LABELS,
+}
+# By case: the last format that accepted it, and the arrays that it adds or replaces.
+DATA_CASES = {
+    "similar_array": (2, {"val_images": IMAGES, "val_labels": LABELS}),
+    "one_validation_array": (2, {"validation_images": IMAGES}),
+    "repeated_names": (1, {"class_names": np.array(["owl", "other", "other"])}),
+    "other_scale": (1, {"test_images": 10 * IMAGES}),
+}
+
+
+def write_data_scenario(directory):
+    """Return the path of a scenario that reads `data.npz` in `directory`."""
+    before, _, after = SCENARIO_PATH.read_text().partition("[data.synthetic]")
+    path = directory / "scenario.toml"
+    path.write_text(f'{before}path = "data.npz"\n{after[after.index("[model]") :]}')
+    return path
+
+
+def assert_last_accepting_format(scenario, format_version):
+    build_world(replace(scenario, former_format_version=format_version))
+    for later_version in (format_version + 1, None):
+        with pytest.raises(InputError):
+            build_world(replace(scenario, former_format_version=later_version))
+
+
+@pytest.mark.xfail(strict=True, reason="the reader refuses it for every job")
+@pytest.mark.parametrize("case", DATA_CASES)
+def test_former_job_keeps_its_data_set(tmp_path, case):
+    format_version, arrays = DATA_CASES[case]
+    np.savez(tmp_path / "data.npz", **ARRAYS | arrays)
+    assert_last_accepting_format(load_scenario(write_data_scenario(tmp_path)), format_version)
+
+
+@pytest.mark.xfail(strict=True, reason="the reader refuses it for every job")
+@pytest.mark.parametrize(
+    ("key", "content"),
+    [
+        ("fleet.relays_path", "relay,latitude_deg,longitude_deg,region,sensors\n0,35,20,north,9\n"),
+        ("sensors.path", "sensor,awake_fraction,sensor_kbits_s\n0,1,5\n"),
+    ],
+    ids=["relays", "sensors"],
+)
+def test_former_job_ignores_a_similar_column(tmp_path, key, content):
+    (tmp_path / "table.csv").write_text(content)
+    overrides = {key: str(tmp_path / "table.csv"), "fleet.regions": [{"name": "north"}]}
+    if key == "sensors.path":
+        del overrides["fleet.regions"]
+    assert_last_accepting_format(load_scenario(SCENARIO_PATH, overrides), 1)
+
+
+@pytest.mark.xfail(strict=True, reason="the reader refuses it for every job")
+@pytest.mark.parametrize("case", ["similar_array", "repeated_names", "other_scale"])
+def test_former_run_is_evaluated_on_its_data_set(tmp_path, case):
+    format_version, arrays = DATA_CASES[case]
+    np.savez(tmp_path / "data.npz", **ARRAYS)
+    run = resume_run(tmp_path / "run", ["stop.max_versions=1"], write_data_scenario(tmp_path))
+    np.savez(tmp_path / "data.npz", **ARRAYS | arrays)
+    info = run.info | {"initial_format_version": format_version}
+    info["class_names"] = list(arrays.get("class_names", info["class_names"]))
+    info["provenance"]["input_sha256"]["data.path"] = hash_file(tmp_path / "data.npz")
+    if format_version == 1:
+        del info["preprocessing"]
+    (run.path / "run.json").write_text(json.dumps(info))
+    assert evaluate_run(run.path)["label_counts"] == [8, 8, 8]
