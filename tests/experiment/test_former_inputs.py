@@ -43,7 +43,6 @@ def assert_last_accepting_format(scenario, format_version):
             build_world(replace(scenario, former_format_version=later_version))
 
 
-@pytest.mark.xfail(strict=True, reason="the reader refuses it for every job")
 @pytest.mark.parametrize("case", DATA_CASES)
 def test_former_job_keeps_its_data_set(tmp_path, case):
     format_version, arrays = DATA_CASES[case]
@@ -51,7 +50,6 @@ def test_former_job_keeps_its_data_set(tmp_path, case):
     assert_last_accepting_format(load_scenario(write_data_scenario(tmp_path)), format_version)
 
 
-@pytest.mark.xfail(strict=True, reason="the reader refuses it for every job")
 @pytest.mark.parametrize(
     ("key", "content"),
     [
@@ -68,7 +66,6 @@ def test_former_job_ignores_a_similar_column(tmp_path, key, content):
     assert_last_accepting_format(load_scenario(SCENARIO_PATH, overrides), 1)
 
 
-@pytest.mark.xfail(strict=True, reason="the reader refuses it for every job")
 @pytest.mark.parametrize("case", ["similar_array", "repeated_names", "other_scale"])
 def test_former_run_is_evaluated_on_its_data_set(tmp_path, case):
     format_version, arrays = DATA_CASES[case]

@@ -12,6 +12,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT, Constellation
+from orbitsplit.tables.names import ignore_similar_names
 
 _logger = logging.getLogger(__name__)
 
@@ -20,7 +21,8 @@ def load_table_source(scenario: Scenario, relays: Relays) -> TableSource:
     """Read the plan of a constellation whose kind is `contact_plan`."""
     settings = scenario.constellation
     path = Path(str(settings.path))
-    plan = read_plan(path, str(settings.format), settings.get_start_utc())
+    with ignore_similar_names(scenario.former_format_version == 1):
+        plan = read_plan(path, str(settings.format), settings.get_start_utc())
     if len({bool(node.tier) for node in plan.nodes}) > 1:
         raise InputError(
             f"{path}, {plan.node_locations[0]}: node {plan.nodes[0].number} is a bare number, but "

@@ -21,6 +21,7 @@ from orbitsplit.data.npz_reader import (
 )
 from orbitsplit.data.synthetic import generate_calls
 from orbitsplit.errors import InputError
+from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.file_digests import hash_input, read_file_stamp
 from orbitsplit.scenario.sections.data import MAX_CLASS_COUNT, SyntheticCalls
@@ -88,23 +89,30 @@ def load_dataset(scenario: Scenario) -> Dataset:
         identity = read_file_stamp(path), hash_input(path)
     except OSError as error:
         raise InputError(f"data.path = {str(path)!r}: {error.strerror}") from error
-    return _load_archive(path, identity, scenario.data.standardize)
+    format_version = scenario.former_format_version or FORMAT_VERSION
+    return _load_archive(path, identity, scenario.data.standardize, format_version)
 
 
 def read_split(
-    source: Path | SyntheticCalls, name: str
+    source: Path | SyntheticCalls, name: str, format_version: int = FORMAT_VERSION
 ) -> tuple[Split, tuple[str, ...] | None, ClipOrigin | None]:
     """Return one split as it is stored, and the data set's class names and origin if it has them."""
     if not isinstance(source, Path) and name == "validation":
         raise InputError("the synthetic calls have no validation split")
     try:
         arrays = (
-            read_arrays(source, (f"{name}_images", f"{name}_labels"), DESCRIPTIVE_ARRAYS)
+            read_arrays(
+                source, (f"{name}_images", f"{name}_labels"), DESCRIPTIVE_ARRAYS, format_version
+            )
             if isinstance(source, Path)
             else generate_calls(source)
         )
         split = _convert_split(arrays, name)
-        names = _get_class_names(arrays, [split.labels]) if "class_names" in arrays else None
+        names = (
+            _get_class_names(arrays, [split.labels], format_version)
+            if "class_names" in arrays
+            else None
+        )
         return split, names, _parse_origin(arrays, split.images)
     except InputError as error:
         raise InputError(f"{source}: {error}") from error
@@ -123,20 +131,25 @@ def count_class_clips(labels: Labels, class_count: int) -> NDArray[np.int64]:
 
 @lru_cache(maxsize=2)
 def _load_synthetic(settings: SyntheticCalls, standardize: bool) -> Dataset:
-    return _build_dataset(generate_calls(settings), standardize)
+    return _build_dataset(generate_calls(settings), standardize, FORMAT_VERSION)
 
 
 @lru_cache(maxsize=2)
-def _load_archive(path: Path, file_identity: object, standardize: bool) -> Dataset:
+def _load_archive(
+    path: Path, file_identity: object, standardize: bool, format_version: int
+) -> Dataset:
     """`file_identity` is part of the cache key only. Its stamp rules out a change during the read."""
     try:
-        arrays = read_arrays(path, REQUIRED_ARRAYS, (*VALIDATION_ARRAYS, *DESCRIPTIVE_ARRAYS))
-        return _build_dataset(arrays, standardize)
+        arrays = read_arrays(
+            path, REQUIRED_ARRAYS, (*VALIDATION_ARRAYS, *DESCRIPTIVE_ARRAYS), format_version
+        )
+        return _build_dataset(arrays, standardize, format_version)
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
 
 
-def _build_dataset(arrays: Arrays, standardize: bool) -> Dataset:
+def _build_dataset(arrays: Arrays, standardize: bool, format_version: int) -> Dataset:
+    """`format_version` is that in which the job began. Later releases' checks do not apply."""
     names = [name for name in ("train", "validation", "test") if f"{name}_images" in arrays]
     splits = {name: _convert_split(arrays, name) for name in names}
     train, test = splits["train"], splits["test"]
@@ -147,7 +160,9 @@ def _build_dataset(arrays: Arrays, standardize: bool) -> Dataset:
                     f"train_{field} has shape {arrays[f'train_{field}'].shape} and {name}_{field} "
                     f"{arrays[f'{name}_{field}'].shape}; their clips must have the same shape"
                 )
-    class_names = _get_class_names(arrays, [split.labels for split in splits.values()])
+    class_names = _get_class_names(
+        arrays, [split.labels for split in splits.values()], format_version
+    )
     if len(class_names) < 2:
         raise InputError("every label is 0; at least 2 classes are required")
     untested = np.flatnonzero(count_class_clips(test.labels, len(class_names)) == 0)
@@ -161,7 +176,8 @@ def _build_dataset(arrays: Arrays, standardize: bool) -> Dataset:
     if deviation == 0:
         raise InputError(f"every value of train_images is {mean:g}; nothing can be learned")
     for name in names[1:]:
-        check_scale(name, splits[name].images, mean, deviation)
+        if format_version >= (2 if name == "test" else 3):
+            check_scale(name, splits[name].images, mean, deviation)
     moments, origin = (mean, deviation), _parse_origin(arrays, train.images)
     if not standardize:
         mean, deviation = 0.0, 1.0
@@ -296,7 +312,9 @@ def _convert_flags(array: NDArray[Any], name: str) -> Labels:
     return flags
 
 
-def _get_class_names(arrays: Arrays, split_labels: Sequence[Labels]) -> tuple[str, ...]:
+def _get_class_names(
+    arrays: Arrays, split_labels: Sequence[Labels], format_version: int
+) -> tuple[str, ...]:
     array, is_multilabel = arrays.get("class_names"), split_labels[0].ndim == 2
     max_label = max(
         labels.shape[1] - 1 if is_multilabel else int(labels.max()) for labels in split_labels
@@ -315,6 +333,8 @@ def _get_class_names(arrays: Arrays, split_labels: Sequence[Labels]) -> tuple[st
             name.decode(errors="replace") if isinstance(name, bytes) else str(name)
             for name in array.tolist()
         )
+    if format_version == 1:  # Its release accepted repeated names.
+        return names
     label_by_key: dict[str, int] = {}
     for label, name in enumerate(names):
         if (first_label := label_by_key.setdefault(normalize_name(name), label)) != label:

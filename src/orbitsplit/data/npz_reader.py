@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
-from orbitsplit.tables.names import find_intended_column, normalize_column
+from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.tables.names import find_intended_column, ignore_similar_names, normalize_column
 
 MAX_ARCHIVE_BYTE_COUNT = 32 * 2**30
 ORIGIN_ARRAY = "spectrogram_settings"
@@ -36,13 +37,21 @@ _READ_ERRORS = (
 Arrays = dict[str, NDArray[Any]]
 
 
-def read_arrays(path: Path, required: Sequence[str], optional: Sequence[str]) -> Arrays:
+def read_arrays(
+    path: Path,
+    required: Sequence[str],
+    optional: Sequence[str],
+    format_version: int = FORMAT_VERSION,
+) -> Arrays:
+    """A job that began in `format_version` 1 or 2 ignores the arrays that its release ignored."""
     try:
         archive = zipfile.ZipFile(path)
     except _READ_ERRORS as error:
         raise InputError(f"not a complete .npz archive as numpy.savez writes ({error})") from error
-    with archive:
+    with archive, ignore_similar_names(format_version < 3):
         members = _find_members(archive)
+        if format_version < 3 and not members.keys() >= set(VALIDATION_ARRAYS):
+            optional = [name for name in optional if name not in VALIDATION_ARRAYS]
         if any(name in members and name in optional for name in VALIDATION_ARRAYS):
             required = (*required, *VALIDATION_ARRAYS)
         missing_names = [name for name in required if name not in members]

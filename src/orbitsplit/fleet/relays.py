@@ -19,7 +19,7 @@ from orbitsplit.fleet.regions import match_regions
 from orbitsplit.fleet.relay_files import RATE_COLUMNS, read_relays, read_trajectories
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.world import Region
-from orbitsplit.tables.names import normalize_name
+from orbitsplit.tables.names import ignore_similar_names, normalize_name
 
 GOLDEN_ANGLE_DEG = 180 * (3 - math.sqrt(5))
 BALLOON_SPEED_SPREAD = 0.25
@@ -55,7 +55,8 @@ def build_relays(scenario: Scenario) -> Relays:
         region_index = np.repeat(np.arange(len(regions)), [r.relay_count for r in regions])
         columns = _generate_positions(regions, seed)
     else:
-        labels, names, columns = read_relays(Path(fleet.relays_path))
+        with ignore_similar_names(scenario.former_format_version == 1):
+            labels, names, columns = read_relays(Path(fleet.relays_path))
         index_by_name = {name: index for index, name in enumerate(dict.fromkeys(names))}
         regions = match_regions(scenario, list(index_by_name))
         region_index = np.array([index_by_name[name] for name in names])
@@ -72,12 +73,13 @@ def build_relays(scenario: Scenario) -> Relays:
     trajectories: dict[int, Trajectory] = {}
     if fleet.trajectory_path is not None:
         relay_by_label = {normalize_name(label): relay for relay, label in enumerate(labels)}
-        trajectories = read_trajectories(
-            Path(fleet.trajectory_path),
-            relay_by_label,
-            altitude_m,
-            interpolates_blanks=scenario.former_format_version is None,
-        )
+        with ignore_similar_names(scenario.former_format_version == 1):
+            trajectories = read_trajectories(
+                Path(fleet.trajectory_path),
+                relay_by_label,
+                altitude_m,
+                interpolates_blanks=scenario.former_format_version is None,
+            )
     coordinates = (columns["latitude_deg"], wrap_longitude(columns["longitude_deg"]), altitude_m)
     motion = _build_motion(regions, region_index, coordinates, trajectories, seed)
     latitude_deg, longitude_deg, altitude_m = (values.copy() for values in coordinates)

@@ -11,6 +11,7 @@ from orbitsplit.fleet.columns import RATE_SYNONYMS, check_column, get_index_colu
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.sensors import MAX_DURATION_S
+from orbitsplit.tables.names import ignore_similar_names
 from orbitsplit.units import NEVER_US, SECOND_US
 
 MAX_SENSOR_COUNT = 10_000_000
@@ -85,7 +86,8 @@ def build_sensors(scenario: Scenario, relays: Relays, derived_step_s: float = 0.
         "wake_time_s": np.full(count, np.nan),
     }
     if settings.path is not None:
-        _apply_trait_file(Path(settings.path), traits, count)
+        with ignore_similar_names(scenario.former_format_version == 1):
+            _apply_trait_file(Path(settings.path), traits, count)
     period_s, wake_time_s = traits["duty_period_s"], traits["wake_time_s"]
     wake_time_s = np.where(np.isnan(wake_time_s), generator.random(count) * period_s, wake_time_s)
     return Sensors(

@@ -14,6 +14,7 @@ from orbitsplit.data.datasets import Labels, check_scale, read_split
 from orbitsplit.errors import InputError
 from orbitsplit.inference.loading import Classifier, find_data_settings, load_classifier
 from orbitsplit.learning.metrics import compute_evaluation
+from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.run import load_run
 from orbitsplit.scenario.sections.data import SyntheticCalls
 from orbitsplit.tables.names import normalize_name
@@ -38,12 +39,15 @@ def evaluate_run(
     run, path = load_run(run), None if data_path is None else Path(data_path)
     classifier = load_classifier(run, version, factory, path)
     source: Path | SyntheticCalls | None = path
+    format_version = FORMAT_VERSION  # The run's own data set is read as in its job.
     if source is None:
+        format_version = run.settings.get("former_format_version", FORMAT_VERSION)
         settings = find_data_settings(run)
         source = Path(settings.path) if settings.path else settings.synthetic
-    (images, labels), names, origin = read_split(source, split)
+    (images, labels), names, origin = read_split(source, split, format_version)
     try:
-        _check_clips(classifier, split, images, origin)
+        if format_version > 1 or split != "test":
+            _check_clips(classifier, split, images, origin)
         flags = _convert_labels(labels, names, classifier.class_names)
     except InputError as error:
         raise InputError(f"{source}: {error}") from error
@@ -117,7 +121,9 @@ def _convert_labels(
     """Return N x classes flags, in the order of the model's `class_names`."""
     clips, indices = labels.nonzero() if labels.ndim == 2 else (np.arange(len(labels)), labels)
     columns = {normalize_name(name): column for column, name in enumerate(class_names)}
-    if names and class_names != [f"class {label}" for label in range(len(class_names))]:
+    default_names = [f"class {label}" for label in range(len(class_names))]
+    # Equal lists match by index, because a run of format 1 can have repeated names.
+    if names and class_names not in (default_names, list(names)):
         if unknown := [
             names[k] for k in np.unique(indices) if normalize_name(names[k]) not in columns
         ]:
