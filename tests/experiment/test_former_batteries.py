@@ -2,7 +2,6 @@
 
 import json
 
-import pytest
 from tests.experiment.releases import resume_run
 
 from orbitsplit.units import WATT_HOUR_J
@@ -10,7 +9,6 @@ from orbitsplit.units import WATT_HOUR_J
 BATTERY_WH = 0.0002
 
 
-@pytest.mark.xfail(strict=True, reason="each sensor gets the fleet's mean repeats")
 def test_extended_job_reports_no_more_than_the_capacity(repository_directory, tmp_path):
     path = repository_directory / "tests/scenarios/tiny.toml"
     overrides = {

@@ -46,6 +46,7 @@ from orbitsplit.experiment.job.status import describe_status
 from orbitsplit.experiment.job.summary import (
     describe_fault,
     describe_run,
+    describe_step_costs,
     is_unplanned_fault,
     summarize_job,
 )
@@ -122,6 +123,9 @@ def execute_job(
         _create_directories(world, directory)
     if not (directory / RUN_FILE).exists():  # Only now do a fork's records show that it replays.
         _write_json(directory / RUN_FILE, describe_run(world))
+    elif scenario.former_format_version and scenario.energy.deplete_batteries:
+        # Without the sizes, readers would only estimate what each battery has paid.
+        _write_json(directory / RUN_FILE, Run(directory).info | describe_step_costs(world))
     coordinator = JobCoordinator(
         world, directory, store, start, started, is_in_sweep, bool(pool_access or agents)
     )

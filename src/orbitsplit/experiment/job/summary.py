@@ -62,7 +62,6 @@ def describe_provenance(world: World) -> dict[str, Any]:
 
 def describe_run(world: World) -> dict[str, Any]:
     relays, learner = world.relays, world.learner
-    versions = (0, *(fork.version for fork in world.scenario.before_fork))  # one of each phase
     return {
         "format_version": FORMAT_VERSION,
         "satellite_count": world.names.satellite_count,
@@ -96,6 +95,16 @@ def describe_run(world: World) -> dict[str, Any]:
             max(phase.timing.max_training_us for phase in (world, *world.phases))
         ),
         "relay_min_training_durations_s": _list_min_training_durations_s(world),
+        **describe_step_costs(world),
+        "update_byte_count": learner.max_update_byte_count,
+        "version_byte_count": learner.version_byte_count,
+        "provenance": describe_provenance(world),
+    }
+
+
+def describe_step_costs(world: World) -> dict[str, Any]:
+    versions = (0, *(fork.version for fork in world.scenario.before_fork))  # one of each phase
+    return {
         "step_message_byte_counts": [
             measure_round_messages(StepTag(0, version, 0, 0), world)._asdict()
             for version in versions
@@ -103,9 +112,6 @@ def describe_run(world: World) -> dict[str, Any]:
         "sensor_step_flop_counts": [
             world.get_phase(version).learner.count_sensor_step_flops() for version in versions
         ],
-        "update_byte_count": learner.max_update_byte_count,
-        "version_byte_count": learner.version_byte_count,
-        "provenance": describe_provenance(world),
     }
 
 
