@@ -66,18 +66,7 @@ def test_former_job_ignores_a_similar_column(tmp_path, key, content):
     assert_last_accepting_format(load_scenario(SCENARIO_PATH, overrides), 1)
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        "similar_array",
-        *(
-            pytest.param(
-                case, marks=pytest.mark.xfail(strict=True, reason="load_preprocessing refuses it")
-            )
-            for case in ("repeated_names", "other_scale")
-        ),
-    ],
-)
+@pytest.mark.parametrize("case", DATA_CASES)
 def test_former_run_is_evaluated_on_its_data_set(tmp_path, case):
     format_version, arrays = DATA_CASES[case]
     np.savez(tmp_path / "data.npz", **ARRAYS)

@@ -202,8 +202,12 @@ def load_preprocessing(run: Run, data_path: Path | None = None) -> Preprocessing
     if "preprocessing" not in run.info:
         if not run.settings["data"].get("standardize", True):
             return Preprocessing(0.0, 1.0, False, None)
+        data, version = (
+            find_data_settings(run, data_path),
+            run.settings.get("former_format_version"),
+        )
         return describe_preprocessing(
-            load_dataset(Scenario(data=find_data_settings(run, data_path)))
+            load_dataset(Scenario(data=data, former_format_version=version))
         )
     try:
         return msgspec.convert(run.info["preprocessing"], Preprocessing)
