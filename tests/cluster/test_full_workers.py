@@ -32,18 +32,33 @@ results.write_version = write_or_fail
 """
 
 
+@pytest.fixture
+def start_sweep(start_cluster, scenario_path, tmp_path):
+    def start_command(source, has_other_worker, **options):
+        """The first worker runs `source` at its start."""
+        cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
+        for worker in () if has_other_worker else cluster.workers[1:]:
+            worker.terminate()
+            worker.wait()
+        (tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\ngrid.seed = [1, 2, 3]\n')
+        arguments = [
+            "sweep",
+            tmp_path / "sweep.toml",
+            "--output",
+            tmp_path / "sweep",
+            "--processes=1",
+        ]
+        return cluster.start_command(*arguments, **options)
+
+    return start_command
+
+
 @pytest.mark.parametrize("has_other_worker", [True, False])
 def test_job_leaves_a_worker_whose_disk_fills(
-    start_cluster, scenario_path, tmp_path, has_other_worker
+    start_sweep, scenario_path, tmp_path, has_other_worker
 ):
     source = FILLING_DISK.format(marker_path=str(tmp_path / "filled"))
-    cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
-    for worker in () if has_other_worker else cluster.workers[1:]:
-        worker.terminate()
-        worker.wait()
-    (tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\ngrid.seed = [1, 2, 3]\n')
-    arguments = ["sweep", tmp_path / "sweep.toml", "--output", tmp_path / "sweep", "--processes=1"]
-    status = cluster.start_command(*arguments).wait(WAIT_TIMEOUT_S)
+    status = start_sweep(source, has_other_worker).wait(WAIT_TIMEOUT_S)
     summary = read_json(tmp_path / "sweep/jobs/seed-1/summary.json")
     if has_other_worker:
         expected = run_job(scenario_path, tmp_path / "local", process_limit=1, report=False)
@@ -88,17 +103,9 @@ os.mkdir = create_or_fail
 
 @pytest.mark.parametrize("text", ["dask-scratch-space/orbitsplit", "orbitsplit/session-"])
 @pytest.mark.parametrize("has_other_worker", [True, False])
-def test_worker_that_cannot_create_a_directory_is_left_out(
-    start_cluster, scenario_path, tmp_path, text, has_other_worker
-):
+def test_worker_that_cannot_create_a_directory_is_left_out(start_sweep, text, has_other_worker):
     source = FAILING_MKDIR.format(text=text)
-    cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
-    for worker in () if has_other_worker else cluster.workers[1:]:
-        worker.terminate()
-        worker.wait()
-    (tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\ngrid.seed = [1, 2, 3]\n')
-    arguments = ["sweep", tmp_path / "sweep.toml", "--output", tmp_path / "sweep", "--processes=1"]
-    launcher = cluster.start_command(*arguments, stderr=subprocess.PIPE, text=True)
+    launcher = start_sweep(source, has_other_worker, stderr=subprocess.PIPE, text=True)
     errors = launcher.communicate(timeout=WAIT_TIMEOUT_S)[1]
     assert launcher.returncode == (0 if has_other_worker else 1), errors
     assert "No space left on device" in errors
