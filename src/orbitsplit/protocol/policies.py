@@ -99,7 +99,7 @@ class CheckedPolicy:
             policy = self._create_policy() if is_sampled else self._policy
             with watch_call():
                 second = float(policy.get_priority(option))
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise JobError(f"{call} raised {format_user_error(error)}") from error
         if math.isnan(first):
             raise JobError(f"{call} returned NaN")
@@ -120,7 +120,7 @@ class CheckedPolicy:
                         self._twin = self._create_policy()
                     with watch_call():
                         return float(self._twin.get_priority(option))
-            except Exception:
+            except (Exception, SystemExit):
                 self._clock = None
         return default_priority
 

@@ -362,7 +362,7 @@ class Merger:
             state_file = format_tensors(new_state)
         except HiddenStateError:
             raise
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise JobError(
                 f"{self._describe_strategy()} failed at version {version}: "
                 f"{format_user_error(error)}"
@@ -449,7 +449,7 @@ class Merger:
         try:
             state = self._start_strategy(0).create_state(parameters)
             return format_tensors(_convert_finite_tensors(state, "state tensor", None))
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise InputError(
                 f"{self._describe_strategy()}: create_state failed: {format_user_error(error)}"
             ) from error
@@ -475,7 +475,7 @@ class Merger:
             weight, repeated_weight = (
                 float(strategy.compute_weight(clip_count, staleness, fields)) for _ in range(2)
             )
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise JobError(f"{call} failed: {format_user_error(error)}") from error
         if not math.isfinite(weight):
             raise JobError(f"{call} returned {weight}, expected a finite number")

@@ -29,7 +29,7 @@ def compute_fingerprint(
     # A logarithm needs positive clips, and after a trained layer also that layer's own weights.
     clips = _draw_values("", (2, *input_shape))
     for draws_parameters, values in itertools.product((True, False), (clips, clips.sigmoid())):
-        with contextlib.suppress(Exception), torch.no_grad(), _preserve_state(model):
+        with contextlib.suppress(Exception, SystemExit), torch.no_grad(), _preserve_state(model):
             if initial_tensors:
                 load_state(model, {name: value.copy() for name, value in initial_tensors.items()})
             if draws_parameters:

@@ -174,7 +174,7 @@ def _load_state(module: nn.Sequential, tensors: Tensors) -> None:
     try:
         module.train()
         load_state(module, {name: value.copy() for name, value in tensors.items()})
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         raise InputError(
             f"model.initial_weights_path: load_state_dict failed: {format_user_error(error)}"
         ) from error
@@ -504,7 +504,7 @@ def _trace_layers(
         try:
             with torch.no_grad(), record_matrix_layers(module, _PROBE_CLIP_COUNT, matrices):
                 values = module(values)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise InputError(
                 f"{description} fails on clips of shape {input_shape}: {format_user_error(error)}"
             ) from error

@@ -70,7 +70,7 @@ class Reference:
         self._initial_state = describe_state(module)
         try:
             self._expected = self._compute_results(self._steps)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise self._describe_failure(error) from error
         if not any(_compute_gradient_norm(outputs) != 0 for outputs in self._expected):
             raise InputError("model.factory: no parameter of the model receives a gradient")
@@ -88,7 +88,7 @@ class Reference:
             self._evaluate_module(other, self._steps[-1])
             for module in (self._module, other):  # Evaluation keeps what only training overwrites.
                 self._train_module(module, step)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise self._describe_failure(error) from error
         for run_pass in (self._evaluate_module, self._train_module):
             try:
@@ -100,7 +100,7 @@ class Reference:
                 for seed in range(CONSECUTIVE_STEP_COUNT):  # Buffers carry over, and may count.
                     run_pass(self._module, step._replace(tensors={}, front_seed=seed))
                 run_pass(self._module, step)
-            except Exception as error:
+            except (Exception, SystemExit) as error:
                 raise self._describe_failure(error) from error
             if name := self._find_state(states[0], describe_state(self._module), states[1]):
                 raise InputError(
@@ -196,7 +196,7 @@ class Reference:
         results[0][_EVALUATION_OUTPUT] = self._evaluate_module(self._module, steps[0])
         return results
 
-    def _describe_failure(self, error: Exception) -> InputError:
+    def _describe_failure(self, error: BaseException) -> InputError:
         if isinstance(error, InputError):
             return error
         return InputError(
@@ -222,7 +222,7 @@ class Reference:
                 if received.grad is not None:
                     with front.count_flops():
                         torch.autograd.backward(activations, received.grad)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise self._describe_failure(error) from error
         clip_count = step_count * len(step.images)
         return front.get_mean(clip_count), back.get_mean(clip_count)
@@ -258,7 +258,7 @@ class Reference:
         merged = torch.cat([activations, *others])
         try:
             logits = _run_half(module, slice(self._cut, None), merged, step.back_seed)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             if not others:
                 raise
             raise InputError(

@@ -156,7 +156,7 @@ class TorchStage:
                 output_gradient = copy_to_default_layout(output_gradient)
             try:
                 propagate_gradient(context.root, output_gradient)
-            except Exception as error:
+            except (Exception, SystemExit) as error:
                 raise JobError(
                     f"the model's backward pass failed: {format_user_error(error)}"
                 ) from error
@@ -203,7 +203,7 @@ class TorchStage:
         for layer in self._layers:
             try:
                 values = layer.module(values)
-            except Exception as error:
+            except (Exception, SystemExit) as error:
                 raise JobError(
                     f"{_describe_layer(layer)} failed: {format_user_error(error)}"
                 ) from error
