@@ -27,8 +27,13 @@ def build_job_environment() -> dict[str, str]:
 
 
 def restart_with_job_hash_seed() -> None:
-    """Execute this process's command again, unless its environment fixes a hash seed."""
-    if not os.environ.get("PYTHONHASHSEED", "").isdecimal():
+    """Execute this process's command again, unless its environment fixes a hash seed.
+
+    Another program that runs the command in its own process, as `runpy` does, is not restarted.
+    """
+    program, *arguments = sys.orig_argv[-len(sys.argv) :]
+    is_own_process = program.endswith("orbitsplit") and arguments == sys.argv[1:]
+    if is_own_process and not os.environ.get("PYTHONHASHSEED", "").isdecimal():
         command = [sys.executable, *sys.orig_argv[1:]]
         os.execve(sys.executable, command, os.environ | _JOB_HASH_ENVIRONMENT)
 

@@ -106,7 +106,6 @@ def test_named_factory_is_refused_only_if_it_depends_on_the_hash_seed(run, tmp_p
     assert load_in_new_interpreter(run, "2", f"{path}:create_model").returncode == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the caller's process is executed again")
 def test_command_inside_another_program_does_not_restart_it():
     code = (
         "import runpy, sys; print('started', flush=True); sys.argv[1:] = ['evaluate', '--help']; "

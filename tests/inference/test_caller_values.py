@@ -10,8 +10,6 @@ import torch
 from orbitsplit import InputError, evaluate_run
 from orbitsplit.data.clip_settings import ClipSettings
 
-pytestmark = pytest.mark.xfail(strict=True, reason="a raw error")
-
 
 def test_clip_settings_convert_numpy_scalars():
     actual = ClipSettings(band_count=np.int64(16), clip_duration_s=np.float32(0.5))

@@ -1,6 +1,7 @@
 """The shape of imported clips. This module imports no NumPy, so that `--help` can show the defaults."""
 
-from dataclasses import dataclass
+import numbers
+from dataclasses import dataclass, fields
 from typing import Literal
 
 from orbitsplit.errors import InputError
@@ -25,6 +26,14 @@ class ClipSettings:
         return 1, self.band_count, self.frame_count
 
     def __post_init__(self) -> None:
+        for field in fields(self):  # A NumPy scalar is converted, because JSON stores the settings.
+            value, is_count = getattr(self, field.name), field.type is int
+            if not isinstance(value, numbers.Real) or (is_count and float(value) % 1):
+                expected = "an integer" if is_count else "a number"
+                raise InputError(f"{field.name} = {value!r} must be {expected}")
+            is_integer = is_count or isinstance(value, numbers.Integral)
+            number = float(value)
+            object.__setattr__(self, field.name, int(number) if is_integer else number)
         for key, low, high in (
             ("clip_duration_s", 0.01, 600),
             ("band_count", 4, 1024),

@@ -110,6 +110,7 @@ def isolate_caller(
             stack.callback(torch.set_num_threads, torch.get_num_threads())
             stack.callback(torch.set_grad_enabled, torch.is_grad_enabled())
             stack.enter_context(torch.inference_mode(False))
+            stack.enter_context(torch.autocast("cpu", enabled=False))
             torch.set_num_threads(1)
             torch.set_grad_enabled(True)
         apply_process_settings(settings or ProcessSettings())

@@ -226,7 +226,8 @@ class Run:
         return find_record_root(self.path, name) / name
 
     def get_version_path(self, number: int) -> Path:
-        return self.path / VERSION_DIRECTORY / f"{format_version_stem(number)}.safetensors"
+        stem = format_version_stem(convert_version(number, "number"))
+        return self.path / VERSION_DIRECTORY / f"{stem}.safetensors"
 
     def load_version(self, number: int) -> "dict[str, NDArray[Any]]":
         """Return the `state_dict` of version `number` as NumPy arrays."""
