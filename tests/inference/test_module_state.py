@@ -1,6 +1,8 @@
 """A factory may keep state in its module, which must reach no other run and refuse none."""
 
 import numpy as np
+import uuid
+
 import pytest
 import torch
 from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
@@ -141,3 +143,16 @@ def test_fingerprint_distinguishes_models_that_need_positive_values(front):
         model[2].weight.data, model[2].bias.data = torch.eye(4, 16), torch.zeros(4)
         fingerprints.append(compute_fingerprint(model, (16,), copy_state(model)))
     assert is_other_function(*fingerprints)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="each seed executes the top level")
+def test_runs_load_if_the_top_level_can_run_only_once(tmp_path):
+    """PyTorch refuses a second definition of an operator library in one process."""
+    (path := tmp_path / "model.py").write_text(
+        f"{CODE}\nLIBRARY = torch.library.Library('module_state_{uuid.uuid4().hex}', 'DEF')\n"
+    )
+    for seed in (1, 2):
+        overrides = {"model.factory": f"{path}:create_with_options", "stop.max_versions": 1}
+        options = {"overrides": overrides | {"seed": seed}, "process_limit": 1, "report": False}
+        run = run_job(TINY_SCENARIO_PATH, tmp_path / f"seed-{seed}", **options)
+        assert evaluate_run(run)["loss"] == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)

@@ -106,3 +106,22 @@ def test_infinite_parameter_stays(create_learner, write_model, train_version, op
     assert logits[0, 1] == -np.inf and np.isfinite(logits).sum() == 3 and logits[1, 1] != 1
     if (scheme, optimizer) == ("merged", "fedavg"):
         assert_buffer_equals_pytorch(learner, train_version, "0.logits", 1e-4)
+
+
+HASH_MULTIPLIERS = [936072031995811831, -1720372350978982935, 2**53 + 2**27 + 1]
+
+
+@pytest.mark.xfail(strict=True, reason="a remainder rounds a constant above 2^48")
+@pytest.mark.parametrize(("cut", "scheme"), [(1, None), (2, None), (2, "central")])
+def test_large_integer_constant_is_exact(create_layer_learner, train_version, cut, scheme):
+    """The last element records whether each pass has read the exact constants."""
+    constants = f"torch.tensor({HASH_MULTIPLIERS})"
+    update = f"torch.cat([value[:3], value[3:] + value[:3].ne({constants}).sum()])"
+    layer = f"Recording(torch.tensor({[*HASH_MULTIPLIERS, 0]}), lambda value, _: {update})"
+    overrides = {"model.cut": cut} | ({"training.scheme": scheme} if scheme else {})
+    learner = create_layer_learner(layer, overrides)
+    if scheme:
+        version = next(iterate_central_versions(learner, 1, 0))
+    else:
+        version = train_version(learner, [0, 1])[0]
+    assert parse_tensors(version)["1.value"].tolist() == [*HASH_MULTIPLIERS, 0]
