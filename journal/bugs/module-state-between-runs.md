@@ -16,6 +16,8 @@ A process kept one copy of a factory's modules for all seeds and arguments, unle
 
 Each seed and set of arguments has its own copies, and the fingerprint comes first. Cost: the top level runs once more for each of those in a process.
 
+The review of that fix found a regression: a top level with `torch.set_num_interop_threads` or `torch.library.Library(..., "DEF")` fails when it is repeated, so a program could not load a sweep's second seed. If new copies fail where earlier ones of the same files did not, the call now uses those. Their state is then shared again, and the fingerprint refuses a model that this changes.
+
 ## Test
 
 `tests/inference/test_module_state.py`.

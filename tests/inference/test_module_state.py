@@ -1,8 +1,8 @@
 """A factory may keep state in its module, which must reach no other run and refuse none."""
 
-import numpy as np
 import uuid
 
+import numpy as np
 import pytest
 import torch
 from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
@@ -145,7 +145,6 @@ def test_fingerprint_distinguishes_models_that_need_positive_values(front):
     assert is_other_function(*fingerprints)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="each seed executes the top level")
 def test_runs_load_if_the_top_level_can_run_only_once(tmp_path):
     """PyTorch refuses a second definition of an operator library in one process."""
     (path := tmp_path / "model.py").write_text(

@@ -111,7 +111,6 @@ def test_infinite_parameter_stays(create_learner, write_model, train_version, op
 HASH_MULTIPLIERS = [936072031995811831, -1720372350978982935, 2**53 + 2**27 + 1]
 
 
-@pytest.mark.xfail(strict=True, reason="a remainder rounds a constant above 2^48")
 @pytest.mark.parametrize(("cut", "scheme"), [(1, None), (2, None), (2, "central")])
 def test_large_integer_constant_is_exact(create_layer_learner, train_version, cut, scheme):
     """The last element records whether each pass has read the exact constants."""

@@ -55,13 +55,6 @@ def format_tensors(tensors: Mapping[str, Array]) -> bytes:
     )
 
 
-@np.errstate(all="ignore")
-def restore_precision(values: Array, original: Array) -> Array:
-    """Return `values` in the type of `original`, and exact where they are its rounding."""
-    is_rounding = values == original.astype(values.dtype)
-    return np.where(is_rounding, original, values.astype(original.dtype))
-
-
 def view_bytes(array: Array) -> memoryview:
     """Return the bytes of a C-contiguous `array` without copying them."""
     return array.data.cast("B")

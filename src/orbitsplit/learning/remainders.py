@@ -26,3 +26,22 @@ def get_exact_value(tensors: Tensors, name: str) -> Array:
     if (remainder := tensors.get(REMAINDER_PREFIX + name)) is None:
         return tensors[name]
     return np.asarray(tensors[name].astype(np.float64) + remainder)
+
+
+@np.errstate(all="ignore")
+def is_rounding(values: Array, original: Array) -> Array:
+    """Return the mask of the `values` that equal `original` as a node holds it.
+
+    Float64 `values` of an integer tensor are a float32 plus its remainder.
+    """
+    is_equal = values == original.astype(values.dtype)
+    if values.dtype == np.float64 and original.dtype.kind != "f":
+        rounded = original.astype(np.float32).astype(np.float64) + compute_remainder(original)
+        is_equal |= values == rounded
+    return np.asarray(is_equal)
+
+
+@np.errstate(all="ignore")
+def restore_precision(values: Array, original: Array) -> Array:
+    """Return `values` in the type of `original`, and exact where they are its rounding."""
+    return np.where(is_rounding(values, original), original, values.astype(original.dtype))

@@ -15,7 +15,7 @@ from orbitsplit.scenario.clocks import PausedClock, reads_clock
 from orbitsplit.scenario.files import get_factory_source
 from orbitsplit.scenario.input_guard import get_guard
 from orbitsplit.scenario.keys import format_suggestion, format_value
-from orbitsplit.scenario.module_copies import ModuleCopies, get_shared_copies
+from orbitsplit.scenario.module_copies import ModuleCopies, load_shared_copies
 from orbitsplit.scenario.sections.base import Section
 from orbitsplit.scenario.sources import Sources, reuse_sources
 
@@ -153,9 +153,7 @@ def _load_modules(specification: str, call_key: str) -> ModuleCopies:
     source, guard = get_factory_source(specification), get_guard()
     try:
         sources = guard.load_sources(source) if guard else reuse_sources(Sources(source), None)
-        modules = get_shared_copies(sources, call_key)
-        with modules.activate(is_constructing=True):
-            modules.load_main()
+        modules = load_shared_copies(sources, call_key)
     except (Exception, SystemExit) as error:
         raise InputError(
             f"factory {specification!r}: importing {source} raised {format_user_error(error)}"

@@ -20,7 +20,7 @@ from pathlib import Path
 from types import FrameType, ModuleType
 from typing import Any
 
-from orbitsplit.errors import is_user_file
+from orbitsplit.errors import InputError, JobError, RestartError, is_user_file
 from orbitsplit.scenario.clocks import substitute_module
 from orbitsplit.scenario.imports import SHARED_NAMES, Location, find_top_level_module
 from orbitsplit.scenario.mirror import fetch_module, redirect_path
@@ -380,17 +380,26 @@ class _AliasLoader:
             raise
 
 
-def get_shared_copies(sources: Sources, call_key: str) -> ModuleCopies:
-    """Return the copies that this process keeps of `sources`.
+def load_shared_copies(sources: Sources, call_key: str) -> ModuleCopies:
+    """Return the copies that this process keeps of `sources`, with the top level executed.
 
-    What the factory leaves in them may depend on its seed and arguments, the `call_key`.
+    What the factory leaves in them may depend on its seed and arguments, the `call_key`. All keys
+    share a top level that fails when it is repeated, as with `torch.set_num_interop_threads`.
     """
     candidates = _shared_copies.setdefault(sources, [])
-    for copies in candidates:
-        if copies.call_key in (None, call_key):
-            return copies
-    candidates.append(copies := ModuleCopies())
-    copies.attach_sources(sources, f"{next(_shared_indices)}_")
+    copies = next((each for each in candidates if each.call_key in (None, call_key)), None)
+    if copies is None:
+        copies = ModuleCopies()
+        copies.attach_sources(sources, f"{next(_shared_indices)}_")
+    try:
+        with copies.activate(is_constructing=True):
+            copies.load_main()
+    except Exception as error:
+        if not candidates or isinstance(error, InputError | JobError | RestartError):
+            raise
+        return candidates[0]
+    if copies not in candidates:
+        candidates.append(copies)
     return copies
 
 

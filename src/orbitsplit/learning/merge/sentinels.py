@@ -9,6 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from orbitsplit.learning.layout import Array
+from orbitsplit.learning.remainders import is_rounding
 
 FLAG_PREFIX = "is_set/"  # then the buffer's name
 MIN_SENTINEL_MAGNITUDE = 2**31  # One less in an integer tensor, for the largest int32.
@@ -35,7 +36,7 @@ class LargeBuffer:
     def find_unset(self, values: Array) -> Array:
         """Return the mask of the elements that hold their sentinel."""
         if self._is_integer and values.dtype != np.float32:
-            is_equal = values.astype(np.float64) == self._initial_value.astype(np.float64)
+            is_equal = is_rounding(values.astype(np.float64), self._initial_value)
             return np.asarray(self.has_sentinel & is_equal)
         initial, values = self._session_value, values.astype(np.float32)
         is_initial = (values == initial) | (np.isnan(values) & np.isnan(initial))
@@ -54,7 +55,7 @@ class LargeBuffer:
         """
         totals, counts = np.zeros(base.shape), np.zeros(base.shape)
         for values, count in [term for term in terms if term[1]] or [(base, 1)]:
-            is_unchanged = values == base.astype(values.dtype)
+            is_unchanged = is_rounding(values, base)
             totals += count * self.clear_sentinels(np.where(is_unchanged, base, values))
             counts += count * ~self.find_unset(values)
         change = totals / np.maximum(counts, 1) - self.clear_sentinels(base)

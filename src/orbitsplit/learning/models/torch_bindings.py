@@ -9,8 +9,13 @@ import torch
 from torch import nn
 
 from orbitsplit.errors import JobError
-from orbitsplit.learning.layout import Array, Tensors, restore_precision
-from orbitsplit.learning.remainders import REMAINDER_PREFIX, compute_remainder, get_exact_value
+from orbitsplit.learning.layout import Array, Tensors
+from orbitsplit.learning.remainders import (
+    REMAINDER_PREFIX,
+    compute_remainder,
+    get_exact_value,
+    restore_precision,
+)
 
 
 class Binding(NamedTuple):

@@ -13,7 +13,7 @@ import torch
 from torch import nn
 
 from orbitsplit.errors import InputError, JobError, format_user_error
-from orbitsplit.learning.layout import FloatArray, Tensors, restore_precision
+from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.flops import FlopCount
 from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel, concatenate_batch
 from orbitsplit.learning.models.torch_bindings import load_state
@@ -21,6 +21,7 @@ from orbitsplit.learning.models.torch_flops import FlopCounter
 from orbitsplit.learning.models.torch_operators import copy_to_default_layout
 from orbitsplit.learning.models.torch_stage import get_gradient
 from orbitsplit.learning.models.torch_state import State, describe_state
+from orbitsplit.learning.remainders import restore_precision
 from orbitsplit.learning.seeding import seed_generators
 from orbitsplit.scenario.sections.learning import Training
 

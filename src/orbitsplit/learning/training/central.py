@@ -7,9 +7,9 @@ from collections.abc import Iterator
 import numpy as np
 
 from orbitsplit.errors import JobError
-from orbitsplit.learning.layout import Tensors, restore_precision
+from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.learner import Learner
-from orbitsplit.learning.remainders import add_remainders, get_exact_value
+from orbitsplit.learning.remainders import add_remainders, get_exact_value, restore_precision
 from orbitsplit.learning.strategies import FedAvg, RoundSummary, build_strategy
 from orbitsplit.learning.training.losses import (
     compute_logit_gradient,
