@@ -5,7 +5,7 @@ import itertools
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
 from tests.seeded import contact_plans
-from tests.seeded.promises import ViolationError, select_rows
+from tests.seeded.promises import select_rows
 
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
@@ -59,7 +59,6 @@ def test_idle_satellite_holds_the_round_while_the_next_two_are_down(tmp_path):
     assert select_rows(trial.events, events.TermStarted)[1].time_us <= WINDOW_S * SECOND_US
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="live successors stay suspected")
 def test_idle_satellite_hands_off_although_half_of_the_contacts_fail(tmp_path):
     overrides = {"links.contact_failure_fraction": 0.5, "seed": 9}
     run_job(create_sparse_scenario(tmp_path, overrides), 3100)

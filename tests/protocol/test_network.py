@@ -27,7 +27,7 @@ class Ring:
         ]
         self.networks = list(map(Network, self.contexts))
 
-    def deliver_packets(self, copy_count=1, down=()):
+    def deliver_packets(self, copy_count=1, down=(), failed_links=()):
         """Return the links that were used, and the satellites that delivered the body."""
         links, receivers = [], []
         while sends := [
@@ -37,7 +37,7 @@ class Ring:
         ]:
             for source, destination, packet, _ in sends:
                 links.append((source, destination))
-                if destination in down:
+                if destination in down or {source, destination} in failed_links:
                     self.networks[source].handle_undelivered(packet)
                     continue
                 for _ in range(copy_count):

@@ -88,7 +88,12 @@ def test_body_outlasts_any_delay_of_its_packet(scenario_path):
 
 
 @pytest.mark.parametrize(
-    ("overrides", "process_limit"), [({"links.duplicate_fraction": 0.1}, 5), ([CRASH], 1000)]
+    ("overrides", "process_limit"),
+    [
+        ({"links.duplicate_fraction": 0.1}, 5),
+        ({"links.contact_failure_fraction": 0.1}, 5),
+        ([CRASH], 1000),
+    ],
 )
 def test_body_stays_attached_if_it_could_be_duplicated_or_killed(
     scenario_path, overrides, process_limit

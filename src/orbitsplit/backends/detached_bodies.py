@@ -47,6 +47,7 @@ class DetachedBodies:
         faults = world.scenario.list_all_faults()
         has_duplicates = get_link_quality(world.scenario.links, "crosslink").duplicate_fraction > 0
         has_duplicates |= any(fault.rate_factor for fault in faults)  # see `Network.handle_delayed`
+        has_duplicates |= world.scenario.links.has_contact_faults()  # see `Packet.is_redundant`
         self._has_crashes = any(fault.kind == "crash" for fault in faults)
         has_satellite = index in placement.node_hosts[: world.names.satellite_count]
         self._is_enabled = has_satellite and not has_duplicates and self._survives_faults(index)

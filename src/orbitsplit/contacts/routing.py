@@ -30,16 +30,19 @@ class Router:
         busy_until_us: Mapping[int, int] = MappingProxyType({}),
         avoided: Collection[int] = (),
         horizon_us: int = DEFAULT_HORIZON_US,
+        failed_links: Collection[tuple[int, int]] = (),
     ) -> dict[int, Route]:
         """Return the earliest-arrival route to each reachable destination. They form a tree.
 
         `busy_until_us` is the booked volume on the source's own links, by neighbor. A satellite
         in `avoided` forwards nothing, but can be a destination. Contacts that open more than
-        `horizon_us` after `time_us` are not used. Of equal arrivals, the one offered by the
-        satellite that was reached first wins, and then the one with the lower number.
+        `horizon_us` after `time_us` are not used, nor are `failed_links` in either direction. Of
+        equal arrivals, the one offered by the satellite that was reached first wins, and then the
+        one with the lower number.
         """
         others = set(avoided) - {source}
-        query = Query(source, time_us, byte_count, dict(busy_until_us), others, horizon_us)
+        links = frozenset(failed_links).union((second, first) for first, second in failed_links)
+        query = Query(source, time_us, byte_count, dict(busy_until_us), others, horizon_us, links)
         if self._search is None or self._search.query != query:
             self._search = Search(self._blocks, self._slot_us, query)
             self._steps = self._search.settle_buckets()

@@ -5,8 +5,8 @@ The search starts from the crosslinks that are open at the start of its time win
 open or end later are read in order of time, and only as far as the search has advanced.
 
 In most plans, every open link takes the same number of slots. A satellite is then *regular*, unless
-one of its links ends during the hop. The regular satellites of one arrival time are expanded
-together, as sets, and a link is looked up only if a route passes through it.
+one of its links has failed or ends during the hop. The regular satellites of one arrival time are
+expanded together, as sets, and a link is looked up only if a route passes through it.
 """
 
 import heapq
@@ -28,6 +28,7 @@ class Query(NamedTuple):
     busy_until_us: Mapping[int, int]
     avoided: set[int]  # without `source`
     horizon_us: int
+    failed_links: frozenset[tuple[int, int]]  # each as sender and receiver
 
 
 class Search:
@@ -66,7 +67,7 @@ class Search:
 
     def settle_buckets(self) -> Iterator[bool]:
         """Yield whenever the satellites of one more arrival time are settled. Call it once."""
-        source, time_us, byte_count, busy_until_us, avoided, _ = self.query
+        source, time_us, byte_count, busy_until_us, avoided, _, failed_links = self.query
         slot_us, settled, times_us = self._slot_us, self.settled, self._bucket_times_us
         adjacency, arrivals_us = self._block.adjacency, self.arrivals_us
         bounds, all_receivers = adjacency.bounds, adjacency.receivers
@@ -76,6 +77,7 @@ class Search:
         is_uniform = 0 < round_up(min_hop_us, slot_us) == round_up(max_hop_us, slot_us)
         # A source that departs at a slot's start, with no queue, is like any other satellite.
         irregular = {source} if busy_until_us or time_us % slot_us else set()
+        irregular.update(sender for sender, _ in failed_links)
         opened: dict[int, list[Contact]] = {}  # by sender
         ended: dict[int, list[int]] = {}  # by sender, the receivers
         openings, endings = (
@@ -164,6 +166,8 @@ class Search:
 
     def _relax_link(self, link: Contact, departure_us: int) -> None:
         query, receiver = self.query, link.destination
+        if (link.source, receiver) in query.failed_links:
+            return
         if link.source == query.source:
             departure_us = max(departure_us, query.busy_until_us.get(receiver, 0))
         transmission_us = compute_transmission_us(query.byte_count, link.kbit_s)

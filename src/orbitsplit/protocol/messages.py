@@ -432,6 +432,8 @@ class Packet(Message, frozen=True):
     hop_id: int = 0  # unique among all packets that the sender of this hop transmits
     # Set only in the link layer's report that the packet is queued on a link below its planned rate.
     is_delayed: bool = False
+    failed_links: tuple[tuple[int, int], ...] = ()  # that its hops have found; no route uses them
+    is_redundant: bool = False  # a copy has taken a detour, so this packet takes none
 
 
 RelayMessage = DownloadRequest | UploadRequest | CancelRequest | UploadPart | Submission | BootQuery

@@ -5,16 +5,21 @@ crosses each link once. A hop follows the tree unless its link is closed, silent
 it routes the rest of that branch afresh. Delivery is best effort: the protocol above retries.
 Each hop drops the duplicates of its incoming link, or their count would be exponential in the
 route's length.
+
+If planned contacts can fail, a timeout does not show that the neighbor is down. A packet then
+records the links that failed it and tries the others, and each hop learns them for its own routes.
 """
 
 from collections import deque
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import partial
 
 from msgspec.structs import replace
 
+from orbitsplit.contacts.route import Route
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.failed_links import FailedLinks, Link
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
     BULK_KINDS,
@@ -29,13 +34,16 @@ from orbitsplit.units import compute_transmission_us, to_microseconds
 MAX_FAULTY_COUNT = 2  # of the satellites, at one time
 MAX_DETOUR_COUNT = 8
 MAX_ATTEMPTS_PER_DESTINATION = 2
+MAX_FAILED_LINK_COUNT = 16  # in one packet
 MAX_SIZE_STEP_BYTES = 1 << 15
 ADDRESS_BYTES = 2
 SLOW_LINK_FACTOR = 4  # between the time that a queue needs and the time that the plan gives it
 HOP_ID_BITS = 16  # below the incarnation, so that no id repeats after a restart
 
 Departures = list[tuple[Branch, int]]  # each first hop, with the time at which its link opens
-RouteKey = tuple[tuple[int, ...], int, tuple[int, ...], tuple[int, ...]]
+RouteKey = tuple[
+    tuple[int, ...], int, tuple[int, ...], tuple[int, ...], tuple[Link, ...], frozenset[Link]
+]
 
 
 class Network:
@@ -61,7 +69,10 @@ class Network:
         # long as a link can delay a duplicate.
         self._received: set[tuple[int, int]] = set()
         self._previously_received: set[tuple[int, int]] = set()
-        impairments = context.environment.scenario.links.impairments
+        links = context.environment.scenario.links
+        self._can_links_fail = links.has_contact_faults()
+        self._failed_links = FailedLinks(context)
+        impairments = links.impairments
         delay_us = to_microseconds(max((entry.late_delay_s for entry in impairments), default=0))
         self._period_us, self._period_end_us = delay_us + context.timing.tick_us, 0
 
@@ -104,6 +115,8 @@ class Network:
             "a packet arrived at another satellite than the root of its branch",
         )
         self._backoff.record_reply(neighbor)
+        self._failed_links.record_failures(packet.failed_links)
+        self._failed_links.record_reply(neighbor)
         if self._context.now_us >= self._period_end_us:
             self._start_period()
         key = (neighbor, packet.hop_id)
@@ -123,8 +136,13 @@ class Network:
     def _forward_packet(self, packet: Packet) -> None:
         context = self._context
         for child in packet.branch.list_next_hops():
+            is_silent = self._backoff.is_delayed(child.satellite)
+            if is_silent and self._can_links_fail:
+                # The link is tried too, because its neighbor may have restarted since the timeout.
+                is_redundant = packet.is_redundant or self._bypass_link(packet, child)
+                self._transmit_packet(replace(packet, is_redundant=is_redundant), child)
             # A route's last hop is tried anyway: every detour could end at a silent link too.
-            if child.children and self._backoff.is_delayed(child.satellite):
+            elif is_silent and child.children:
                 self._start_detour(packet, child)
             elif self._plan.get_contact(context.node, child.satellite, context.now_us) is None:
                 self._route_packet(packet, _list_destinations(child))
@@ -142,7 +160,12 @@ class Network:
             context.send(neighbor, replace(packet, retry_count=packet.retry_count + 1), packet.kind)
         else:
             self._backoff.record_timeout(neighbor)
-            self._start_detour(packet, packet.branch)
+            if not self._can_links_fail:
+                self._start_detour(packet, packet.branch)
+                return
+            self._failed_links.record_failures([(context.node, neighbor)])
+            if not packet.is_redundant:
+                self._bypass_link(packet, packet.branch)
 
     def handle_delayed(self, packet: Packet) -> None:
         """Send a copy of a packet that is queued for a slow neighbor to the destinations behind it."""
@@ -214,15 +237,30 @@ class Network:
         """Route around the root of `branch`. Return False if a destination has no other route."""
         detour = replace(packet, avoided=(*packet.avoided, branch.satellite))
         behind = tuple(sorted(set(_list_destinations(branch)) - {branch.satellite}))
-        routed_count = sum(
-            len(list(_list_destinations(first)))
-            for first, _ in self._find_departures(detour, behind)
-        )
-        if routed_count < len(behind) or len(detour.avoided) > MAX_DETOUR_COUNT:
+        if not self._has_routes(detour, behind) or len(detour.avoided) > MAX_DETOUR_COUNT:
             return False
         self._context.count_branch("slow_link_bypassed")
         self._route_packet(detour, behind)
         return True
+
+    def _bypass_link(self, packet: Packet, branch: Branch) -> bool:
+        """Route around the link to the root of `branch`. Return whether all destinations have a route."""
+        if len(packet.failed_links) == MAX_FAILED_LINK_COUNT:
+            return False
+        detour = replace(
+            packet,
+            avoided=(*packet.avoided, branch.satellite),
+            failed_links=(*packet.failed_links, (self._context.node, branch.satellite)),
+        )
+        destinations = tuple(sorted(_list_destinations(branch)))
+        has_routes = self._has_routes(detour, destinations)
+        self._route_packet(detour, destinations)
+        return has_routes
+
+    def _has_routes(self, packet: Packet, destinations: tuple[int, ...]) -> bool:
+        departures = self._find_departures(packet, destinations)
+        routed_count = sum(len(list(_list_destinations(first))) for first, _ in departures)
+        return routed_count == len(destinations)
 
     def _transmit_packet(self, packet: Packet, branch: Branch) -> None:
         context, neighbor = self._context, branch.satellite
@@ -273,7 +311,8 @@ class Network:
         size_class = packet.byte_count // self._size_step_bytes + 1
         is_bulk = packet.kind in BULK_KINDS
         slow = self.list_slow_satellites() if self.slow_until_us and is_bulk else ()
-        key = (destinations, size_class, packet.avoided, slow)
+        known_links = self._failed_links.list_links()
+        key = (destinations, size_class, packet.avoided, slow, packet.failed_links, known_links)
         # A queue matters once it is long enough for another route to be faster.
         busy_until_us = {
             neighbor: time_us
@@ -298,15 +337,16 @@ class Network:
             size_class * self._size_step_bytes,
             busy_until_us=busy_until_us,
             horizon_us=context.timing.pass_window_us,
+            failed_links=packet.failed_links,
         )
         avoided = set(packet.avoided).difference(destinations)
+        if packet.failed_links or known_links:
+            avoided, failed_links = self._choose_exclusions(find_routes, packet, avoided)
+            find_routes = partial(find_routes, failed_links=failed_links)
         routes = find_routes(avoided=avoided)
         if any(hop in slow for route in routes.values() for hop in route.hops[:-1]):
             detours = find_routes(avoided=avoided.union(slow))
-            if detours.keys() == routes.keys() and all(
-                detours[node].arrival_us - now_us <= SLOW_LINK_FACTOR * (route.arrival_us - now_us)
-                for node, route in routes.items()
-            ):
+            if _are_detours_short(detours, routes, now_us):
                 context.count_branch("slow_satellite_avoided")
                 routes = detours
         departures = []
@@ -321,6 +361,35 @@ class Network:
         self._routes = {key: entry for key, entry in self._routes.items() if entry[1] >= now_us}
         self._routes[key] = (departures, valid_until_us)
         return departures
+
+    def _choose_exclusions(
+        self, find_routes: Callable[..., dict[int, Route]], packet: Packet, avoided: set[int]
+    ) -> tuple[set[int], frozenset[Link]]:
+        """Return the satellites and links that the routes of `packet` leave out.
+
+        Its own failed links are always left out. Those of earlier packets may work again, and a
+        satellite behind a failed link may be up, so they are used if the detour is far longer.
+        """
+        now_us, margin_us = self._context.now_us, self._context.timing.control_round_trip_us
+        required = set() if packet.failed_links else avoided
+        routes = find_routes(avoided=required)
+        links = self._failed_links.list_links().union(packet.failed_links)
+        for satellites in (avoided, required):
+            detours = find_routes(avoided=satellites, failed_links=links)
+            if _are_detours_short(detours, routes, now_us, margin_us):
+                return satellites, links
+        return required, frozenset(packet.failed_links)
+
+
+def _are_detours_short(
+    detours: dict[int, Route], routes: dict[int, Route], now_us: int, margin_us: int = 0
+) -> bool:
+    """Return whether each of `routes` has a detour within SLOW_LINK_FACTOR and `margin_us`."""
+    return detours.keys() == routes.keys() and all(
+        detours[node].arrival_us - now_us
+        <= SLOW_LINK_FACTOR * (route.arrival_us - now_us) + margin_us
+        for node, route in routes.items()
+    )
 
 
 def _build_tree(routes: list[tuple[int, ...]], depth: int = 0) -> tuple[Branch, ...]:

@@ -137,9 +137,7 @@ class SatelliteLinks(Links):
         qualities = (self._crosslink_quality, *self._region_qualities)
         self._is_perfect = all(quality == PERFECT_QUALITY for quality in qualities)
         self._poll_period = (-1, 0)  # the index of a pass window, and the period in it
-        self._has_contact_faults = bool(
-            links.contact_failure_fraction or links.contact_early_end_fraction
-        )
+        self._has_contact_faults = links.has_contact_faults()
 
     def get_wake_us(self) -> int:
         outgoing_us = self._downlink.next_event_us

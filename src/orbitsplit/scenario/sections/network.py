@@ -117,6 +117,10 @@ class Links(Section):
         Meta(description="Loss, duplication, lateness and latency by tier and region."),
     ] = ()
 
+    def has_contact_faults(self) -> bool:
+        """Return whether a planned contact can fail to open or end early."""
+        return bool(self.contact_failure_fraction or self.contact_early_end_fraction)
+
 
 class Round(Section):
     """When a round commits, and who aggregates it."""
