@@ -25,7 +25,7 @@ These remain. In the 50 jobs, 25 have a slowdown, 18 a paused satellite and 7 a 
 - The aggregator is paused, or slowed as the upload begins. The takeover is longer than the slack.
 - On a contended link, the relay stays with the slow gateway that gave the grant. A copy without a grant would bypass admission, and was not tried.
 - A restarted relay waits for its boot query before it submits.
-- A relay does not notice that a gateway's pause or crash has dropped its upload, until its next query. The link model reports no loss then. That has no test of its own.
+- A relay does not notice that a gateway's pause or crash has dropped its upload, until its next query. The link model reports no loss then. `tests/protocol/test_dropped_upload.py` pins it: a pause of 2 s costs the pass.
 
 ## Test
 
