@@ -19,7 +19,7 @@ It then hands off to a reachable satellite without a pass. That term is over no 
 The new terms exposed a false violation in geometry 10435. `verify` took the predecessor's ending pass for the next one, and so did not see that the satellite with the next pass was cut off.
 
 The same handoff applies if every satellite with a pass is suspected. With half of the contacts failed, it is now in time, but the idle satellite then holds the round for hours,
-and a pass can be missed, as it was before. Probably the probes of the live successors take the same failed links each time. That is open, and pinned.
+and a pass can be missed, as it was before. That was [another bug](probes-repeat-failed-links.md).
 
 ## Test
 
