@@ -8,7 +8,7 @@ from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.continuation.installation import create_staging_directory
 from orbitsplit.experiment.continuation.rewind import count_seen_versions
-from orbitsplit.records.files import sync_directory
+from orbitsplit.records.files import move_entry, sync_directory
 from orbitsplit.records.layout import VERSION_DIRECTORY
 from orbitsplit.records.run import Run
 from orbitsplit.scenario.file_digests import hash_if_readable
@@ -27,7 +27,7 @@ def restore_absent_versions(run_directory: Path) -> None:
         recover_versions(run_directory, staging)
     for path in absent_paths:
         if (staging / path.name).exists():
-            shutil.move(staging / path.name, path)
+            move_entry(staging / path.name, path)
     sync_directory(run_directory / VERSION_DIRECTORY)
     shutil.rmtree(staging)
 

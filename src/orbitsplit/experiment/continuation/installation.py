@@ -12,7 +12,13 @@ import msgspec
 
 from orbitsplit.experiment.output_directory import read_json, write_json
 from orbitsplit.records import layout
-from orbitsplit.records.files import FORMAT_VERSION, sync_directory, sync_paths, sync_tree
+from orbitsplit.records.files import (
+    FORMAT_VERSION,
+    move_entry,
+    sync_directory,
+    sync_paths,
+    sync_tree,
+)
 from orbitsplit.records.ownership import list_entries, remove_empty_directories, remove_entries
 from orbitsplit.records.run import check_format_version
 
@@ -74,7 +80,7 @@ def finish_installation(run_directory: Path) -> None:
     for name in sorted(names, key=lambda name: (name.endswith(".json"), name)):
         if (staging / name).is_dir():
             remove_entries(run_directory, [name])
-        shutil.move(staging / name, run_directory / name)
+        move_entry(staging / name, run_directory / name)
     sync_paths([run_directory, *(run_directory / name for name in staged.shared_directories)])
     if layout.SUMMARY_FILE in staged.own:  # Last, because it marks the job as complete.
         os.rename(staging / layout.SUMMARY_FILE, run_directory / layout.SUMMARY_FILE)
