@@ -18,6 +18,8 @@ Each seed and set of arguments has its own copies, and the fingerprint comes fir
 
 The review of that fix found a regression: a top level with `torch.set_num_interop_threads` or `torch.library.Library(..., "DEF")` fails when it is repeated, so a program could not load a sweep's second seed. If new copies fail where earlier ones of the same files did not, the call now uses those. Their state is then shared again, and the fingerprint refuses a model that this changes.
 
+Still open: the loader discards the modules if the factory changes a PyTorch setting or returns layers that its module keeps, so the second load repeats such a top level and is refused. Reusing them would lose the setting, or load one version into another's model. No fix was attempted.
+
 ## Test
 
 `tests/inference/test_module_state.py`.

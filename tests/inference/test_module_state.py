@@ -145,13 +145,28 @@ def test_fingerprint_distinguishes_models_that_need_positive_values(front):
     assert is_other_function(*fingerprints)
 
 
-def test_runs_load_if_the_top_level_can_run_only_once(tmp_path):
+REPEATED_TOP_LEVEL = pytest.mark.xfail(
+    strict=True, raises=InputError, reason="each load needs the top level's effect again"
+)
+
+
+@pytest.mark.parametrize(
+    ("function_name", "statement"),
+    [
+        ("create_with_options", ""),
+        pytest.param("create_with_backbone", "", marks=REPEATED_TOP_LEVEL),
+        pytest.param(
+            "create_with_options", "torch.backends.mkldnn.enabled = False", marks=REPEATED_TOP_LEVEL
+        ),
+    ],
+)
+def test_runs_load_if_the_top_level_can_run_only_once(tmp_path, function_name, statement):
     """PyTorch refuses a second definition of an operator library in one process."""
     (path := tmp_path / "model.py").write_text(
-        f"{CODE}\nLIBRARY = torch.library.Library('module_state_{uuid.uuid4().hex}', 'DEF')\n"
+        f"{CODE}\nLIBRARY = torch.library.Library('module_state_{uuid.uuid4().hex}', 'DEF')\n{statement}"
     )
     for seed in (1, 2):
-        overrides = {"model.factory": f"{path}:create_with_options", "stop.max_versions": 1}
+        overrides = {"model.factory": f"{path}:{function_name}", "stop.max_versions": 1}
         options = {"overrides": overrides | {"seed": seed}, "process_limit": 1, "report": False}
         run = run_job(TINY_SCENARIO_PATH, tmp_path / f"seed-{seed}", **options)
         assert evaluate_run(run)["loss"] == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
