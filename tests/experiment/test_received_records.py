@@ -22,6 +22,7 @@ from orbitsplit import InputError, load_run, run_job, verify_run
 from orbitsplit.backends.cluster.archive import pack_files
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.errors import RestartError
+from orbitsplit.experiment.continuation import installation
 from orbitsplit.experiment.continuation.checkpoint_copy import (
     CheckpointCopy,
     pack_checkpoint,
@@ -143,13 +144,13 @@ def test_interrupted_installation_is_completed(
 ):
     counts = iter(range(rename_count))
 
-    def interrupt_rename(source, target, rename=os.rename):
+    def interrupt_rename(source, target, rename=installation.move_entry):
         if next(counts, None) is None:
             raise KeyboardInterrupt
         rename(source, target)
 
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-        patch.setattr(os, "rename", interrupt_rename)
+        patch.setattr(installation, "move_entry", interrupt_rename)
         send_result(sources / "long", extended_directory)
     assert resume_job(extended_directory).summary == load_run(sources / "long").summary
     assert_same_record(extended_directory, sources / "long")
