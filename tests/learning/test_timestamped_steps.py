@@ -70,6 +70,9 @@ DEPENDENT_BODIES = {
     "logged_too": "late = is_late()\nprint(late)\ngain = 1 + late\ninputs = inputs * gain",
     "early_return": "if is_late():\n    print('late')\n    return inputs * 2",
     "in_place": "inputs = inputs.clone()\nif is_late():\n    inputs.mul_(2)",
+    "assigned_in_place": "inputs = inputs.clone()\nunused = inputs.mul_(1 + is_late())",
+    "logged_in_place": "inputs = inputs.clone()\nprint(inputs.mul_(1 + is_late()).shape)",
+    "output_argument": "gain = np.ones(1)\n_ = np.add(gain, is_late(), out=gain)\ninputs = inputs * gain[0]",
     "alias": "inputs = alias = inputs.clone()\nalias *= 1 + is_late()",
     "element": "inputs = alias = inputs.clone()\nalias[0] = is_late()",
     "loop": "for _ in range(is_late()):\n    inputs = inputs * 2",
@@ -104,7 +107,17 @@ def test_layer_that_only_logs_or_waits_is_repeated_in_a_sample(tmp_path, capsys,
     assert 32 <= capsys.readouterr().out.splitlines().count("pass") < 40
 
 
-@pytest.mark.parametrize("kind", DEPENDENT_BODIES)
+@pytest.mark.parametrize(
+    "kind",
+    [
+        pytest.param(
+            kind,
+            marks=[pytest.mark.xfail(strict=True)]
+            * (kind in ("assigned_in_place", "logged_in_place", "output_argument")),
+        )
+        for kind in DEPENDENT_BODIES
+    ],
+)
 def test_clock_that_reaches_the_result_is_found_in_every_step(tmp_path, monkeypatch, kind):
     learner = build_learner(tmp_path, DEPENDENT_BODIES[kind])
     set_deadline(monkeypatch)
