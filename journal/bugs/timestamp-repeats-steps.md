@@ -20,6 +20,8 @@ one step in 16 is repeated in any case, so the analysis decides only the cost an
 
 Repeating only a sample would again miss a deadline that acts in one step. Readings of a `float` subclass that notes comparisons were rejected: the job's own pass would get another type, and native code reads it unobserved.
 
+The review of this fix found that `_ = x.add_(noise)` counted as logging, so an unseeded generator in one step went unnoticed. A statement with an in-place call, by its name or by `out=` or `inplace=`, now counts for the result. Any other function that modifies its argument while its value is unused is still left to the sample.
+
 A layer that keeps a time in an attribute, as to limit the rate of its log, has changed its state, so each of its passes still runs twice.
 
 ## Test

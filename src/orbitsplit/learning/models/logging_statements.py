@@ -73,10 +73,21 @@ def _iterate_result_nodes(
 
 
 def _is_removable(statement: ast.stmt) -> bool:
+    if any(map(_is_in_place_call, ast.walk(statement))):
+        return False
     match statement:
         case ast.Expr(ast.Call(ast.Name(id=name) | ast.Attribute(attr=name))):
             return name in _OUTPUT_NAMES
     return isinstance(statement, (ast.Pass, *_ASSIGNMENTS))
+
+
+def _is_in_place_call(node: ast.AST) -> bool:
+    """Such a call modifies an argument, by the naming conventions of PyTorch and NumPy."""
+    if not isinstance(node, ast.Call):
+        return False
+    name = getattr(node.func, "attr", None) or getattr(node.func, "id", "")
+    has_keyword = any(keyword.arg in ("out", "inplace") for keyword in node.keywords)
+    return has_keyword or name.endswith("_")
 
 
 def _has_live_target(roots: Iterable[ast.AST], dead_names: Collection[str]) -> bool:
