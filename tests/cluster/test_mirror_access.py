@@ -10,6 +10,7 @@ import pytest
 from tests.experiment.studies import write_files
 
 from orbitsplit.experiment.cluster import file_server
+from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessions
 from orbitsplit.scenario.file_requests import FileRequest
 from orbitsplit.scenario.mirror import Mirror
 
@@ -103,26 +104,127 @@ WRITERS = {
     ),
     "in_memory": ("import sqlite3; sqlite3.connect(':memory:'); assert not os.listdir()", {}),
     "subprocess": ("os.system('printf 1 > a')", {"a": "1"}),
+    "subprocess_directory": ("os.system('mkdir a; printf 1 > a/b')", {"a/b": "1"}),
+    "subprocess_conflict": (
+        "os.system(f'printf 1 > a; cd {DIRECTORY}/own; printf 2 > a')",
+        {"a": "2", "a.recovered-6b86b273": "1"},
+    ),
+    "directory_moved_out": (
+        """
+        import shutil
+        for name in "112":
+            shutil.rmtree(DIRECTORY / "own" / name, ignore_errors=True)
+            os.mkdir("staged")
+            pathlib.Path("staged/a").write_text(name)
+            os.rename("staged", DIRECTORY / "own" / name)
+        """,
+        {"1/a": "1", "2/a": "2"},
+    ),
+    "directory_moved_in": (
+        """
+        os.system(f"cd {DIRECTORY}/own; mkdir results; printf 1 > results/a")
+        os.rename(DIRECTORY / "own/results", "archive")
+        assert open("archive/a").read() == "1" and os.access(DIRECTORY / "own/archive/a", os.F_OK)
+        """,
+        {"archive/a": "1"},
+    ),
+    "file_of_another_worker": (
+        """
+        assert not os.path.exists("a")
+        os.system(f"cd {DIRECTORY}/own; printf 1 > a")
+        mirror.is_written_path = lambda directory, path: True
+        open("a", "a" if os.path.exists("a") else "w").write("2")
+        """,
+        {"a": "12"},
+    ),
+    "update_of_another_worker": (
+        """
+        os.system(f"printf 1 > a; touch -d @2 a; cd {DIRECTORY}/own; printf 12 > a")
+        mirror.is_written_path = lambda directory, path: True
+        text = open("a").read()
+        open("a", "w").write(text + "3")
+        """,
+        {"a": "123"},
+    ),
+    "rotated_by_subprocess": (
+        "open('a', 'w').write('1'); os.system('mv a b'); open('a', 'w').write('2')",
+        {"a": "2", "b": "1"},
+    ),
 }
-NATIVE_FILE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stays in the mirror")
+OPEN_BUG = pytest.mark.xfail(strict=True, reason="a file is lost")
 
 
-def run_in_mirror(directory, working_directory, source, written_paths=()):
-    mirror = Mirror("mirror", str(working_directory), [], {}, list(written_paths))
+def run_in_mirror(directory, working_directory, source, written_paths=(), links=()):
+    mirror = Mirror("mirror", str(working_directory), [], dict(links), list(written_paths))
     (directory / ".mirror.json").write_bytes(msgspec.json.encode(mirror))
     subprocess.run([sys.executable, "-c", PROGRAM, directory, textwrap.dedent(source)], check=True)
 
 
 @pytest.mark.parametrize(
-    "kind", [pytest.param(kind, marks=[NATIVE_FILE] * (kind == "subprocess")) for kind in WRITERS]
+    "kind",
+    [pytest.param(kind, marks=[OPEN_BUG] * (kind in list(WRITERS)[10:])) for kind in WRITERS],
 )
 def test_write_by_a_relative_path_reaches_the_workers_own_disk(tmp_path, kind):
     source, expected = WRITERS[kind]
     (own_directory := tmp_path / "own").mkdir()
     run_in_mirror(tmp_path, own_directory, source)
+    session = Session(tmp_path / "scratch")
+    (session.directory / "inputs").mkdir()
+    for path in tmp_path.glob("mirror*"):
+        path.rename(session.directory / "inputs" / path.name)
+    session.serve_tasks(lambda: False)
     paths = [path for path in own_directory.rglob("*") if not path.is_dir()]
     assert {str(path.relative_to(own_directory)): path.read_text() for path in paths} == expected
     assert not any(path.is_symlink() for path in paths)
+
+
+@pytest.mark.xfail(strict=True, reason="the mirror loses or overwrites a file")
+def test_killed_workers_files_are_recovered_with_its_session(tmp_path):
+    (directory := tmp_path / "session-killed").mkdir()
+    source = "os.system('mkdir __pycache__; touch a sent __pycache__/b; touch -d @2 sent')"
+    run_in_mirror(directory, tmp_path / "own", source)
+    remove_orphaned_sessions(tmp_path)
+    assert [path.name for path in tmp_path.rglob("*")] == ["own", "a"]
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "os.remove('current'); open('current', 'w').write('2')",
+        "open('staged', 'w').write('2'); os.replace('staged', 'current')",
+        "os.rename('current', 'former'); open('current', 'w').write('2')",
+    ],
+)
+@pytest.mark.xfail(strict=True, reason="the mirror loses or overwrites a file")
+def test_replacing_a_symbolic_link_keeps_its_target(tmp_path, source):
+    own = tmp_path / "own"
+    write_files(tmp_path, {"own/original": "1", f"mirror{own}/original": "1"})
+    (own / "current").symlink_to("original")
+    links = {f"{own}/current": f"{own}/original"}
+    run_in_mirror(tmp_path, own, f"os.utime('original', (2, 2)); {source}", links=links)
+    assert [(own / name).read_text() for name in ("original", "current")] == ["1", "2"]
+
+
+@pytest.mark.xfail(strict=True, reason="the mirror loses or overwrites a file")
+def test_parent_of_a_linked_directory_is_that_of_its_target(tmp_path):
+    own = tmp_path / "own"
+    names = ["a", "data/a", "data/site/b"]
+    write_files(own, dict.fromkeys(names, "1"))
+    write_files(tmp_path / f"mirror{own}", dict.fromkeys(names, "1"))
+    source = "os.system('touch -d @2 a data/a'); os.remove('link/../a')"
+    run_in_mirror(tmp_path, own, source, links={f"{own}/link": f"{own}/data/site"})
+    assert (own / "a").exists() and not (own / "data/a").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="the mirror loses or overwrites a file")
+def test_workers_own_file_that_the_code_found_absent_is_not_truncated(tmp_path):
+    write_files(tmp_path, {"own/a": "1"})
+    source = """
+        mirror._start_ns = 2**62  # The own file is older than the task.
+        open("a", "a" if os.path.exists("a") else "w").write("2")
+        """
+    run_in_mirror(tmp_path, tmp_path / "own", source)
+    assert (tmp_path / "own/a").read_text() == "1"
 
 
 def test_written_file_is_read_from_the_workers_own_disk(tmp_path):

@@ -43,6 +43,25 @@ def write_logs():
     PATH.unlink()
     sqlite3.connect(PATH).execute("create table results as select 3")
 """
+SUBPROCESS = """
+import subprocess, uuid
+DIRECTORY = Path({directory})
+
+def write_logs():
+    subprocess.run(f"printf 3 > {{DIRECTORY}}/logs/{{uuid.uuid4()}}.log", shell=True, check=True)
+"""
+CONDITIONAL_HEADER = """
+import fcntl, os
+PATH = Path({directory}) / "results.csv"
+PATH.exists()
+
+def write_logs():
+    with open(PATH.with_name("calls.log"), "a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with open(PATH, "a" if PATH.exists() else "w") as stream:
+            stream.write("3")
+        lock.write("3")
+"""
 
 
 def run_sweep(cluster, study, header, directory, seeds):
@@ -82,6 +101,21 @@ def test_new_files_of_all_jobs_are_kept(cluster, tmp_path, directory):
 def test_rows_reach_a_database_that_replaces_a_removed_input(cluster, tmp_path, directory):
     run_sweep(cluster, study := tmp_path / "study", REPLACEMENT, directory, [1])
     assert count_rows(study / "early.db", "results") == 1
+
+
+@pytest.mark.parametrize("directory", ["'.'", "Path(__file__).parent"])
+@pytest.mark.xfail(strict=True, reason="the mirror loses or overwrites a file")
+def test_subprocess_files_exist_when_the_command_returns(cluster, tmp_path, directory):
+    run_sweep(cluster, study := tmp_path / "study", SUBPROCESS, directory, [1, 2])
+    contents = [path.read_text() for path in study.glob("logs/*.log")]
+    assert len(contents) >= 2 and set(contents) == {"3"}
+    assert not list(study.rglob("*.recovered-*"))
+
+
+@pytest.mark.xfail(strict=True, reason="the mirror loses or overwrites a file")
+def test_file_that_another_worker_has_created_is_not_truncated(cluster, tmp_path):
+    run_sweep(cluster, study := tmp_path / "study", CONDITIONAL_HEADER, "'.'", [1, 2, 3, 4])
+    assert (study / "results.csv").read_text() == (study / "calls.log").read_text()
 
 
 def test_root_on_the_launcher_reads_a_cache_that_a_pool_has_written(cluster, tmp_path):
