@@ -151,7 +151,7 @@ WRITERS = {
         {"a": "2", "b": "1"},
     ),
 }
-OPEN_BUG = pytest.mark.xfail(strict=True, reason="a file is lost")
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it moves only the link")
 
 
 def run_in_mirror(directory, working_directory, source, written_paths=(), links=()):
@@ -162,7 +162,7 @@ def run_in_mirror(directory, working_directory, source, written_paths=(), links=
 
 @pytest.mark.parametrize(
     "kind",
-    [pytest.param(kind, marks=[OPEN_BUG] * (kind in list(WRITERS)[10:])) for kind in WRITERS],
+    [pytest.param(kind, marks=[OPEN_BUG] * (kind == "rotated_by_subprocess")) for kind in WRITERS],
 )
 def test_write_by_a_relative_path_reaches_the_workers_own_disk(tmp_path, kind):
     source, expected = WRITERS[kind]
@@ -178,7 +178,11 @@ def test_write_by_a_relative_path_reaches_the_workers_own_disk(tmp_path, kind):
     assert not any(path.is_symlink() for path in paths)
 
 
-@pytest.mark.xfail(strict=True, reason="the mirror loses or overwrites a file")
+def test_directory_moves_into_a_working_directory_that_only_the_launcher_has(tmp_path):
+    source = "os.rename(tempfile.mkdtemp(dir=DIRECTORY), 'a'); assert os.path.isdir('a')"
+    run_in_mirror(tmp_path, tmp_path / "launcher", source)
+
+
 def test_killed_workers_files_are_recovered_with_its_session(tmp_path):
     (directory := tmp_path / "session-killed").mkdir()
     source = "os.system('mkdir __pycache__; touch a sent __pycache__/b; touch -d @2 sent')"
@@ -195,7 +199,6 @@ def test_killed_workers_files_are_recovered_with_its_session(tmp_path):
         "os.rename('current', 'former'); open('current', 'w').write('2')",
     ],
 )
-@pytest.mark.xfail(strict=True, reason="the mirror loses or overwrites a file")
 def test_replacing_a_symbolic_link_keeps_its_target(tmp_path, source):
     own = tmp_path / "own"
     write_files(tmp_path, {"own/original": "1", f"mirror{own}/original": "1"})
@@ -205,7 +208,6 @@ def test_replacing_a_symbolic_link_keeps_its_target(tmp_path, source):
     assert [(own / name).read_text() for name in ("original", "current")] == ["1", "2"]
 
 
-@pytest.mark.xfail(strict=True, reason="the mirror loses or overwrites a file")
 def test_parent_of_a_linked_directory_is_that_of_its_target(tmp_path):
     own = tmp_path / "own"
     names = ["a", "data/a", "data/site/b"]
@@ -216,7 +218,6 @@ def test_parent_of_a_linked_directory_is_that_of_its_target(tmp_path):
     assert (own / "a").exists() and not (own / "data/a").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="the mirror loses or overwrites a file")
 def test_workers_own_file_that_the_code_found_absent_is_not_truncated(tmp_path):
     write_files(tmp_path, {"own/a": "1"})
     source = """

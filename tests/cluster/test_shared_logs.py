@@ -104,7 +104,6 @@ def test_rows_reach_a_database_that_replaces_a_removed_input(cluster, tmp_path, 
 
 
 @pytest.mark.parametrize("directory", ["'.'", "Path(__file__).parent"])
-@pytest.mark.xfail(strict=True, reason="the mirror loses or overwrites a file")
 def test_subprocess_files_exist_when_the_command_returns(cluster, tmp_path, directory):
     run_sweep(cluster, study := tmp_path / "study", SUBPROCESS, directory, [1, 2])
     contents = [path.read_text() for path in study.glob("logs/*.log")]
@@ -112,7 +111,17 @@ def test_subprocess_files_exist_when_the_command_returns(cluster, tmp_path, dire
     assert not list(study.rglob("*.recovered-*"))
 
 
-@pytest.mark.xfail(strict=True, reason="the mirror loses or overwrites a file")
+def test_subprocess_files_of_a_spread_job_are_kept(cluster, tmp_path):
+    gain = "(summary.version != 3 or write_logs() or 1)"
+    header = SUBPROCESS.format(directory="'.'")
+    files = {"strategy.py": format_strategy(header, gain), "logs/notes.txt": ""}
+    study = write_study(tmp_path / "study", STRATEGY_SETTINGS, files)
+    settings = ("--set=stop.max_versions=3", "--set=runtime.satellite_placement=spread")
+    arguments = ("run", "scenario.toml", "--output=out", "--no-verify", *settings)
+    assert cluster.start_command(*arguments, cwd=study).wait() == 0
+    assert {path.read_text() for path in study.glob("logs/*.log")} == {"3"}
+
+
 def test_file_that_another_worker_has_created_is_not_truncated(cluster, tmp_path):
     run_sweep(cluster, study := tmp_path / "study", CONDITIONAL_HEADER, "'.'", [1, 2, 3, 4])
     assert (study / "results.csv").read_text() == (study / "calls.log").read_text()

@@ -23,6 +23,7 @@ from orbitsplit.scenario import mirror_links
 from orbitsplit.scenario.file_digests import is_changed_since, read_file_clock_ns
 from orbitsplit.scenario.file_requests import FileRequest, RequestKind, has_content, wait_for_reply
 from orbitsplit.scenario.mirror_entries import DirectoryIterator
+from orbitsplit.scenario.mirror_recovery import ROOT_MARKER_SUFFIX
 from orbitsplit.scenario.opened_files import OpenedFile, is_library_file
 from orbitsplit.scenario.sources import MODULE_PREFIX
 from orbitsplit.scenario.written_paths import is_written_path
@@ -46,6 +47,9 @@ _root = ""  # of this process's mirror, if it has one
 _mirror = Mirror("", "", [], {}, [])
 _start_ns = 0
 _temporary_paths: set[str] = set()  # that `tempfile` has created, so the launcher has none
+_hidden_paths: set[str] = (
+    set()
+)  # that the code found absent, although the worker's own disk has them
 _list_names = os.listdir  # `enter_mirror` replaces that function.
 
 
@@ -63,6 +67,7 @@ def enter_mirror(directory: Path) -> None:
     others = [entry for entry in sys.path if os.path.abspath(entry) != os.getcwd()]
     sys.path[:] = [*(_root + entry for entry in _mirror.import_directories), *others]
     os.makedirs(_root + _mirror.working_directory, exist_ok=True)
+    Path(_root + ROOT_MARKER_SUFFIX).touch()
     os.chdir(_root + _mirror.working_directory)
     # The code may name files by their absolute paths.
     builtins.open = io.open = functools.partial(_open_file, io.open)
@@ -106,7 +111,27 @@ def fetch_file(path: str) -> str:
             share_file(_root + launcher_path, may_create=True)  # The launcher does not send it.
         else:
             _send_request("file", [launcher_path])
+    if _is_outdated_copy(path):
+        with contextlib.suppress(JobError):  # A spread job outlives its Dask scheduler.
+            copy = redirect_path(os.path.abspath(path))
+            if fetch_write_status(restore_path(copy)):  # after the launcher's reply
+                mirror_links.link_copy(_root, copy, True, fetch_write_status)
     return redirect_path(path)
+
+
+def _is_outdated_copy(path: str) -> bool:
+    if not (_root and path) or "\0" in path or not is_user_call(sys._getframe()):
+        return False
+    copy = redirect_path(os.path.abspath(path))
+    return copy.startswith(f"{_root}/") and mirror_links.is_outdated_copy(_root, copy)
+
+
+def _look_for_file(path: str) -> str:
+    """Like `fetch_file`. Code that finds no file does not mean to replace the worker's own."""
+    copy = fetch_file(path)
+    if not has_content(copy) and _is_outdated_copy(copy):
+        _hidden_paths.add(os.path.abspath(copy))
+    return copy
 
 
 def share_file(path: str, may_create: bool = False) -> str:
@@ -116,9 +141,12 @@ def share_file(path: str, may_create: bool = False) -> str:
     """
     if not (_root and path) or "\0" in path:
         return path
-    copy = redirect_path(os.path.abspath(path))
+    copy = redirect_path(mirror_links.normalize_path(path))
     if not copy.startswith(f"{_root}/"):
         return path
+    may_create = may_create and (
+        copy not in _hidden_paths or fetch_write_status(restore_path(copy))
+    )
     return mirror_links.link_copy(_root, copy, may_create, fetch_write_status)
 
 
@@ -214,7 +242,7 @@ def _decode_path(value: object) -> str:
 def _locate_opened_file(file: Any, is_read: bool, is_written: bool, rejects_link: bool) -> Any:
     if not (path := _decode_path(file)):
         return file
-    copy = fetch_file(path) if is_read else redirect_path(path)
+    copy = _look_for_file(path) if is_read else redirect_path(path)
     if copy == path and not is_read:
         create_parent(path)
     if is_written:
@@ -243,18 +271,21 @@ def _rename_path(function: Callable[..., None], /, src: Any, dst: Any, **keyword
     """The parameters are those of `os.rename`."""
     if any(keywords.values()) or not is_user_call(sys._getframe()):
         return function(src, dst, **keywords)
-    source, target = (os.path.abspath(os.fsdecode(path)) for path in (src, dst))
+    source, target = (mirror_links.normalize_path(os.fsdecode(path)) for path in (src, dst))
     create_parent(target)
     fetch_file(source)
-    if os.path.isdir(source):
-        function(src, dst)
-        if source.startswith(f"{_root}/"):
-            mirror_links.move_own_directory(_root, source, target)
-        return None
+    if os.path.isdir(source) and not os.path.islink(source):
+        return mirror_links.move_directory(_root, source, target)
     sys.audit("os.rename", src, dst, -1, -1)  # The observer ignores the calls of `mirror_links`.
-    share_file(source)
-    share_file(target, may_create=True)
+    _share_entry(source)
+    _share_entry(target, may_create=True)
     return mirror_links.move_file(_root, source, target)
+
+
+def _share_entry(path: str, may_create: bool = False) -> None:
+    """Precede a removal or renaming, which does not follow a symbolic link."""
+    if not mirror_links.link_entry(_root, redirect_path(path)):
+        share_file(path, may_create)
 
 
 def _inspect_path(function: Callable[..., Any], /, path: Any, **keywords: Any) -> Any:
@@ -262,7 +293,7 @@ def _inspect_path(function: Callable[..., Any], /, path: Any, **keywords: Any) -
     text = _decode_path(path) if keywords.get("dir_fd") is None and "\0" not in str(path) else ""
     is_mirrored = not os.path.isabs(text) or text.startswith(f"{_root}/")
     if text and (is_mirrored or not os.access(text, os.F_OK)):
-        path = fetch_file(text)
+        path = _look_for_file(text)
     return function(path, **keywords)
 
 
@@ -288,9 +319,9 @@ def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
         if not is_user_call(sys._getframe()):
             return
         directory = os.readlink(f"/proc/self/fd/{descriptor}") if descriptor >= 0 else ""
-        path = os.path.abspath(os.path.join(directory, path))
+        path = mirror_links.normalize_path(os.path.join(directory, path))
         if event == "os.remove":
-            share_file(path)  # The copy must not outlive the worker's own file.
+            _share_entry(path)  # The copy must not outlive the worker's own file.
         if path.startswith(f"{_root}/"):
             mirror_links.repeat_on_own_disk(_root, event, path)
     elif event in ("tempfile.mkdtemp", "tempfile.mkstemp"):

@@ -10,7 +10,9 @@ import os
 import shutil
 import threading
 from collections.abc import Callable
+from pathlib import Path
 
+from orbitsplit.scenario.file_digests import is_changed_since
 from orbitsplit.scenario.file_requests import has_content, is_requested_copy
 
 
@@ -32,6 +34,16 @@ def link_copy(root: str, path: str, may_create: bool, is_written: Callable[[str]
         if is_shared:
             _replace_by_link(copy, own_path)
     return os.path.realpath(copy)
+
+
+def is_outdated_copy(root: str, path: str) -> bool:
+    """Return whether the own file has changed since the mirror got `path`, or is only outside it."""
+    own_path = (copy := os.path.realpath(path)).removeprefix(root)
+    if own_path == copy or not os.access(own_path, os.F_OK) or os.path.isdir(own_path):
+        return False
+    if not has_content(copy):
+        return True
+    return is_requested_copy(copy) and is_changed_since(Path(own_path), os.stat(copy).st_ctime_ns)
 
 
 def is_linked(root: str, path: str) -> bool:
@@ -67,18 +79,51 @@ def move_file(root: str, source: str, target: str) -> None:
         os.remove(source)
 
 
-def move_own_directory(root: str, source: str, target: str) -> None:
-    """Follow the renaming of the mirror's directory `source`, whose links name their former paths."""
-    source, target = _resolve_parent(source), _resolve_parent(target)
-    own_source, own_target = source.removeprefix(root), target.removeprefix(root)
-    if own_target == target:  # It has left the mirror, and its links remain valid.
-        return
-    with contextlib.suppress(OSError):
-        os.rename(own_source, own_target)
-        for directory, _, names in os.walk(target):
-            for path in filter(os.path.islink, (f"{directory}/{name}" for name in names)):
-                if os.readlink(path).startswith(f"{own_source}/"):
-                    _replace_by_link(path, path.removeprefix(root))
+def move_directory(root: str, source: str, target: str) -> None:
+    """Rename the worker's own directory, and move the mirror's entries to their new paths."""
+    own_source, own_target = (_resolve_parent(path).removeprefix(root) for path in (source, target))
+    if not (os.access(own_source, os.F_OK) and os.access(os.path.dirname(own_target), os.W_OK)):
+        return os.rename(source, target)
+    os.rename(own_source, own_target)
+    if own_source == own_target:
+        return None
+    for directory, directory_names, names in os.walk(root + own_source, topdown=False):
+        new_directory = root + own_target + directory.removeprefix(root + own_source)
+        os.makedirs(new_directory, exist_ok=True)
+        links = [name for name in directory_names if os.path.islink(f"{directory}/{name}")]
+        for name in names + links:
+            is_own_file = is_linked(root, f"{directory}/{name}")
+            os.replace(f"{directory}/{name}", path := f"{new_directory}/{name}")
+            if is_own_file:
+                _replace_by_link(path, path.removeprefix(root))
+        os.rmdir(directory)
+    if target.startswith(f"{root}/") and not source.startswith(f"{root}/"):
+        for directory, _, names in os.walk(own_target):
+            os.makedirs(root + directory, exist_ok=True)
+            for path in (f"{directory}/{name}" for name in names):
+                if not has_content(root + path):
+                    _replace_by_link(root + path, path)
+    return None
+
+
+def normalize_path(path: str) -> str:
+    """Return an absolute path. A `..` after a symbolic link leads to the parent of its target."""
+    has_parent_reference = os.pardir in path.split("/")
+    return os.path.abspath(_resolve_parent(path.rstrip("/")) if has_parent_reference else path)
+
+
+def link_entry(root: str, path: str) -> bool:
+    """If `path` stands for the user's symbolic link, link it to that one instead of to its target.
+
+    Return whether it does. A removal or renaming then applies to the user's link.
+    """
+    own_path = (entry := _resolve_parent(path)).removeprefix(root)
+    is_users_link = os.path.islink(entry) and os.readlink(entry).startswith(f"{root}/")
+    if is_users_link and own_path != entry:
+        with contextlib.suppress(OSError):
+            os.readlink(own_path)  # It raises OSError unless the worker has that link too.
+            _replace_by_link(entry, own_path)
+    return is_users_link
 
 
 def _resolve_parent(path: str) -> str:

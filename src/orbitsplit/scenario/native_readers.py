@@ -183,6 +183,8 @@ def _report_word(word: Any, directory: Any, is_redirected: bool) -> Any:
     option, separator, path = text.partition("=") if text.startswith("-") else ("", "", text)
     path = os.path.join(os.fsdecode(directory or ""), path)
     copy = fetch_file(path) if is_redirected else path
+    if is_redirected and "/" in path:
+        fetch_file(os.path.dirname(path))  # The subprocess may create the file.
     share_file(path)
     sys.audit(ARGUMENT_EVENT, copy)
     return f"{option}{separator}{copy}" if copy != path and os.path.isfile(copy) else word

@@ -7,7 +7,6 @@ its hosts die with it. Their disks stay, so that a resumed job can collect them.
 import contextlib
 import gc
 import os
-import shutil
 import socket
 import sys
 from functools import partial
@@ -33,6 +32,7 @@ from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.records.layout import NODE_DIRECTORY
 from orbitsplit.scenario import load_scenario
 from orbitsplit.scenario.job_guard import guard_task
+from orbitsplit.scenario.mirror_recovery import remove_with_mirrors
 from orbitsplit.simulation.placement import create_placement
 from orbitsplit.system_limits import count_cores
 
@@ -115,9 +115,9 @@ class Agent:
                 return self._read_source_disks(request.run_ids)
             case frames.ReplaceDisks():
                 unpack_files(directory / NODE_DIRECTORY, request.archive, sync=True)
-                shutil.rmtree(directory / INHERITED_NAME, ignore_errors=True)
+                remove_with_mirrors(directory / INHERITED_NAME)
             case frames.RemoveFiles():
-                shutil.rmtree(directory, ignore_errors=True)
+                remove_with_mirrors(directory)
                 with contextlib.suppress(OSError):  # another agent here may still use them
                     directory.parent.rmdir()
                     directory.parent.parent.rmdir()

@@ -120,6 +120,8 @@ class ClusterExecutor:
         if self._spanning:
             self._spanning.close()
         self._local.close()
+        if self._client.status == "running" and self._calls.list_code_directories():
+            self._workers.recover_files()
         self._client.close()
 
     def _preload_workers(self) -> None:

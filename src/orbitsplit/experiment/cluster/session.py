@@ -2,7 +2,6 @@
 
 import contextlib
 import queue
-import shutil
 import threading
 import time
 import uuid
@@ -15,6 +14,7 @@ from orbitsplit.experiment.cluster.scratch import ScratchError
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import lock_directory
+from orbitsplit.scenario.mirror_recovery import remove_with_mirrors
 
 DIRECTORY_PREFIX = "session-"
 POLL_INTERVAL_S = 0.05
@@ -55,7 +55,7 @@ class Session:
     def serve_tasks(self, should_continue: Callable[[], bool]) -> None:
         """Run the submitted tasks. On return they are all killed, and their files deleted."""
         with self._stack:
-            self._stack.callback(shutil.rmtree, self.directory, ignore_errors=True)
+            self._stack.callback(remove_with_mirrors, self.directory)
             self._stack.callback(setattr, self, "is_closed", True)
             while self._requests.empty():  # A job that spans machines submits none.
                 if not should_continue():
@@ -90,4 +90,4 @@ def remove_orphaned_sessions(parent_directory: Path) -> None:
     with _directory_lock:
         for directory in parent_directory.glob(f"{DIRECTORY_PREFIX}*"):
             with contextlib.suppress(InputError, OSError), lock_directory(directory):
-                shutil.rmtree(directory)
+                remove_with_mirrors(directory)

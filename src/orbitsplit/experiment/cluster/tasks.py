@@ -56,6 +56,7 @@ from orbitsplit.scenario.file_requests import (
     store_reply,
 )
 from orbitsplit.scenario.mirror import Mirror
+from orbitsplit.scenario.mirror_recovery import recover_files, remove_with_mirrors
 
 HEARTBEAT_TOPIC = "orbitsplit-heartbeat"
 HEARTBEAT_INTERVAL_S = 0.5
@@ -105,7 +106,7 @@ def prepare_worker(ended_run_ids: list[str]) -> tuple[str, bytes]:
     scratch_directory = _get_scratch_directory()
     remove_orphaned_sessions(scratch_directory)
     for name in set(os.listdir(scratch_directory)).intersection(ended_run_ids):
-        shutil.rmtree(scratch_directory / name, ignore_errors=True)
+        remove_with_mirrors(scratch_directory / name)
     loop_time_s = statistics.median(
         timeit.repeat("sorted(map(str, range(10_000)))", number=5, repeat=7)
     )
@@ -257,6 +258,12 @@ def store_requested_files(session_id: str, request_name: str, encoded_entries: b
     entries = msgspec.msgpack.decode(encoded_entries, type=list[MirrorEntry])
     with session.input_lock:
         store_reply(session.request_directory / request_name, entries)
+
+
+def recover_session_files(session_id: str) -> None:
+    """It does not wait, because a session that has ended has recovered its files."""
+    if session := _sessions.get((distributed.get_worker().address, session_id)):
+        recover_files(session.directory / "inputs")
 
 
 def read_checkpoint(session_id: str, attempt_id: str, encoded_byte_counts: bytes) -> bytes:

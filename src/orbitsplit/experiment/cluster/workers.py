@@ -6,6 +6,7 @@ import math
 import time
 import uuid
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import distributed
@@ -116,10 +117,13 @@ class WorkerTable:
         self._client.set_metadata([ENDED_RUNS_KEY, run_id], True)
         self.update_workers(0)
         # `fire_and_forget` never releases a task that ended first, whose worker then cannot retire.
-        probes = [self._submit_probe(worker) for worker in self.list_timely_workers()]
-        with contextlib.suppress(TimeoutError, *tasks.WORKER_LOSS_ERRORS):
-            for probe in probes:
-                probe.result(timeout=LATE_TIMEOUT_S)
+        _wait_for_futures([self._submit_probe(worker) for worker in self.list_timely_workers()])
+
+    def recover_files(self) -> None:
+        """Precede the command's end. A session does it too, but ends only after the command."""
+        submit = partial(self._client.submit, tasks.recover_session_files, pure=False)
+        workers = [worker for worker in self.list_timely_workers() if worker in self._sessions]
+        _wait_for_futures([submit(self.session_id, workers=[worker]) for worker in workers])
 
     def wait_for_workers(self, straggler_timeout_s: float = LATE_TIMEOUT_S) -> list[str]:
         """Wait for one worker, and for the others until `straggler_timeout_s` after the first ever."""
@@ -152,6 +156,12 @@ class WorkerTable:
     def _receive_heartbeat(self, event: tuple[float, str]) -> None:
         if event[1] in self._heard_s:
             self._heard_s[event[1]] = self._clock_s
+
+
+def _wait_for_futures(futures: list[Any]) -> None:
+    with contextlib.suppress(TimeoutError, *tasks.WORKER_LOSS_ERRORS):
+        for future in futures:
+            future.result(timeout=LATE_TIMEOUT_S)
 
 
 def _get_scratch_error(future: Any) -> ScratchError | None:
