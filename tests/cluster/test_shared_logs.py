@@ -116,9 +116,8 @@ def test_subprocess_files_of_a_spread_job_are_kept(cluster, tmp_path):
     header = SUBPROCESS.format(directory="'.'")
     files = {"strategy.py": format_strategy(header, gain), "logs/notes.txt": ""}
     study = write_study(tmp_path / "study", STRATEGY_SETTINGS, files)
-    settings = ("--set=stop.max_versions=3", "--set=runtime.satellite_placement=spread")
-    arguments = ("run", "scenario.toml", "--output=out", "--no-verify", *settings)
-    assert cluster.start_command(*arguments, cwd=study).wait() == 0
+    arguments = ("run", "scenario.toml", "--output=out", "--no-verify", "--set=stop.max_versions=3")
+    assert cluster.start_command(*arguments, placement="spread", cwd=study).wait() == 0
     assert {path.read_text() for path in study.glob("logs/*.log")} == {"3"}
 
 
