@@ -222,7 +222,9 @@ def test_workers_own_file_that_the_code_found_absent_is_not_truncated(tmp_path):
     write_files(tmp_path, {"own/a": "1"})
     source = """
         mirror._start_ns = 2**62  # The own file is older than the task.
-        open("a", "a" if os.path.exists("a") else "w").write("2")
+        mode = "a" if os.path.exists("a") else "w"
+        mirror.is_written_path = lambda directory, path: True  # by a worker with another disk
+        open("a", mode).write("2")
         """
     run_in_mirror(tmp_path, tmp_path / "own", source)
     assert (tmp_path / "own/a").read_text() == "1"

@@ -130,7 +130,9 @@ def _look_for_file(path: str) -> str:
     """Like `fetch_file`. Code that finds no file does not mean to replace the worker's own."""
     copy = fetch_file(path)
     if not has_content(copy) and _is_outdated_copy(copy):
-        _hidden_paths.add(os.path.abspath(copy))
+        absolute_path = os.path.abspath(copy)
+        if not _is_modified_here(restore_path(absolute_path)):  # or a concurrent job's new file
+            _hidden_paths.add(absolute_path)
     return copy
 
 
@@ -144,9 +146,7 @@ def share_file(path: str, may_create: bool = False) -> str:
     copy = redirect_path(mirror_links.normalize_path(path))
     if not copy.startswith(f"{_root}/"):
         return path
-    may_create = may_create and (
-        copy not in _hidden_paths or fetch_write_status(restore_path(copy))
-    )
+    may_create = may_create and copy not in _hidden_paths
     return mirror_links.link_copy(_root, copy, may_create, fetch_write_status)
 
 
