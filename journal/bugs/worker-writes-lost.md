@@ -23,10 +23,10 @@ The first version failed in two ways. A machine reused the reply that a file was
 Running without a mirror on a shared file system was rejected: an edit of the code would then end a sweep's later jobs.
 
 The cost is one round trip through the scheduler for each written path and machine, except those of `tempfile`. An input that SQLite opens or a subprocess's command names is now the user's own file, so an edit stops the job.
-Still open: a new file that a subprocess or an unobserved library creates by a relative path. Moving it after the call would cut off a writer that still runs.
+A subprocess's new files are [recovered at the end](mirror-overwrites.md), which also lists the bugs of this fix.
 
 A review found another cost: while the scheduler is paused, each such write waits for it, up to the reply's timeout of 600 s. A spread job whose strategy wrote new files made no progress in the 100 s observed. With a killed scheduler it finished.
 
 ## Test
 
-`tests/cluster/test_shared_logs.py`, and `tests/cluster/test_mirror_access.py`, whose subprocess is an expected failure.
+`tests/cluster/test_shared_logs.py`, and `tests/cluster/test_mirror_access.py`.
