@@ -20,7 +20,7 @@ Writes reached the own disk, but reads still got the launcher's first reply. A m
 A look links the mirror's entry to an own file that is newer, if the command has written it. An older own file that the code found absent is not linked. A removal or renaming applies to the user's link, and a directory moves on the own disk first.
 
 `scenario/mirror_recovery.py` copies every written file that is still in a mirror to the own disk: before the command returns, and before a session's, an agent's or a dead worker's directory is deleted. It never overwrites.
-Moving a file after each call or job was rejected, since it cuts off a writer that still runs. The first version linked a hidden file once any machine had written that path, which could still truncate it on separate disks.
+Moving a file after each call or job was rejected, since it cuts off a writer that still runs. The first version linked a hidden file once any machine had written that path, which could still truncate it on separate disks. It also took its own read of the log of written paths for a new input, which failed jobs.
 
 The cost is a few `stat` calls for each look, a request for the directory of each path in a subprocess's command, and one task for each worker at the end of a command with factories.
 Several workers' appends to a subprocess's new file end in several files, and equal ones in one. Still open: a subprocess that renames or removes a file changes only the mirror's link.

@@ -140,7 +140,7 @@ WRITERS = {
     "update_of_another_worker": (
         """
         os.system(f"printf 1 > a; touch -d @2 a; cd {DIRECTORY}/own; printf 12 > a")
-        mirror.is_written_path = lambda directory, path: True
+        mirror.is_written_path = lambda directory, path: not mirror.is_user_call(sys._getframe(1))
         text = open("a").read()
         open("a", "w").write(text + "3")
         """,

@@ -114,8 +114,7 @@ def fetch_file(path: str) -> str:
     if _is_outdated_copy(path):
         with contextlib.suppress(JobError):  # A spread job outlives its Dask scheduler.
             copy = redirect_path(os.path.abspath(path))
-            if fetch_write_status(restore_path(copy)):  # after the launcher's reply
-                mirror_links.link_copy(_root, copy, True, fetch_write_status)
+            mirror_links.link_written_file(_root, copy, fetch_write_status)
     return redirect_path(path)
 
 

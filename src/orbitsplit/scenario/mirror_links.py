@@ -36,6 +36,12 @@ def link_copy(root: str, path: str, may_create: bool, is_written: Callable[[str]
     return os.path.realpath(copy)
 
 
+def link_written_file(root: str, path: str, is_written: Callable[[str], bool]) -> None:
+    """Call `is_written` from this module, whose reads are not taken for those of the user's code."""
+    if is_written(path.removeprefix(root)):
+        link_copy(root, path, True, is_written)
+
+
 def is_outdated_copy(root: str, path: str) -> bool:
     """Return whether the own file has changed since the mirror got `path`, or is only outside it."""
     own_path = (copy := os.path.realpath(path)).removeprefix(root)
