@@ -249,3 +249,19 @@ def test_a_former_suspect_has_missed_its_probe_until_it_replies(world):
     assert monitor.has_missed_probe(1)
     monitor.record_reply(1, 0)
     assert not monitor.has_missed_probe(1)
+
+
+@pytest.mark.parametrize(
+    ("proposed", "is_expected"),
+    [(Term(0, 2, 3, 0), False), (Term(0, 3, 3, 0), True), (Term(1, 1, 3, 0), True)],
+    ids=["next_term", "after_a_missed_term", "later_epoch"],
+)
+def test_contact_with_a_deposed_aggregator_does_not_delay_a_pre_vote(
+    world, write, proposed, is_expected
+):
+    replica = Replica(create_context(world, 1))
+    replica.handle_write(write)
+    prepare = m.Prepare(proposed, is_pre_vote=True, is_handoff=False)
+    assert replica.handle_prepare(prepare, is_aggregator=False).is_granted == is_expected
+    assert not replica.handle_prepare(prepare, is_aggregator=True).is_granted
+    assert replica.current_term == TERM

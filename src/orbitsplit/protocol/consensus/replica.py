@@ -120,7 +120,14 @@ class Replica:
         if prepare.is_pre_vote:
             silence_us = self._context.now_us - self.last_contact_us
             timeout_us = self.silence_timeout_us * 3 // 4
-            is_granted = not is_aggregator and (self.record is None or silence_us >= timeout_us)
+            # The candidate knows of a later term, so the last contact was with a deposed aggregator.
+            is_superseded = prepare.term[:2] > (
+                self.current_term.epoch,
+                self.current_term.counter + 1,
+            )
+            is_granted = not is_aggregator and (
+                self.record is None or is_superseded or silence_us >= timeout_us
+            )
         else:
             is_new_term = prepare.term > self.current_term
             is_granted = self.accept_term(prepare.term)
