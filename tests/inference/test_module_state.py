@@ -1,6 +1,8 @@
 """A factory may keep state in its module, which must reach no other run and refuse none."""
 
+import gc
 import uuid
+import weakref
 
 import numpy as np
 import pytest
@@ -36,6 +38,11 @@ def assemble_model(input_shape, class_count, layer):
 def create_with_options(input_shape, class_count, **options):
     OPTIONS.update(options)
     return assemble_model(input_shape, class_count, getattr(nn, OPTIONS["activation"])())
+
+GLOBAL_LAYER = nn.Linear(8, 8).requires_grad_(False)
+
+def create_with_global_layer(input_shape, class_count):
+    return assemble_model(input_shape, class_count, GLOBAL_LAYER)
 
 def create_with_generator(input_shape, class_count):
     return assemble_model(input_shape, class_count, Projection())
@@ -170,3 +177,12 @@ def test_runs_load_if_the_top_level_can_run_only_once(tmp_path, function_name, s
         options = {"overrides": overrides | {"seed": seed}, "process_limit": 1, "report": False}
         run = run_job(TINY_SCENARIO_PATH, tmp_path / f"seed-{seed}", **options)
         assert evaluate_run(run)["loss"] == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sys.modules keeps every copy")
+def test_global_layer_is_freed_with_its_model(tmp_path):
+    run = train_model(tmp_path / "run", "create_with_global_layer")
+    reference = weakref.ref(run.load_model()[3])
+    run.load_model()
+    gc.collect()
+    assert reference() is None
