@@ -84,3 +84,11 @@ def test_upload_on_a_slow_link_precedes_its_gateways_crash():
 )
 def test_upload_on_a_lossy_link_commits_within_three_windows():
     Trial(11021299).run()
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a known violation of F1")
+@pytest.mark.parametrize(
+    "seed", [19005294, 19004452], ids=["two_crashes_before_the_setting", "later_pass_is_reported"]
+)
+def test_round_leaves_its_aggregator_before_the_setting(seed):
+    Trial(seed).run()
