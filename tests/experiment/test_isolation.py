@@ -6,6 +6,7 @@ import pytest
 from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
 
 import orbitsplit
+from orbitsplit.backends import watchdog
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.scheduler import ScheduledJob, Scheduler
 from orbitsplit.records.run import Run
@@ -144,6 +145,31 @@ def test_blocked_job_is_named_and_runs_after_the_others(tmp_path):
     assert jobs[1].get_status() == "finished"
     (reason,) = jobs[0].restart_reasons
     assert "no progress for runtime.hang_timeout_s = 2" in reason
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the first job takes all its attempts"
+)
+def test_preempted_jobs_take_turns(tmp_path, monkeypatch):
+    """The second job may only have been slow, so it must not wait for every timeout of the first."""
+
+    def stop_after_four_attempts(jobs):
+        if sum(len(job.restart_reasons) for job in jobs) >= 4:
+            raise SweepEndedError
+
+    monkeypatch.setattr(watchdog, "compute_silence_timeout_s", lambda timeout_s: timeout_s)
+    (tmp_path / "selector.py").write_text("import time\n\ntime.sleep(3600)\n")
+    overrides = [
+        "runtime.hang_timeout_s=2",
+        f"training.selector_factory='{tmp_path}/selector.py:Selector'",
+    ]
+    scenario = orbitsplit.load_scenario(TINY_SCENARIO_PATH, overrides)
+    jobs = [ScheduledJob(name, scenario, tmp_path / name) for name in ("first", "second")]
+    with contextlib.closing(LocalExecutor()) as executor, pytest.raises(SweepEndedError):
+        Scheduler(
+            executor, jobs, tmp_path / "cache", True, 2, False, False, stop_after_four_attempts
+        ).run_jobs()
+    assert [len(job.restart_reasons) for job in jobs] == [2, 2]
 
 
 @pytest.mark.parametrize("seed", [1, 2])
