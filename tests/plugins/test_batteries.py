@@ -208,7 +208,6 @@ def test_job_waits_for_a_scheduled_move_from_a_lost_relay(run_tiny, timing):
     assert (summary["reason"], summary["depleted_sensor_count"]) == ("batteries_depleted", 48)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a moved sensor's relay is unknown")
 def test_job_ends_although_a_moved_sensor_is_at_a_lost_relay(run_tiny):
     faults = [
         {"kind": "move", "at_s": 0, "targets": ["sensor-0"]},

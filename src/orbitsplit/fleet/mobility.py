@@ -4,6 +4,7 @@ Scheduled moves come from a random walk or a trace. Forced moves (faults) are ov
 forced move holds until the sensor's next scheduled move, whose time and destination are unchanged.
 """
 
+import copy
 from bisect import bisect_right, insort
 from pathlib import Path
 
@@ -65,6 +66,12 @@ class Mobility:
         # By sensor: (time_us, relay, number of scheduled moves before it), in time order.
         self._forced_moves: dict[int, list[tuple[int, int, int]]] = {}
         self._forced_sensors: dict[int, set[int]] = {}  # relay: sensors forced from or to it
+
+    def copy_schedule(self) -> "Mobility":
+        """Return a copy that shares the scheduled moves and has no forced ones."""
+        mobility = copy.copy(self)
+        mobility._forced_moves, mobility._forced_sensors = {}, {}
+        return mobility
 
     def estimate_cache_bytes(self, duration_us: int) -> int:
         """Return about how much `prepare_until(duration_us)` stores."""

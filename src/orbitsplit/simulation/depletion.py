@@ -15,7 +15,7 @@ class DepletionMonitor:
         self._world = world
         self._depleted_sensors: set[int] = set()
         self._lost_nodes: set[int] = set()  # by a fault without an end
-        self._moved_nodes: set[int] = set()  # by a fault; only the hosts know their relays
+        self._move_times_us: dict[int, list[int]] = {}  # of faults, by node
 
     def add_depleted(self, sensors: Iterable[int]) -> list[int]:
         """Return those of `sensors` that were not known to be depleted."""
@@ -25,7 +25,8 @@ class DepletionMonitor:
 
     def record_fault(self, row: FaultFired) -> None:
         if row.kind == "move":
-            self._moved_nodes.update(row.nodes)
+            for node in row.nodes:
+                self._move_times_us.setdefault(node, []).append(row.time_us)
         elif row.end_us == NEVER_US and not row.rate_factor:
             self._lost_nodes.update(row.nodes)
 
@@ -33,7 +34,7 @@ class DepletionMonitor:
         """Return whether a sensor is depleted, and every other one with a clip is too or is lost."""
         if not self._depleted_sensors:
             return False
-        moving_nodes = self._moved_nodes | faults.list_movable_nodes() if self._lost_nodes else ()
+        moving_nodes = faults.list_movable_nodes() if self._lost_nodes else ()
         return all(
             sensor in self._depleted_sensors or self._is_lost(sensor, now_us, moving_nodes)
             for sensor in map(int, np.flatnonzero(self._world.partition.clip_counts))
@@ -46,5 +47,8 @@ class DepletionMonitor:
             return True
         if node in moving_nodes or not self._lost_nodes:
             return False
-        relay, _, next_move_us = self._world.mobility.get_attachment(sensor, now_us)
+        mobility = self._world.mobility.copy_schedule()  # Only a host's world has the forced moves.
+        for time_us in self._move_times_us.get(node, ()):
+            mobility.force_move(sensor, time_us)
+        relay, _, next_move_us = mobility.get_attachment(sensor, now_us)
         return names.satellite_count + relay in self._lost_nodes and next_move_us == NEVER_US
