@@ -147,9 +147,6 @@ def test_blocked_job_is_named_and_runs_after_the_others(tmp_path):
     assert "no progress for runtime.hang_timeout_s = 2" in reason
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the first job takes all its attempts"
-)
 def test_preempted_jobs_take_turns(tmp_path, monkeypatch):
     """The second job may only have been slow, so it must not wait for every timeout of the first."""
 

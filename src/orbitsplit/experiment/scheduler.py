@@ -226,9 +226,13 @@ class Scheduler:
         hosts_indices = {key: index for index, key in enumerate(dict.fromkeys(hosts_keys.values()))}
 
         def rank_job(job: ScheduledJob) -> tuple[object, ...]:
-            """Jobs that share hosts follow each other. A restarted one precedes the others."""
+            """Jobs that share hosts follow each other. A restarted one precedes the others.
+
+            Preempted jobs come last and take turns, because any of them may block.
+            """
+            turn = job.attempt_count + 1 if job.was_preempted else 0
             hosts_index = hosts_indices[hosts_keys[job.name]]
-            return job.was_preempted, hosts_index, not job.restart_reasons, order.get_rank(job.name)
+            return turn, hosts_index, not job.restart_reasons, order.get_rank(job.name)
 
         for job in self.jobs:
             if job.state != "pending":
