@@ -1,5 +1,6 @@
 """Measuring a witness's state does not fail a valid plug-in."""
 
+import pytest
 from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, run_study, write_study
 
 
@@ -16,3 +17,28 @@ def test_closure_with_an_unassigned_variable_is_accepted(tmp_path):
     write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source})
     run = run_study(tmp_path, overrides={"stop.max_versions": 5})
     assert run.summary["status"] == "finished"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers inherit witnesses")
+def test_no_object_is_called_without_its_thread(run_tiny, write_plugin, tmp_path):
+    """TensorBoard's `SummaryWriter` blocks for good in a process that lacks its thread."""
+    source = f"""
+        import threading
+
+        class Plugin:
+            def __init__(self):
+                self.stopped = threading.Event()
+                self.thread = threading.Thread(target=self.stopped.wait, daemon=True)
+                self.thread.start()
+
+            def __del__(self):
+                self.stopped.set()
+
+            def compute_loss(self, logits, targets, context):
+                with open("{tmp_path}/states.txt", "a") as stream:
+                    print(self.thread.is_alive(), file=stream)
+                return logits.square().mean()
+        """
+    overrides = {"training.algorithm_factory": write_plugin(source), "stop.max_versions": 2}
+    assert run_tiny("run", overrides, process_limit=4).summary["status"] == "finished"
+    assert set((tmp_path / "states.txt").read_text().split()) == {"True"}
