@@ -1,6 +1,5 @@
 """Measuring a witness's state does not fail a valid plug-in."""
 
-import pytest
 from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, run_study, write_study
 
 
@@ -19,7 +18,6 @@ def test_closure_with_an_unassigned_variable_is_accepted(tmp_path):
     assert run.summary["status"] == "finished"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers inherit witnesses")
 def test_no_object_is_called_without_its_thread(run_tiny, write_plugin, tmp_path):
     """TensorBoard's `SummaryWriter` blocks for good in a process that lacks its thread."""
     source = f"""

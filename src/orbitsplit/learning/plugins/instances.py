@@ -10,6 +10,7 @@ import dataclasses
 import difflib
 import functools
 import inspect
+import os
 import random
 import re
 import sys
@@ -40,7 +41,8 @@ Result = TypeVar("Result")
 MAX_SIZE_FACTOR = 16
 MAX_EXTRA_BYTE_COUNT = 1 << 20
 MISSPELLING_SIMILARITY = 0.85
-_idle_witnesses = weakref.WeakKeyDictionary[Factory, list[Witness]]()
+# By pid: a forked process neither calls nor destroys its parent's objects, whose threads it lacks.
+_idle_witnesses = weakref.WeakKeyDictionary[Factory, dict[int, list[Witness]]]()
 # By role: the last session's calls, or None once their replay has failed.
 _recordings = weakref.WeakKeyDictionary[Factory, dict[str, Recording | None]]()
 
@@ -57,7 +59,7 @@ def find_plugin(scenario: Scenario, key_prefix: str) -> Factory | None:
     """Like `find_factory`. Witnesses repeat its objects' calls, unless the job predates them."""
     factory = find_factory(getattr(scenario, key_prefix.partition(".")[0]), key_prefix)
     if factory and scenario.former_format_version is None:
-        _idle_witnesses[factory], _recordings[factory] = [], {}
+        _idle_witnesses[factory], _recordings[factory] = {}, {}
     return factory
 
 
@@ -169,8 +171,9 @@ class PluginInstance:
     @functools.cached_property
     def _witness(self) -> Witness | None:
         """It serves no other object for as long as this one exists."""
-        if (idle_witnesses := _idle_witnesses.get(self._factory)) is None:
+        if self._factory not in _idle_witnesses:
             return None
+        idle_witnesses = _idle_witnesses[self._factory].setdefault(os.getpid(), [])
         witness = None
         while idle_witnesses and not (witness and witness.is_usable):
             (witness := idle_witnesses.pop()).count_session()
