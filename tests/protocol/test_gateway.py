@@ -41,11 +41,10 @@ class GatewayFixture:
         submitter.handle_announcement(m.Announcement(Term(0, 1, AGGREGATOR, 0), ()))
         self.gateway = Gateway(self.context, submitter)
         self.context.device.is_transmitting = self.is_transmitting
-        self.paused_us = -1  # a pause then has emptied the downlink's queue
 
     def is_transmitting(self, node):
         download = self.gateway._server.downloads[node]
-        return self.paused_us < download.started_us and self.context.now_us < download.finish_us
+        return self.context.now_us < download.finish_us
 
     def announce_version(self, number, file=b"weights", current_until_s=WINDOW_S):
         info = VersionInfo(number, compute_digest(file), b"", b"", 0)
@@ -299,34 +298,6 @@ def test_a_repeated_request_is_served_again_only_after_a_loss(fixture):
     fixture.gateway.handle_undelivered(FIRST_RELAY, part)
     fixture.request_download(0)
     assert fixture.collect_replies() == [(0, part)]
-
-
-def test_a_download_that_a_pause_has_dropped_is_repeated_within_a_tick(fixture):
-    fixture.announce_version(3, bytes(60 * BYTES_PER_S))
-    fixture.request_download(0, is_prefetch=True)
-    ((_, part),) = fixture.collect_replies(15)
-    fixture.paused_us = fixture.context.now_us
-    assert fixture.collect_replies(10) == [(0, part)]
-    assert not fixture.collect_replies(60)
-
-
-@pytest.mark.parametrize("duration_s", [8, 60])
-def test_a_dropped_download_is_repeated_while_it_still_fits_the_pass(fixture, duration_s):
-    fixture.collect_replies(WINDOW_S - duration_s - 5)
-    fixture.announce_version(3, bytes(duration_s * BYTES_PER_S))
-    fixture.request_download(0)
-    ((_, part),) = fixture.collect_replies(0.5)
-    fixture.paused_us = fixture.context.now_us
-    assert fixture.collect_replies(4) == [(0, part)]
-
-
-def test_a_request_resumes_a_download_that_a_pause_has_dropped(fixture):
-    fixture.announce_version(3, bytes(60 * BYTES_PER_S))
-    fixture.request_download(0)
-    fixture.collect_replies(5)
-    fixture.paused_us = fixture.context.now_us
-    fixture.request_download(0, partial=(3, 100))
-    assert [part.offset for _, part in fixture.collect_replies(1)] == [100]
 
 
 @pytest.mark.parametrize("is_upload", [False, True])

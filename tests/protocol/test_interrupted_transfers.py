@@ -7,8 +7,6 @@ from tests.seeded.promises import select_rows
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
 
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no sender is notified")
-
 
 def read_rows(directory, fault, row_type, ground_kbit_s):
     """Return the rows of `row_type` of a job with one relay, and `fault` of its first gateway."""
@@ -19,7 +17,6 @@ def read_rows(directory, fault, row_type, ground_kbit_s):
     return select_rows(run_job(scenario, WINDOW_S).read_history(), row_type)
 
 
-@OPEN_BUG
 @pytest.mark.parametrize(("ground_kbit_s", "at_s"), [(0.36, 15), (0.36, 36), (2, 6)])
 def test_download_resumes_after_a_pause_of_its_gateway(tmp_path, ground_kbit_s, at_s):
     """The pause costs its 2 s, the interrupted segment of W/32, and the header of the rest."""
@@ -31,13 +28,11 @@ def test_download_resumes_after_a_pause_of_its_gateway(tmp_path, ground_kbit_s, 
     assert 0 < paused[0].time_us - undisturbed[0].time_us <= max_delay_s * SECOND_US
 
 
-@OPEN_BUG
-@pytest.mark.parametrize("at_s", [60, 70, 80])
-def test_upload_resumes_after_a_pause_of_its_gateway(tmp_path, at_s):
-    """The upload starts at 55 s, and takes about 30 s."""
-    first, second = read_rows(tmp_path, {"kind": "pause", "at_s": at_s}, events.UploadSent, 0.36)[
-        :2
-    ]
+@pytest.mark.parametrize("at_s", [60, 70, 75])
+@pytest.mark.parametrize(("kind", "max_delay_s"), [("pause", 8), ("crash", 24)])
+def test_upload_resumes_after_a_fault_of_its_gateway(tmp_path, kind, max_delay_s, at_s):
+    """The upload starts at 55 s, and takes about 30 s. After a crash, it waits for a takeover."""
+    first, second = read_rows(tmp_path, {"kind": kind, "at_s": at_s}, events.UploadSent, 0.36)[:2]
     assert second.payload_digest == first.payload_digest
-    assert second.time_us < (at_s + 8) * SECOND_US
+    assert second.time_us < (at_s + max_delay_s) * SECOND_US
     assert (second.offset > 0) == (at_s > 60)

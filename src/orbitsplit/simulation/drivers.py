@@ -111,9 +111,16 @@ class Driver:
         return effects
 
     def cut_links(self, now_us: int) -> None:
-        """End the transfers of a node that has just been paused. No node is notified."""
+        """End the transfers of a node that has just been paused. No other node is notified.
+
+        A satellite learns of its undelivered messages to relays when it resumes.
+        """
         self.links.receive_offers(now_us, [])
         self.links.update_rates(now_us)
+        first_relay = self.context.environment.plan.satellite_count
+        for envelope in self.links.envelopes:
+            if isinstance(envelope, Undelivered) and envelope.peer >= first_relay:
+                self.add_envelope(envelope)
         self.links.envelopes.clear()
 
     def write_effects(self, effects: Effects) -> None:

@@ -212,7 +212,8 @@ class Host:
         if isinstance(command, control.StopNodes | control.SetPaused | control.SetLinkFault):
             for node, driver in self.drivers.items():
                 driver.have_rates_changed = True
-                if driver.links.get_wake_us() != NEVER_US:
+                links = driver.links
+                if links.get_wake_us() != NEVER_US or links.list_interrupted_uploads(time_us):
                     self._schedule_node(node, time_us)
 
     def _start_nodes(self, time_us: int, nodes: NodeRanges) -> None:

@@ -9,6 +9,8 @@ The link layer repeats the lost frames of a long message (`selective_repeat.py`)
 each message. A sender whose message of one frame was lost, or whose peer is down or cut off,
 notices the missing acknowledgement after a timeout and cannot tell which it was. After the same
 timeout, it notices that the frames of a bulk packet are acknowledged below the planned rate.
+A satellite that stops loses the state of its uplink, so a relay that was uploading to it learns
+only that the acknowledgements have ended: it gets an undelivered part without data.
 
 A part of a version or upload is delivered in segments as it crosses, under one header, and so are
 the bytes that had crossed when its contact ends. It replaces the link's earlier transfers, except
@@ -39,7 +41,7 @@ from orbitsplit.protocol.messages import (
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.records.events import Row, Transmission, TransmissionLost
 from orbitsplit.simulation.channel import Channel, Completion, Transfer
-from orbitsplit.simulation.conditions import Conditions
+from orbitsplit.simulation.conditions import RUNNING, Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
 from orbitsplit.simulation.link_quality import PERFECT_QUALITY, LinkQuality, get_link_quality
 from orbitsplit.simulation.repeated_messages import remove_queued_content
@@ -66,6 +68,8 @@ class Links:
         self._counter = 0
         self.envelopes: list[AnyEnvelope] = []
         self.log: list[Row] = []
+        # By satellite, the earliest end of the last part, and an empty part at its end offset.
+        self._uploads: dict[int, tuple[int, UploadPart]] = {}
 
     def get_wake_us(self) -> int:
         return NEVER_US
@@ -82,8 +86,17 @@ class Links:
     def receive_offers(self, now_us: int, offers: list[UplinkOffer]) -> None:
         """Only a satellite has an uplink."""
 
+    def list_interrupted_uploads(self, now_us: int) -> list[int]:
+        """Return the satellites that have stopped before the relay's upload can have ended."""
+        return [
+            satellite
+            for satellite, (end_us, _) in self._uploads.items()
+            if now_us <= end_us and self._conditions.states[satellite] != RUNNING
+        ]
+
     def update_rates(self, now_us: int) -> None:
-        """Only a satellite has channels."""
+        for satellite in self.list_interrupted_uploads(now_us):
+            self._report_undelivered(now_us, self._node, satellite, self._uploads.pop(satellite)[1])
 
     def cancel_writes(self, now_us: int) -> None:
         """Only a satellite has replicas."""
@@ -105,8 +118,18 @@ class Links:
                         factor,
                     )
                 )
+                if isinstance(message, UploadPart):
+                    self._record_upload(now_us, satellite, message)
             else:
                 self._report_undelivered(now_us, self._node, satellite, message)
+
+    def _record_upload(self, now_us: int, satellite: int, part: UploadPart) -> None:
+        if contact := self._world.plan.get_contact(self._node, satellite, now_us):
+            end_us = now_us + compute_transmission_us(measure_message(part), contact.kbit_s)
+            self._uploads[satellite] = (
+                min(round_up(end_us, self._slot_us), contact.end_us),
+                replace(part, offset=part.offset + len(part.data), data=b""),
+            )
 
     def _report_undelivered(
         self, now_us: int, source: int, destination: int, message: LinkMessage

@@ -6,7 +6,7 @@ from orbitsplit.protocol.access.budget import Booking, Budget, WaitingRelay
 from orbitsplit.protocol.access.version_cache import CachedVersion, VersionCache
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import DownloadRequest, TrafficKind, VersionPart
-from orbitsplit.units import NEVER_US, compute_transmission_us
+from orbitsplit.units import compute_transmission_us
 
 PART_HEADER_BYTE_COUNT = 192  # at most
 
@@ -23,7 +23,6 @@ class RunningDownload:
     finish_us: int  # as booked; a slow or lossy link takes longer
     duration_us: int  # if the pass had no end
     is_urgent: bool
-    sent_us: int = 0  # when the link was given its last bytes
 
 
 class DownloadServer:
@@ -73,7 +72,7 @@ class DownloadServer:
             part = VersionPart(info.number, first_info, byte_count, offset, data, next_us)
             kind: TrafficKind = "urgent_version" if download.is_urgent else "version"
             self._context.send(relay.node, part, kind)
-            download.end, download.sent_us = offset + len(data), self._context.now_us
+            download.end = offset + len(data)
 
     def is_answered(self, node: int, request: DownloadRequest) -> bool:
         """Return whether a download carries the requested bytes, and few before them."""
@@ -115,34 +114,6 @@ class DownloadServer:
         self._cache.delivered = -1
         self._downlink.cancel_booking(node)
         return self.downloads.pop(node)
-
-    def is_dropped(self, download: RunningDownload) -> bool:
-        """Return whether the link is idle before it can have sent `download`, as after a pause."""
-        context, node = self._context, download.relay.node
-        return (
-            download.end == download.version.byte_count
-            and download.sent_us < context.now_us < self._find_earliest_end_us(download)
-            and not context.device.is_transmitting(node)
-        )
-
-    def find_check_us(self, download: RunningDownload) -> int:
-        """Return when to check `is_dropped` next, or NEVER_US if `download` may have ended by then.
-
-        The interval is at most a tick, and half the time in which a repeat would still fit the pass.
-        """
-        now_us, timing, relay = self._context.now_us, self._context.timing, download.relay
-        duration_us = self._compute_duration_us(relay, download.version.byte_count - download.start)
-        slack_us, interval_us = relay.pass_end_us - duration_us - now_us, timing.tick_us
-        if slack_us > timing.link_timeout_us:
-            interval_us = min(interval_us, slack_us // 2)
-        check_us = now_us + interval_us
-        return check_us if check_us < self._find_earliest_end_us(download) else NEVER_US
-
-    def _find_earliest_end_us(self, download: RunningDownload) -> int:
-        """Return a time before which an undisturbed `download` is still in the link's queue."""
-        relay, byte_count = download.relay, download.version.byte_count - download.start
-        end_us = download.started_us + self._compute_duration_us(relay, byte_count)
-        return min(end_us, relay.pass_end_us) - self._context.timing.link_timeout_us
 
     def _compute_duration_us(self, relay: WaitingRelay[DownloadRequest], byte_count: int) -> int:
         return compute_transmission_us(byte_count, min(relay.kbit_s, self._downlink.kbit_s))

@@ -60,9 +60,6 @@ class Gateway:
         self._loss_counts.pop(node, None)
         match message:
             case m.DownloadRequest():
-                download = self._server.downloads.get(node)
-                if download and self._server.is_dropped(download):
-                    self._server.remove_download(node)
                 if self._server.is_answered(node, message):
                     return
                 self._prefetches.pop(node, None)
@@ -128,16 +125,6 @@ class Gateway:
                 self._add_request(node, request)
         if self._prefetches or self._downlink.waiting:
             self._context.set_timer(self._serve_relays, self._context.now_us)
-
-    def _check_downloads(self) -> None:
-        """Repeat the downloads that a pause has dropped. A relay that uploads would not ask again."""
-        context, server = self._context, self._server
-        for node, download in list(server.downloads.items()):
-            if server.is_dropped(download):
-                context.count_branch("dropped_download_repeated")
-                self._repeat_download(node, download.number, download.start)
-            else:
-                context.advance_timer(self._check_downloads, server.find_check_us(download))
 
     def _is_reply_crossing(self, node: int, reply: m.Reply, kbit_s: float) -> bool:
         """A query that crossed its outcome needs no second one, which would preempt a download."""
@@ -408,4 +395,3 @@ class Gateway:
         if download.duration_us > context.timing.tick_us:  # The next version may commit meanwhile.
             prefetch = m.DownloadRequest(request.last_served_us, download.number + 1, -1, 0, True)
             self._add_request(relay.node, prefetch)
-        context.advance_timer(self._check_downloads, self._server.find_check_us(download))
