@@ -1,11 +1,18 @@
 """Transfers on a ground link whose satellite is paused, crashes or is slowed."""
 
+from itertools import pairwise
+
 import pytest
-from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
+from tests.protocol.harness import WINDOW_S, create_header, create_ring_scenario, run_job
 from tests.seeded.promises import select_rows
 
+from orbitsplit.protocol.messages import UploadPart
 from orbitsplit.records import events
-from orbitsplit.units import SECOND_US
+from orbitsplit.simulation.conditions import RUNNING, Conditions
+from orbitsplit.simulation.control import Delivery, UplinkOffer
+from orbitsplit.simulation.links import SatelliteLinks
+from orbitsplit.simulation.world import build_world
+from orbitsplit.units import NEVER_US, SECOND_US
 
 
 def read_rows(directory, fault, row_type, ground_kbit_s):
@@ -36,3 +43,22 @@ def test_upload_resumes_after_a_fault_of_its_gateway(tmp_path, kind, max_delay_s
     assert second.payload_digest == first.payload_digest
     assert second.time_us < (at_s + max_delay_s) * SECOND_US
     assert (second.offset > 0) == (at_s > 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="segments have the planned size")
+@pytest.mark.parametrize("byte_count", [20_000, 2_000_000])
+def test_upload_reaches_a_slowed_gateway_as_it_crosses(tmp_path, byte_count):
+    world = build_world(create_ring_scenario(tmp_path, ground_kbit_s=200))
+    relay, conditions = world.names.satellite_count, Conditions(world)
+    conditions.states[0] = conditions.states[relay] = RUNNING
+    links, slot_us = SatelliteLinks(world, conditions, 0, 0), world.timing.slot_us
+    part = UploadPart(create_header(0, bytes(byte_count)), 0, bytes(byte_count))
+    offer = UplinkOffer(slot_us, relay, 0, 1, 0, relay, part, "upload", 0.01)
+    links.receive_offers(slot_us, [offer])
+    while (wake_us := links.get_wake_us()) < NEVER_US:
+        links.receive_offers(wake_us, [])
+    times_us = [item.arrival_us for item in links.envelopes if isinstance(item, Delivery)]
+    gaps_us = [second - first for first, second in pairwise([0, *times_us])]
+    assert max(gaps_us) <= (WINDOW_S / 32 + 1) * SECOND_US
+    assert sum(len(item.message.data) for item in links.envelopes) == byte_count
+    assert len(links.envelopes) < 64  # The bytes beyond the pass keep the planned segment size.
