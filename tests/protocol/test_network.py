@@ -178,7 +178,6 @@ def test_only_an_immediate_reply_takes_the_detour_of_its_request(world):
         ring.contexts[4].now_us += SECOND_US
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every route takes no time")
 def test_satellites_are_ordered_by_hop_count_on_links_without_a_delay(world):
     nearest = Network(create_context(world, 10)).list_by_distance(preferred=[0, 12])
     assert nearest[:8] == [12, 8, 9, 11, 6, 7, 13, 14]

@@ -177,7 +177,8 @@ class Network:
         """Return the other satellites that the plan can reach, nearest and then `preferred` first."""
         context = self._context
         others = [other for other in range(self._plan.satellite_count) if other != context.node]
-        routes = context.environment.router.find_routes(context.node, others, context.now_us, 0)
+        # With `byte_count` 0, a hop without a light time would take no slot.
+        routes = context.environment.router.find_routes(context.node, others, context.now_us, 1)
         return sorted(
             routes, key=lambda node: (routes[node].arrival_us, node not in preferred, node)
         )
