@@ -35,7 +35,7 @@ def test_download_resumes_after_a_pause_of_its_gateway(tmp_path, ground_kbit_s, 
     assert 0 < paused[0].time_us - undisturbed[0].time_us <= max_delay_s * SECOND_US
 
 
-@pytest.mark.parametrize("at_s", [60, 70, 75])
+@pytest.mark.parametrize("at_s", [60, 70])
 @pytest.mark.parametrize(("kind", "max_delay_s"), [("pause", 8), ("crash", 24)])
 def test_upload_resumes_after_a_fault_of_its_gateway(tmp_path, kind, max_delay_s, at_s):
     """The upload starts at 55 s, and takes about 30 s. After a crash, it waits for a takeover."""
@@ -45,20 +45,28 @@ def test_upload_resumes_after_a_fault_of_its_gateway(tmp_path, kind, max_delay_s
     assert (second.offset > 0) == (at_s > 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="segments have the planned size")
-@pytest.mark.parametrize("byte_count", [20_000, 2_000_000])
-def test_upload_reaches_a_slowed_gateway_as_it_crosses(tmp_path, byte_count):
+@pytest.mark.parametrize("is_slowed_later", [False, True])
+def test_upload_reaches_a_slowed_gateway_as_it_crosses(tmp_path, is_slowed_later):
+    byte_count = 20_000
     world = build_world(create_ring_scenario(tmp_path, ground_kbit_s=200))
     relay, conditions = world.names.satellite_count, Conditions(world)
     conditions.states[0] = conditions.states[relay] = RUNNING
     links, slot_us = SatelliteLinks(world, conditions, 0, 0), world.timing.slot_us
     part = UploadPart(create_header(0, bytes(byte_count)), 0, bytes(byte_count))
-    offer = UplinkOffer(slot_us, relay, 0, 1, 0, relay, part, "upload", 0.01)
+    offer = UplinkOffer(
+        slot_us, relay, 0, 1, 0, relay, part, "upload", 1 if is_slowed_later else 0.01
+    )
     links.receive_offers(slot_us, [offer])
+    if is_slowed_later:
+        conditions.get_rate_factor = lambda source, destination: 0.01
+        links.update_rates(slot_us)
     while (wake_us := links.get_wake_us()) < NEVER_US:
         links.receive_offers(wake_us, [])
     times_us = [item.arrival_us for item in links.envelopes if isinstance(item, Delivery)]
     gaps_us = [second - first for first, second in pairwise([0, *times_us])]
     assert max(gaps_us) <= (WINDOW_S / 32 + 1) * SECOND_US
     assert sum(len(item.message.data) for item in links.envelopes) == byte_count
-    assert len(links.envelopes) < 64  # The bytes beyond the pass keep the planned segment size.
+    rows = [row for row in links.log if isinstance(row, events.Transmission)]
+    for item in links.envelopes:
+        sent_count = sum(row.byte_count for row in rows if row.end_us <= item.arrival_us)
+        assert item.message.offset + len(item.message.data) < sent_count

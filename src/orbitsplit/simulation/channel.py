@@ -80,6 +80,16 @@ class Channel:
             if transfer.source == source and transfer.destination == destination
         ]
 
+    def list_slowed_transfers(self) -> list[Transfer]:
+        """Return the transfers in progress on links below their planned rate."""
+        return [item for item in self._active if item.link_kbit_s < item.planned_kbit_s]
+
+    def update_remaining_bytes(self, time_us: int, transfer: Transfer) -> None:
+        """Count the bytes of `transfer` until `time_us`, to which the channel has been advanced."""
+        finish_us = transfer.finish_us
+        self._set_rate(transfer, time_us, transfer.kbit_s)
+        transfer.finish_us = finish_us  # `next_event_us` depends on its rounding.
+
     def cancel_transfer(self, time_us: int, transfer: Transfer) -> None:
         """Drop `transfer` without a completion. The channel must have been advanced to `time_us`."""
         self._set_rate(transfer, time_us, 0.0)

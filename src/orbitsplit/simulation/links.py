@@ -17,7 +17,8 @@ the bytes that had crossed when its contact ends. It replaces the link's earlier
 those of the same upload, and those of a version that it continues.
 
 A slowed ground link queues no message or byte of an upload that is in its queue already, and a relay's
-repeat of an earlier request yields to its upload.
+repeat of an earlier request yields to its upload. An upload's segments are split as they cross it,
+so that the gateway's crosslinks do not wait for a whole one.
 
 A downlink checks a whole version against its digest, once for all of the relays that get those bytes.
 """
@@ -161,6 +162,8 @@ class SatelliteLinks(Links):
         self._is_perfect = all(quality == PERFECT_QUALITY for quality in qualities)
         self._poll_period = (-1, 0)  # the index of a pass window, and the period in it
         self._has_contact_faults = links.has_contact_faults()
+        self._segment_us = world.timing.pass_window_us // SEGMENTS_PER_PASS_WINDOW
+        self._next_split_us = NEVER_US  # of the segments on slowed uplinks
 
     def get_wake_us(self) -> int:
         outgoing_us = self._downlink.next_event_us
@@ -171,7 +174,7 @@ class SatelliteLinks(Links):
         incoming_us = self._uplink.next_event_us
         if incoming_us != NEVER_US and self._uplink.has_only("upload"):
             incoming_us = round_up(incoming_us, self._get_poll_us(incoming_us))
-        event_us = min(outgoing_us - self._slot_us, incoming_us)
+        event_us = min(outgoing_us - self._slot_us, incoming_us, self._next_split_us)
         return event_us if event_us < NEVER_US // 2 else NEVER_US
 
     def get_backlog(self) -> Mapping[int, int]:
@@ -206,6 +209,8 @@ class SatelliteLinks(Links):
                     self._queue_segments(self._uplink, offered_us, transfer)
         if self._uplink.next_event_us <= now_us:
             self._complete_transfers(now_us, self._uplink.advance_time(now_us))
+        if now_us >= self._next_split_us or self._next_split_us == NEVER_US:
+            self._split_slowed_segments(now_us)
 
     def update_rates(self, now_us: int) -> None:
         for neighbor, channel in self._crosslinks.items():
@@ -217,6 +222,7 @@ class SatelliteLinks(Links):
             channel.update_rates(now_us, self._conditions.get_rate_factor)
             self._complete_transfers(now_us, channel.advance_time(now_us))
         self._remove_empty_channels()
+        self._split_slowed_segments(now_us)
 
     def cancel_writes(self, now_us: int) -> None:
         for neighbor, channel in self._crosslinks.items():
@@ -279,6 +285,21 @@ class SatelliteLinks(Links):
         if self._crosslinks:
             self._remove_empty_channels()
 
+    def _split_slowed_segments(self, now_us: int) -> None:
+        """Deliver what has crossed of the segment on each slowed uplink, and schedule the next split."""
+        self._next_split_us = NEVER_US
+        for transfer in self._uplink.list_slowed_transfers():
+            if not isinstance(transfer.message, UploadPart):
+                continue
+            self._uplink.update_remaining_bytes(now_us, transfer)
+            crossed, rest = self._split_part(transfer)
+            if isinstance(crossed, UploadPart) and len(crossed.data) >= MIN_SEGMENT_BYTE_COUNT:
+                transfer.message = rest
+                quality = self._get_quality(transfer.source, transfer.destination)
+                delays_us = quality.draw_delays_us(self._generator)
+                self._deliver_message(now_us, transfer, crossed, now_us, delays_us)
+            self._next_split_us = now_us + self._segment_us
+
     def _report_delay(self, now_us: int, transfer: Transfer) -> None:
         packet = transfer.message
         if isinstance(packet, Packet) and packet.kind in BULK_KINDS:
@@ -311,8 +332,9 @@ class SatelliteLinks(Links):
             others = channel.list_transfers(transfer.source, transfer.destination)
             for other in _list_replaced_transfers(part, others):
                 channel.cancel_transfer(time_us, other)
-            segment_us = self._world.timing.pass_window_us // SEGMENTS_PER_PASS_WINDOW
-            size = max(int(transfer.planned_kbit_s * segment_us / 8000), MIN_SEGMENT_BYTE_COUNT)
+            size = max(
+                int(transfer.planned_kbit_s * self._segment_us / 8000), MIN_SEGMENT_BYTE_COUNT
+            )
             if len(part.data) > size:
                 segments = []
                 for start in range(0, len(part.data), size):
@@ -446,25 +468,35 @@ class SatelliteLinks(Links):
                 continue
             if not delays_us:
                 self._log_loss(transfer, finish_us, measure_message(crossed))
-            is_polled = transfer.kind == "upload" and source >= self._satellite_count
-            period_us = self._get_poll_us(finish_us) if is_polled else self._slot_us
-            if transfer.is_polled:
-                period_us = self._world.timing.poll_us
-            for index, delay_us in enumerate(delays_us):
-                arrival_us = round_up(finish_us + transfer.light_us + delay_us, period_us)
-                arrival_us += index * self._slot_us
-                self._counter += 1
-                self.envelopes.append(
-                    Delivery(
-                        arrival_us,
-                        self._node,
-                        now_us,
-                        self._counter,
-                        destination,
-                        source,
-                        crossed,
-                    )
+            self._deliver_message(now_us, transfer, crossed, finish_us, delays_us)
+
+    def _deliver_message(
+        self,
+        now_us: int,
+        transfer: Transfer,
+        message: LinkMessage,
+        finish_us: int,
+        delays_us: list[int],
+    ) -> None:
+        is_polled = transfer.kind == "upload" and transfer.source >= self._satellite_count
+        period_us = self._get_poll_us(finish_us) if is_polled else self._slot_us
+        if transfer.is_polled:
+            period_us = self._world.timing.poll_us
+        for index, delay_us in enumerate(delays_us):
+            arrival_us = round_up(finish_us + transfer.light_us + delay_us, period_us)
+            arrival_us += index * self._slot_us
+            self._counter += 1
+            self.envelopes.append(
+                Delivery(
+                    arrival_us,
+                    self._node,
+                    now_us,
+                    self._counter,
+                    transfer.destination,
+                    transfer.source,
+                    message,
                 )
+            )
 
 
 def _list_replaced_transfers(
