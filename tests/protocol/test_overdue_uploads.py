@@ -1,10 +1,14 @@
 """The first upload after a long outage of the sensors, whose commit has no slack."""
 
+from unittest import mock
+
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
 from tests.seeded import contact_plans
 from tests.seeded.promises import ViolationError, select_rows
 
+from orbitsplit.protocol.messages import LinkTest
+from orbitsplit.protocol.satellite import Satellite
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
 
@@ -75,3 +79,18 @@ def test_upload_is_not_copied_while_no_commit_is_overdue(tmp_path):
 )
 def test_overdue_commit_with_a_known_miss_is_on_time(tmp_path, fault, relay_count):
     run_with_fault(tmp_path, fault, 902, relay_count=relay_count)
+
+
+def test_link_test_of_a_resigning_aggregator_does_not_occupy_its_crosslinks(tmp_path):
+    """At `rate_factor` 0.0002, a link test would take 26 s, ahead of any upload."""
+    with mock.patch.object(
+        Satellite, "_dispatch_message", autospec=True, side_effect=Satellite._dispatch_message
+    ) as dispatch:
+        trial = run_with_fault(tmp_path, SLOWDOWN | {"at_s": -40, "rate_factor": 0.0002}, 902)
+    assert trial.world.branch_counts["stalled_aggregator_resigns"] == 1
+    sources = [
+        call.args[1]
+        for call in dispatch.call_args_list
+        if isinstance(call.args[2], LinkTest) and call.args[0]._context.node != call.args[1]
+    ]
+    assert 7 not in sources

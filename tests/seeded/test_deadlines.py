@@ -51,6 +51,12 @@ SEEDS = {
     "aggregator_is_slow_from_the_start_of_its_term": 10026548,
     "aggregator_is_slowed_before_the_first_upload": 16000038,
     "pause_drops_a_download_late_in_the_pass": 23000998,
+    "pause_drops_a_short_download": 19003802,
+    "pause_drops_an_upload": 19019534,
+    "distant_replicas_count_as_near": 19008724,
+    "slowed_gateway_gets_an_upload_in_one_segment": 19000255,
+    "slowdown_withholds_an_almost_complete_segment": 11021299,
+    "link_test_outlasts_the_resignation": 2019000786,
 }
 
 
@@ -80,10 +86,10 @@ def test_upload_on_a_slow_link_precedes_its_gateways_crash():
 @pytest.mark.xfail(
     strict=True,
     raises=ViolationError,
-    reason="a known miss of rule 1: lost frames and a slowed gateway delay the upload by 28 s",
+    reason="a known miss of rule 2: a gateway returns late, and a prefetch request then costs 0.3 s",
 )
-def test_upload_on_a_lossy_link_commits_within_three_windows():
-    Trial(11021299).run()
+def test_upload_after_a_fetch_through_a_returning_gateway_commits_in_time():
+    Trial(19010079).run()
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="a known violation of F1")

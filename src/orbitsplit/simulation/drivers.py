@@ -106,7 +106,7 @@ class Driver:
         machine.finish_slot()
         effects = self.context.take_effects()
         if effects.cancels_writes:
-            links.cancel_writes(now_us)
+            links.cancel_writes(now_us, effects.sends)
         links.transmit_messages(now_us, effects.sends)
         return effects
 

@@ -99,7 +99,7 @@ class Links:
         for satellite in self.list_interrupted_uploads(now_us):
             self._report_undelivered(now_us, self._node, satellite, self._uploads.pop(satellite)[1])
 
-    def cancel_writes(self, now_us: int) -> None:
+    def cancel_writes(self, now_us: int, sends: list[Send]) -> None:
         """Only a satellite has replicas."""
 
     def transmit_messages(self, now_us: int, sends: list[Send]) -> None:
@@ -224,14 +224,17 @@ class SatelliteLinks(Links):
         self._remove_empty_channels()
         self._split_slowed_segments(now_us)
 
-    def cancel_writes(self, now_us: int) -> None:
+    def cancel_writes(self, now_us: int, sends: list[Send]) -> None:
+        """Remove this satellite's packets of a record's priority from the queues and from `sends`."""
+
+        def is_write(message: LinkMessage, priority: int) -> bool:
+            is_own = isinstance(message, Packet) and message.source == self._node
+            return is_own and priority == TRAFFIC_PRIORITIES["record"]
+
+        sends[:] = [send for send in sends if not is_write(send[1], TRAFFIC_PRIORITIES[send[2]])]
         for neighbor, channel in self._crosslinks.items():
             for transfer in channel.list_transfers(self._node, neighbor):
-                packet, is_write = (
-                    transfer.message,
-                    transfer.priority == TRAFFIC_PRIORITIES["record"],
-                )
-                if is_write and isinstance(packet, Packet) and packet.source == self._node:
+                if is_write(transfer.message, transfer.priority):
                     channel.cancel_transfer(now_us, transfer)
 
     def transmit_messages(self, now_us: int, sends: list[Send]) -> None:
