@@ -67,6 +67,7 @@ def test_contact_plan_that_ends_during_the_job_fails_without_a_violation(tmp_pat
         pytest.param(20658, id="first_upload_during_a_change_of_replicas"),
         pytest.param(40079, id="slow_links_that_fit_the_budget_together"),
         pytest.param(1000100132, id="only_one_upload_fits_the_rest_of_the_pass"),
+        pytest.param(1000100303, id="other_relays_requests_delay_the_first_upload"),
         *(pytest.param(seed, id=f"little_slack_{seed}") for seed in (45, 55, 59, 69, 81, 83, 116)),
     ],
 )
@@ -78,7 +79,6 @@ def test_p4_holds_on_a_random_geometry(seed, tmp_path):
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(1000100303, id="other_relays_requests_delay_the_first_upload"),
         pytest.param(10790, id="quorum_stays_in_a_group_without_a_pass"),
     ],
 )

@@ -362,6 +362,12 @@ class Relay:
         if not self._is_busy() or self._confirmed_us is None:
             return
         contacts, is_uncontended, retry_us = self._selector.choose_gateways(is_download=True)
+        start_us = (
+            0 if is_uncontended or not contacts else self._find_prefetch_start_us(contacts[0])
+        )
+        if context.now_us < start_us:
+            context.set_timer(self._send_prefetch, start_us)
+            return
         request = self._create_download_request()
         # A request would preempt the upload, whose last bytes could then be late or miss the pass.
         upload = self.upload
@@ -385,6 +391,26 @@ class Relay:
         self._prefetch_contacts = contacts
         if retry_us != NEVER_US:  # one slot later, so that an upload's request goes first
             context.set_timer(self._send_prefetch, retry_us + context.timing.slot_us)
+
+    def _find_prefetch_start_us(self, uplink: Contact) -> int:
+        """Return the earliest time of a prefetch request on the contended `uplink`, or 0.
+
+        Each relay's request would preempt the pass's first upload, whose commit may be overdue.
+        It waits for W/8 unless the upload is probably stale, or the version might miss the pass.
+        """
+        context, upload, window_us = self._context, self.upload, self._plan.pass_window_us
+        downlink = self._plan.get_contact(uplink.destination, context.node, context.now_us)
+        if not (downlink and upload and upload.has_unsent_bytes()):
+            return 0
+        environment, start_us = context.environment, uplink.start_us + window_us // 8
+        kbit_s = min(downlink.kbit_s, environment.scenario.links.satellite_downlink_kbit_s)
+        fetch_us = compute_transmission_us(environment.learner.version_byte_count, kbit_s)
+        overdue_us = upload.contribution.base_closed_us + 2 * window_us
+        can_wait = (
+            overdue_us < context.now_us < self._estimate_stale_us(upload)
+            and start_us + fetch_us + window_us // 2 < downlink.end_us
+        )
+        return start_us if can_wait else 0
 
     def _adopt_version(self) -> None:
         """A restarted relay keeps a complete download until it knows the latest version."""
