@@ -88,3 +88,14 @@ def test_a_stale_attempt_without_a_step_counts_only_with_live_sensors(starved, a
     if are_sensors_dead:
         starved.add_fault("crash", SENSOR_NODES, 210)
     assert bool(list_late_waits(starved)) != are_sensors_dead
+
+
+@pytest.mark.parametrize(
+    ("node", "is_late"), [(SENSOR_NODES[0] - 1, True), (SENSOR_NODES[0], False)]
+)
+def test_fault_of_another_relays_sensor_does_not_begin_the_wait_again(starved, node, is_late):
+    starved.facts |= {"sensor_duty_cycles_us": [], "relay_sensor_counts": [2, 2]}
+    starved.settings["mobility"] = {"mobile_fraction": 0.0}
+    add_failed_attempts(starved, staleness=0)
+    starved.add_fault("crash", [node], 210)
+    assert bool(list_late_waits(starved)) == is_late

@@ -123,6 +123,12 @@ class _WaitChecker:
         """Return whether a fault or a setting can have kept the invited sensors from their step."""
         records, phase, names = self._records, self._phase, self._records.names
         start_us = records.training_starts_us.get((row.relay, row.base_version), row.time_us)
+        counts = records.facts.relay_sensor_counts
+        first_sensor = names.satellite_count + names.relay_count + sum(counts[: row.relay])
+        # Without `relay_sensor_counts`, any sensor may be one of this relay's.
+        sensors = range(
+            first_sensor, first_sensor + (counts[row.relay] if counts else names.sensor_count)
+        )
         return bool(
             can_sensors_move(records)
             or records.facts.sensor_duty_cycles_us != []
@@ -130,8 +136,7 @@ class _WaitChecker:
             or phase.round.step_timeout_s
             or any(item.tier == "sensor" and item.late_fraction for item in phase.links.impairments)
             or any(
-                node == names.satellite_count + row.relay
-                or node >= names.satellite_count + names.relay_count
+                node == names.satellite_count + row.relay or node in sensors
                 for fault in records.faults.faults
                 if is_disconnecting(fault)
                 and fault.time_us <= row.time_us
