@@ -35,6 +35,7 @@ class Transfer(msgspec.Struct, eq=False, gc=False):
     segment_us: int = 0  # since when the rate has been `kbit_s`
     finish_us: int = NEVER_US
     is_polled: bool = False  # a download that its relay collects at the next poll
+    whole_message: LinkMessage | None = None  # once its start has been delivered
 
 
 # A transfer that has ended, when it did, and whether all of it crossed.

@@ -297,6 +297,7 @@ class SatelliteLinks(Links):
             self._uplink.update_remaining_bytes(now_us, transfer)
             crossed, rest = self._split_part(transfer)
             if isinstance(crossed, UploadPart) and len(crossed.data) >= MIN_SEGMENT_BYTE_COUNT:
+                transfer.whole_message = transfer.whole_message or transfer.message
                 transfer.message = rest
                 quality = self._get_quality(transfer.source, transfer.destination)
                 delays_us = quality.draw_delays_us(self._generator)
@@ -325,7 +326,11 @@ class SatelliteLinks(Links):
     def _queue_segments(self, channel: Channel, time_us: int, transfer: Transfer) -> None:
         if transfer.link_kbit_s < transfer.planned_kbit_s:
             others = channel.list_transfers(transfer.source, transfer.destination)
-            queued = [item.message for item in others if item.priority <= transfer.priority]
+            queued = [
+                item.whole_message or item.message
+                for item in others
+                if item.priority <= transfer.priority
+            ]
             if not isinstance(transfer.message, VersionPart):
                 if (rest := remove_queued_content(transfer.message, queued)) is None:
                     return
