@@ -1,0 +1,80 @@
+"""Known errors of the verdict, in both directions. The constructed runs have W = 100 s."""
+
+import importlib
+
+import pytest
+from tests.checker.test_timeliness import END_S, add_fault, create_run
+from tests.protocol.harness import create_ring_scenario, run_job
+from tests.seeded.promises import ViolationError
+from tests.verify.test_inclusion_waits import (  # noqa: F401
+    add_failed_attempts,
+    list_late_waits,
+    starved,
+)
+from tests.verify.test_progress import list_violated_rules
+from tests.verify.test_unlisted_allowances import add_computed_rows, late, select_rows  # noqa: F401
+
+from orbitsplit.records import events
+from orbitsplit.units import SECOND_US
+
+WIDE_ALLOWANCE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the allowance is wider than every protocol needs"
+)
+FALSE_VIOLATION = pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="a crash makes the sensor's location unknown"
+)
+
+
+@pytest.mark.parametrize("has_crash", [False, pytest.param(True, marks=FALSE_VIOLATION)])
+def test_sensor_that_has_left_a_relay_gives_it_no_cycle(tmp_path, has_crash):
+    """Sensor 1 moves to relay 1, which has no contact, and sensor 0 is then paused for 6W."""
+    (tmp_path / "moves.csv").write_text("time_s,sensor,relay\n200,1,1\n")
+    faults = [
+        {"kind": "link_outage", "targets": ["relay-1"], "at_s": 400, "duration_s": 720},
+        {"kind": "pause", "targets": ["sensor-0"], "at_s": 400, "duration_s": 720},
+    ]
+    faults += [{"targets": ["sensor-1"], "at_s": 600, "duration_s": 1}] * has_crash
+    overrides = {"faults": faults, "fleet.sensors_per_relay": 2}
+    overrides["mobility.trace_path"] = str(tmp_path / "moves.csv")
+    run_job(create_ring_scenario(tmp_path, relay_count=2, overrides=overrides), 1200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only verify repeats the training")
+def test_checkers_agree_if_every_relay_crashes_in_every_training(late, monkeypatch, pytestconfig):  # noqa: F811
+    """Both records have continuous contact, and a crash of 1 s in every 15 s."""
+    monkeypatch.syspath_prepend(pytestconfig.rootpath / "checker")
+    run = create_run([(0, END_S)])
+    for time_s in range(405, 2400, 15):
+        add_fault(run, "crash", ["relay-0"], time_s, time_s + 1)
+        late.add_fault("crash", [6, 7], time_s, time_s + 1)
+    is_eligible = importlib.import_module("timeliness").Coverage(run).is_eligible(400)
+    assert is_eligible == (1 in list_violated_rules(late))
+
+
+@WIDE_ALLOWANCE
+def test_planned_split_that_an_earlier_handoff_avoids_violates_f1(builder):
+    """The aggregator loses its crosslinks from 290 s to 305 s, and sets at 300 s."""
+    builder.events[2].time_us = 310 * SECOND_US
+    for row in [row for row in builder.contacts if row[4] == 10000 and "satellite-0" in row]:
+        builder.contacts.remove(row)
+        builder.contacts += [(*row[:2], 0, 290, row[4]), (*row[:2], 305, *row[3:])]
+    assert not builder.verify_files().get_check("F1").passed
+
+
+@WIDE_ALLOWANCE
+def test_training_that_waits_for_one_slow_sensor_of_two_violates_p4(create_builder):
+    """The fastest sensor of each relay needs 25 s for a training, and the slowest 800 s."""
+    builder = create_builder(round_starts_s=(0, 200, 400, 1200, 1400), upload_times_s={2: 1199})
+    builder.facts["relay_min_training_durations_s"] = [25.0, 25.0]
+    for row in select_rows(builder, events.TrainingFinished | events.ContributionSent, 2):
+        row.time_us = 1199 * SECOND_US
+    add_computed_rows(builder, 800)
+    assert list_violated_rules(builder) == [1]
+
+
+@WIDE_ALLOWANCE
+def test_turns_without_a_step_violate_f2_if_no_sensor_has_moved(starved):  # noqa: F811
+    starved.facts["sensor_duty_cycles_us"] = []
+    starved.settings["mobility"] = {"mobile_fraction": 0.1}
+    add_failed_attempts(starved, staleness=0)
+    assert list_late_waits(starved)
