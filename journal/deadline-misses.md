@@ -1,6 +1,22 @@
 # The deadlines that are still missed
 
-## Current campaign
+## The last misses that were traced
+
+These are the seven of the 22,000 trials from 19,000,000, 1,019,000,000 and 2,019,000,000, and four older cases. Each fixed cause was confirmed by its change.
+
+| Case | Cause | State |
+|---|---|---|
+| 19019534, 19003802 (rule 4) | [A pause dropped a transfer silently](bugs/stopped-gateway-drops-transfers-silently.md). | Fixed |
+| 19008724 | [Distant replicas counted as near](bugs/distant-replicas-count-as-near.md). | Fixed |
+| 19000255, 11021299 (rule 1) | [A slowed uplink withheld its segments](bugs/slowed-uplink-withholds-segments.md). | Fixed |
+| 2019000786 | [A link test outlasted the resignation](bugs/link-test-outlasts-the-resignation.md). | Fixed |
+| Geometry 1000100303 | [Prefetch requests preempted the upload](bugs/prefetch-requests-preempt-an-overdue-upload.md). | Fixed |
+| 19007135 | [The verdict was false](bugs/false-p4-after-a-moved-sensors-crash.md). | Open |
+| 19010079 | A gateway returns from a pause, and the fetch ends 2.2 s late. In the next pass a prefetch request delays the upload's rest, and the commit is 0.35 s late. It passes without that request, but a stale upload needs it, as in geometries 7306 and 20294. | Open |
+| `aggregator_fault_after_gap` | The upload ends 0.1 s after the ideal one. The aggregator is slowed to 1% half a second into the commit, with 5.8 s left. The takeover and its commit take 15 s. | Open, not attempted |
+| Geometry 10790 | No miss of P4, which exempts the partition. The replicas would have to follow the passes between groups of satellites. | Open, not attempted |
+
+## The campaign before those
 
 At afd570e, after [the changes below](#changes-after-that-campaign), **28 of about 135,000 seeds** miss a deadline: 22 of rule 2 and 6 of rule 4.
 That is 1 in 4,800, as at 972395e, so the changes did not lower the total measurably. The checker has also become stricter since.

@@ -16,6 +16,8 @@ A pause empties the downlink's queue, and the gateway looked for that once a tic
 
 The gateway checks every download, after at most half of the time in which a repeat would still fit the pass. That costs a few timers near the end of a pass, and no message.
 
+[The link layer's report](stopped-gateway-drops-transfers-silently.md) has since replaced that check.
+
 ## Test
 
-`test_a_dropped_download_is_repeated_while_it_still_fits_the_pass` in `tests/protocol/test_gateway.py`, and the seed in `tests/seeded/test_deadlines.py`.
+`tests/protocol/test_interrupted_transfers.py`, and the seed in `tests/seeded/test_deadlines.py`.

@@ -17,8 +17,8 @@ A relay that was uploading did not repeat its prefetch request at all.
 
 A download counts as dropped if the link is idle before it can have sent the bytes. The gateway checks that at each request, and once a tick during a long download. It then frees the booking and sends again.
 
-An upload that the pause dropped is still noticed only when it should have ended.
+[The link layer's report](stopped-gateway-drops-transfers-silently.md) has since replaced that check.
 
 ## Test
 
-The two tests of a dropped download in `tests/protocol/test_gateway.py`, and the seeds in `tests/seeded/test_deadlines.py`
+`tests/protocol/test_interrupted_transfers.py`, and the seeds in `tests/seeded/test_deadlines.py`

@@ -68,14 +68,23 @@ Each allowance was added for a real case, and was wider than that case needed.
   If its crash did not end its turn, it would keep the others waiting.
 - **A turn without valid work.** A relay learns that its invited sensors have failed only after it has been served, and an invalid result may not be merged.
   That can repeat in every turn.
+- **F1 in a planned split.** Let the plan close every crosslink for 3W, and let every satellite set early in that time. Whichever one holds the round when the links close
+  still holds it when it sets, and until they open. Knowing the plan does not help, because no choice of the holder differs.
+- **P4 with a slow sensor.** Let a fault slow the links of all of a relay's sensors, until one step outlasts 3W. A version needs a contribution, and that needs a step.
+  Dropping a sensor leaves only slower or equally slow ones, so the cycle must follow the real training.
+- **F2 after a turn without a step.** Let each invited sensor move, sleep or fail just after its invitation, and return after the relay's timeout. The relay cannot know that in advance,
+  completes no step, and is in no version for as long as that repeats. So no finite bound counts such turns.
 
 ### Still open
 
-These remain, without a proof that every protocol needs them in full:
+The last three arguments show that no protocol can do without those allowances. They do not cover their full width, and `tests/verify/test_known_verdict_errors.py` has an expected failure for each:
 
-- F1 accepts a split of the crosslinks even if the plan announces it, and a long one for 3W.
-- P4's cycle follows a real training with a slow sensor that replied, although a protocol could have dropped that sensor.
-- A turn without a step begins the whole wait again, and the test for its cause is coarse: any mobility, or the fault of any sensor during it, suffices.
+- F1 also accepts a planned split that an earlier handoff would have avoided. To tell the two apart, `verify` would have to search all sequences of holders.
+- P4's cycle also follows a training with one slow sensor among faster ones, which a protocol could have dropped.
+- A turn without a step begins the whole wait again, and any mobility counts as its cause. The fault of another relay's sensor no longer does.
+
+Also:
+
 - The independent checker counts a hindered training in full, because `history` does not export the simulator's rows.
 
 The bound after a crash is now stricter than the protocol's design. A first restart, or one with an empty disk, also forgets the stale attempts, so a relay that crashes

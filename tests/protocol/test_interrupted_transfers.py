@@ -63,7 +63,7 @@ def test_upload_reaches_a_slowed_gateway_as_it_crosses(tmp_path, is_slowed_later
         links.update_rates(slot_us)
     while (wake_us := links.get_wake_us()) < NEVER_US:
         repeat = replace(offer, arrival_us=wake_us, rate_factor=0.01)  # No byte may cross twice.
-        links.receive_offers(wake_us, [repeat] if wake_us < 60 * SECOND_US else [])
+        links.receive_offers(wake_us, [repeat] if wake_us < 20 * SECOND_US else [])
     times_us = [item.arrival_us for item in links.envelopes if isinstance(item, Delivery)]
     gaps_us = [second - first for first, second in pairwise([0, *times_us])]
     assert max(gaps_us) <= (WINDOW_S / 32 + 1) * SECOND_US
