@@ -3,7 +3,9 @@
 import json
 import os
 import signal
+import sqlite3
 import zlib
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
@@ -58,7 +60,7 @@ def encode_archive(versions, record=None):
     return encode_disk(values)
 
 
-def create_disks(run_directory, contents, name="satellite-0"):
+def create_disks(run_directory, contents, name="satellite-0", file_name="node.store"):
     """Return disks whose machine answers with one disk of `name` for each agent id."""
     (run_directory / "nodes" / name).mkdir(parents=True)
     (run_directory / "versions").mkdir()
@@ -67,7 +69,7 @@ def create_disks(run_directory, contents, name="satellite-0"):
         path.write_bytes(format_manifest(create_version(number)))
     (run_directory / CLUSTER_AGENTS_FILE).write_text(json.dumps(["current"]))
     entries = [
-        (agent_id, {name: None, f"{name}/node.store": zlib.compress(content)})
+        (agent_id, {name: None, f"{name}/{file_name}": zlib.compress(content)})
         for agent_id, content in contents
     ]
     return ClusterDisks(run_directory, SimpleNamespace(call_all=lambda *_: {0: entries}))
@@ -184,3 +186,16 @@ def test_job_that_loses_all_holders_fails_and_resumes_with_their_machines(
     cluster.start_command(*arguments, "--resume", placement="spread").wait(WAIT_TIMEOUT_S)
     assert read_json(run / "summary.json")["status"] == "finished"
     assert len(list(read_versions(list_satellite_disks(run)))) > 50
+
+
+@pytest.mark.xfail(strict=True, reason="the continuation does not find it")
+def test_resume_keeps_the_record_of_a_format_1_disk(tmp_path, scenario_path):
+    record = create_first_write(build_world(orbitsplit.load_scenario(scenario_path))).record
+    (tmp_path / "node.store").write_bytes(encode_archive([create_version(1)], record))
+    path = tmp_path / "node.sqlite"
+    with open_disk(tmp_path) as disk, closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("CREATE TABLE entries (key TEXT PRIMARY KEY, value BLOB)")
+        connection.executemany("INSERT INTO entries VALUES (?, ?)", disk.read_all().items())
+    contents = [("current", path.read_bytes())]
+    create_disks(tmp_path, contents, file_name=path.name).collect_inherited()
+    assert read_archive(tmp_path) == ([1], record)

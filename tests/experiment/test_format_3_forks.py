@@ -51,3 +51,15 @@ def test_job_that_was_moved_from_a_sweep_of_format_1_keeps_its_optimizer(tmp_pat
     fork = resume_run(tmp_path / "fork", {"seed": 2}, fork=source, at_version=2)
     assert fork.settings["strategy"]["optimizer"] == "fedmuon"
     assert resume_run(source, {"seed": 2, "stop.max_versions": 5}).final_version == 5
+
+
+@pytest.mark.xfail(strict=True, reason="the continuation does not find it")
+def test_command_of_a_format_2_fork_can_be_repeated(tmp_path, monkeypatch):
+    source = resume_run(tmp_path / "source")
+    overrides, options = {"training.learning_rate": 0.01}, {"fork": source.path, "at_version": 2}
+    with monkeypatch.context() as patch:  # Format 2 stored only these tables.
+        tables = ("training", "strategy", "faults")
+        patch.setattr("orbitsplit.experiment.continuation.fork.FORKED_TABLES", tables)
+        fork = resume_run(tmp_path / "fork", overrides, **options)
+    assert "round" not in fork.settings["before_fork"][0]
+    assert resume_run(fork.path, overrides | {"stop.max_versions": 6}, **options).final_version == 6
