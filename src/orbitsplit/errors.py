@@ -28,7 +28,8 @@ def format_user_error(error: BaseException) -> str:
 def describe_failure(error: BaseException) -> str:
     """Return the message of an expected error, and the traceback of any other."""
     is_expected = isinstance(error, JobError | InputError | OSError)
-    return str(error) if is_expected else "".join(traceback.format_exception(error))
+    text = str(error) if is_expected else "".join(traceback.format_exception(error))
+    return text.encode(errors="backslashreplace").decode()  # A file's name need not be UTF-8.
 
 
 def is_user_file(path: Path) -> bool:

@@ -8,6 +8,7 @@ from typing import Annotated, Any
 import typer
 
 from orbitsplit.cli.parameters import JsonFlag, OutputDirectory, RunPath
+from orbitsplit.cli.streams import divert_standard_output
 from orbitsplit.data.clip_settings import DEFAULT_MIN_SCORE
 
 Version = Annotated[
@@ -39,7 +40,8 @@ def print_evaluation(
     """Print a version's metrics on a data set."""
     from orbitsplit.inference.evaluation import evaluate_run
 
-    metrics = evaluate_run(run, data_path, version=version, split=split.value, factory=factory)
+    with divert_standard_output(as_json):
+        metrics = evaluate_run(run, data_path, version=version, split=split.value, factory=factory)
     print(json.dumps(metrics, indent=2) if as_json else _format_evaluation(metrics))
 
 

@@ -13,7 +13,7 @@ from typing import Any
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.scenario.clocks import PausedClock, reads_clock
 from orbitsplit.scenario.files import get_factory_source
-from orbitsplit.scenario.input_guard import get_guard
+from orbitsplit.scenario.input_guard import InputGuard, get_guard
 from orbitsplit.scenario.keys import format_suggestion, format_value
 from orbitsplit.scenario.module_copies import ModuleCopies, load_shared_copies
 from orbitsplit.scenario.sections.base import Section
@@ -97,6 +97,7 @@ class Factory:
         finally:
             if self._guard:
                 self._guard.finish_call()
+                _limit_threads(self._guard)
 
     def _check_arguments(self, positional_count: int) -> None:
         try:
@@ -161,10 +162,20 @@ def _load_modules(specification: str, call_key: str) -> ModuleCopies:
     finally:
         if guard:
             guard.finish_call()
-    # The module may have raised the thread count, and OpenMP's threads do not survive a fork.
-    if torch := sys.modules.get("torch"):
-        torch.set_num_threads(1)
+    _limit_threads(guard)
     return modules
+
+
+def _limit_threads(guard: InputGuard | None) -> None:
+    """Undo the user's thread count, because OpenMP's threads do not survive a fork."""
+    if torch := sys.modules.get("torch"):
+        torch._C.set_num_threads(1)
+        if guard and guard.owns_process:  # Each new object runs its file's top level again.
+            vars(torch)["set_num_threads"] = _ignore_thread_count
+
+
+def _ignore_thread_count(thread_count: int) -> None:
+    """Stand in for `torch.set_num_threads`."""
 
 
 def _find_accepted_types(parameter: inspect.Parameter) -> tuple[tuple[type, ...], str]:

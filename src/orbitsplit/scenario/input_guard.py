@@ -37,6 +37,8 @@ class _WatchedFile(NamedTuple):
 class InputGuard(FileObserver):
     """A subclass says where the opened files are, and what follows from one that is not recorded."""
 
+    owns_process = False  # If true, the process serves only the guard's job.
+
     def __init__(
         self, files: Mapping[str, Path], factories: Mapping[str, str], inputs: Mapping[str, str]
     ) -> None:

@@ -55,6 +55,8 @@ _COMMAND_START_NS = read_file_clock_ns()  # The fork server imports this module 
 
 
 class JobGuard(InputGuard):
+    owns_process = True
+
     def __init__(
         self, scenario: Scenario, directory: Path, is_tracing: bool, shared_directory: Path
     ) -> None:

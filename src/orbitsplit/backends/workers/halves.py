@@ -137,7 +137,7 @@ class SplitHalves(JoinedHalves):
                         copied[:] = content
                     next(fronts)
                 except (Exception, SystemExit) as error:
-                    failure = describe_failure(error).encode(errors="backslashreplace")
+                    failure = describe_failure(error).encode()
                 pipes.send_turn(time.process_time(), failure, copied)
 
 

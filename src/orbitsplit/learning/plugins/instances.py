@@ -234,7 +234,12 @@ class PluginInstance:
 
     def list_methods(self, known_names: Collection[str]) -> frozenset[str]:
         """Return which of `known_names` the object has. Raise InputError for a misnamed one."""
-        names = {name for name in dir(self._object) if callable(getattr(self._object, name, None))}
+        names = {
+            name
+            for name, value in inspect.getmembers_static(self._object)
+            if name in known_names or not isinstance(value, property | functools.cached_property)
+            if callable(getattr(self._object, name, None))
+        }
         absent_names = sorted(set(known_names) - names)
         files = filter(None, (vars(item).get("__file__") for item in self._copies.modules.values()))
         source = b"".join(self._sources.contents[Path(file)] for file in files)
