@@ -188,7 +188,6 @@ def test_job_that_loses_all_holders_fails_and_resumes_with_their_machines(
     assert len(list(read_versions(list_satellite_disks(run)))) > 50
 
 
-@pytest.mark.xfail(strict=True, reason="the continuation does not find it")
 def test_resume_keeps_the_record_of_a_format_1_disk(tmp_path, scenario_path):
     record = create_first_write(build_world(orbitsplit.load_scenario(scenario_path))).record
     (tmp_path / "node.store").write_bytes(encode_archive([create_version(1)], record))

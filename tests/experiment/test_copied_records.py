@@ -111,7 +111,6 @@ def test_report_of_the_copy_does_not_prevent_a_resume(worker_directory, tmp_path
     assert not (directory / "report.html").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="the continuation does not find it")
 def test_verify_judges_the_copy_in_a_sweep(directory, tmp_path):
     shutil.copytree(directory, tmp_path / "sweep/jobs/first")
     verdict = json.loads(run_command("verify", tmp_path / "sweep", "--json"))

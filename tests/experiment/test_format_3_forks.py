@@ -53,7 +53,6 @@ def test_job_that_was_moved_from_a_sweep_of_format_1_keeps_its_optimizer(tmp_pat
     assert resume_run(source, {"seed": 2, "stop.max_versions": 5}).final_version == 5
 
 
-@pytest.mark.xfail(strict=True, reason="the continuation does not find it")
 def test_command_of_a_format_2_fork_can_be_repeated(tmp_path, monkeypatch):
     source = resume_run(tmp_path / "source")
     overrides, options = {"training.learning_rate": 0.01}, {"fork": source.path, "at_version": 2}

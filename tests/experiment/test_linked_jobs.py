@@ -6,8 +6,6 @@ from tests.experiment.releases import resume_run, resume_sweep, unpack_directory
 from orbitsplit import InputError, load_run
 from orbitsplit.experiment.output_directory import lock_directory
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the continuation does not find it")
-
 
 def link_jobs(directory):
     (directory / "jobs").symlink_to((directory / "jobs").rename(directory.with_name("storage")))

@@ -108,7 +108,7 @@ class NodeDisk:
         self._descriptor: int | None = None
         self._fingerprint: tuple[int, int, int] | None = None  # inode, size, modification time
         with self._error_translator:
-            _migrate_sqlite_file(directory)
+            migrate_sqlite_file(directory)
         self._load_file()
 
     def read(self, key: str) -> bytes | None:
@@ -327,7 +327,7 @@ def erase_disk(directory: Path) -> None:
     _create_directory(directory)
 
 
-def _migrate_sqlite_file(directory: Path) -> None:
+def migrate_sqlite_file(directory: Path) -> None:
     """Replace a disk of format 1. Its files are deleted only after the new file is synced."""
     if not os.access(f"{directory}/{SQLITE_DISK_FILE}", os.F_OK):
         return

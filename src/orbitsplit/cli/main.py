@@ -1,6 +1,5 @@
 """The commands and their exit statuses. Each imports what it needs, so that `--help` is fast."""
 
-import dataclasses
 import io
 import json
 import os
@@ -30,6 +29,7 @@ from orbitsplit.cli.parameters import (
     ScenarioPath,
     VerifyFlag,
 )
+from orbitsplit.cli.streams import divert_standard_output
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.hash_seed import restart_with_job_hash_seed
 from orbitsplit.system_limits import open_standard_streams
@@ -106,7 +106,10 @@ def print_plan(
     from orbitsplit.scenario import is_sweep_file
 
     format_text = format_preview
-    with show_elapsed_time("Computing the contact plan and the estimates"):
+    with (
+        divert_standard_output(as_json),
+        show_elapsed_time("Computing the contact plan and the estimates"),
+    ):
         if job_name is not None:
             scenario = load_job_scenario(path, job_name, overrides or ())
             preview = plan_job(scenario, process_limit=process_limit)
@@ -246,8 +249,8 @@ def print_verdict(
     from orbitsplit.experiment.copied_records import open_records
     from orbitsplit.verify import verify_path
 
-    with open_records(path) as directory:
-        verdict = dataclasses.replace(verify_path(directory, exact), path=str(path))
+    with divert_standard_output(as_json):
+        verdict = verify_path(path, exact, open_records)
     print(_format_json(verdict.to_dict()) if as_json else verdict.format_text())
     raise typer.Exit(get_exit_status([], not verdict.passed))
 

@@ -1,7 +1,6 @@
 """Lets the commands read a job whose only records are the copy of a worker's checkpoint."""
 
 import contextlib
-import dataclasses
 import os
 import tempfile
 from collections.abc import Iterator
@@ -51,9 +50,7 @@ def verify_run(
     """
     from orbitsplit import verify  # It imports NumPy.
 
-    with open_records(Path(path)) as directory:
-        verdict = verify.verify_run(directory, exact, runs_code=runs_code)
-    return dataclasses.replace(verdict, path=os.fspath(path))
+    return verify.verify_run(path, exact, runs_code=runs_code, open_records=open_records)
 
 
 def _copy_metrics(source: Path, target: Path) -> None:

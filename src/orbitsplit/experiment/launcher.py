@@ -109,7 +109,7 @@ def run_job(
     if fork is not None:
         source = Path(fork).absolute(), convert_version(at_version, "at_version")
         scenario = create_fork_scenario(scenario, *source)
-    elif resume:
+    if resume:
         scenario = inherit_forks(scenario, directory)
     is_run = is_run_directory(directory)
     hint = "; use --resume to continue its run" if is_run else "; it is not a run directory"

@@ -101,9 +101,15 @@ def require_unlocked_sweep(job_directory: Path) -> None:
 
     The caller has locked the job. A sweep locks itself before it looks at its jobs' locks.
     """
-    parent = job_directory.resolve().parent
-    if parent.name == JOB_DIRECTORY and is_locked(parent.parent):
-        raise InputError(f"{job_directory} is in use by the launcher of the sweep {parent.parent}")
+    for directory in list_sweep_directories(job_directory):
+        if is_locked(directory):
+            raise InputError(f"{job_directory} is in use by the launcher of the sweep {directory}")
+
+
+def list_sweep_directories(job_directory: Path) -> list[Path]:
+    """Return the directories in whose jobs/ it is, as named or with its symbolic links resolved."""
+    paths = (Path(os.path.abspath(job_directory)), job_directory.resolve())
+    return [path.parent.parent for path in paths if path.parent.name == JOB_DIRECTORY]
 
 
 def require_empty_directory(directory: Path, hint: str = "") -> None:

@@ -1,7 +1,10 @@
 """Runs every check on a job, or on every job of a sweep."""
 
 import os
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import replace
 from functools import partial
 from multiprocessing import get_context
 from operator import attrgetter
@@ -10,7 +13,7 @@ from pathlib import Path
 from orbitsplit.errors import InputError
 from orbitsplit.hash_seed import call_with_job_hash_seed, has_job_hash_seed
 from orbitsplit.records.formats import check_directory_format
-from orbitsplit.records.layout import RUN_FILE, VERSION_DIRECTORY
+from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY, RUN_FILE, VERSION_DIRECTORY
 from orbitsplit.records.run import Run, is_sweep_directory, list_defined_job_directories
 from orbitsplit.records.snapshot import apply_to_snapshot
 from orbitsplit.records.watermark import find_short_logs
@@ -43,25 +46,37 @@ TITLES = {
 # A worker's peak memory is about this many times the size of its job's logs, plus the base.
 _MEMORY_PER_LOG_BYTE = 20
 _WORKER_BASE_BYTE_COUNT = 100 * 2**20
+# It yields the directory that holds a job's records.
+RecordOpener = Callable[[Path], AbstractContextManager[Path]]
 
 
-def verify_path(path: str | os.PathLike[str], exact: bool = False) -> Verdict | SweepVerdict:
-    return (
-        verify_sweep(path, exact=exact)
-        if is_sweep_directory(Path(path))
-        else verify_run(path, exact)
-    )
+def verify_path(
+    path: str | os.PathLike[str], exact: bool = False, open_records: RecordOpener = nullcontext
+) -> Verdict | SweepVerdict:
+    if is_sweep_directory(Path(path)):
+        return verify_sweep(path, exact=exact, open_records=open_records)
+    return verify_run(path, exact, open_records=open_records)
 
 
 def verify_run(
-    path: str | os.PathLike[str], exact: bool = False, *, runs_code: bool = True
+    path: str | os.PathLike[str],
+    exact: bool = False,
+    *,
+    runs_code: bool = True,
+    open_records: RecordOpener = nullcontext,
 ) -> Verdict:
     """Judge one job. Raise InputError if `path` is not a readable run directory.
 
     With `exact`, large matrices are recomputed too, which takes as long as it did in the job.
     Without `runs_code`, no file that the run names is executed, and P2 omits what needs one.
     """
-    path = os.fspath(path)
+    with open_records(Path(path)) as directory:
+        return replace(
+            _judge_with_hash_seed(str(directory), exact, runs_code), path=os.fspath(path)
+        )
+
+
+def _judge_with_hash_seed(path: str, exact: bool, runs_code: bool) -> Verdict:
     verdict = _judge_snapshot(path, exact, runs_code)
     if verdict.get_check("P2").passed or not runs_code or has_job_hash_seed():
         return verdict
@@ -128,7 +143,10 @@ def _report_log_gaps(records: RunRecords, checks: list[Check]) -> None:
 
 
 def verify_sweep(
-    path: str | os.PathLike[str], process_limit: int | None = None, exact: bool = False
+    path: str | os.PathLike[str],
+    process_limit: int | None = None,
+    exact: bool = False,
+    open_records: RecordOpener = nullcontext,
 ) -> SweepVerdict:
     """Judge every job of a sweep, by default on all cores of the CPU affinity."""
     if not is_sweep_directory(Path(path)):
@@ -139,7 +157,7 @@ def verify_sweep(
     if not started:
         raise InputError(f"{path}: no job in jobs/ has started, so there is nothing to verify")
     process_count = min(len(started), process_limit or _count_default_workers(started))
-    verify_job = partial(_verify_job, is_exact=exact)
+    verify_job = partial(_verify_job, is_exact=exact, open_records=open_records)
     if process_count == 1:
         results = list(map(verify_job, started))
     else:
@@ -156,12 +174,13 @@ def verify_sweep(
 
 
 def _has_records(directory: Path) -> bool:
-    return (directory / RUN_FILE).exists() or any(directory.glob(f"{VERSION_DIRECTORY}/*"))
+    patterns = (RUN_FILE, f"{VERSION_DIRECTORY}/*", f"{CHECKPOINT_COPY_DIRECTORY}/*")
+    return any(any(directory.glob(pattern)) for pattern in patterns)
 
 
-def _verify_job(directory: Path, is_exact: bool) -> Verdict | str:
+def _verify_job(directory: Path, is_exact: bool, open_records: RecordOpener) -> Verdict | str:
     try:
-        return verify_run(directory, is_exact)
+        return verify_run(directory, is_exact, open_records=open_records)
     except InputError as error:
         return str(error)
 

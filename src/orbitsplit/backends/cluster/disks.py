@@ -16,7 +16,7 @@ from orbitsplit.backends.cluster import frames
 from orbitsplit.backends.cluster.agent_pool import AgentPool
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
 from orbitsplit.backends.cluster.run_identity import read_identity
-from orbitsplit.backends.node_disk import erase_disk
+from orbitsplit.backends.node_disk import erase_disk, migrate_sqlite_file
 from orbitsplit.backends.recovery import format_manifest
 from orbitsplit.protocol.consensus.record import NO_POSITION, Position
 from orbitsplit.protocol.stored import (
@@ -156,6 +156,7 @@ class ClusterDisks:
 
     def _merge_disk(self, source: Path, is_current: bool) -> None:
         target = self._nodes_directory / source.name
+        migrate_sqlite_file(source)  # A DISK_FILE in `target` would hide it.
         if source.name.startswith("satellite-"):
             self._add_archive(source)
             if (*_rank_disk(source), is_current) > (*_rank_disk(target), False):

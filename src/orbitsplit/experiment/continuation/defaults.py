@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.inputs import describe_settings, flatten_table
-from orbitsplit.experiment.output_directory import read_json
-from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, SWEEP_FILE
+from orbitsplit.experiment.output_directory import list_sweep_directories, read_json
+from orbitsplit.records.layout import INPUTS_FILE, SWEEP_FILE
 from orbitsplit.records.run import FORMER_FORMAT_VERSIONS, Run
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.conversion import convert_scenario
@@ -205,10 +205,9 @@ def _infer_defaults_version(run: Run) -> int:
 
 def _read_sweep_version(job_directory: Path) -> int | None:
     """Return the format in which the job's sweep began, if it is a sweep's job."""
-    parent = job_directory.resolve().parent
-    if parent.name == JOB_DIRECTORY:
+    for directory in list_sweep_directories(job_directory):
         with contextlib.suppress(InputError, OSError):
-            path = parent.parent / SWEEP_FILE
+            path = directory / SWEEP_FILE
             return _read_format_version(path, read_file_stamp(path))
     return None
 

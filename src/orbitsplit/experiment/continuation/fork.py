@@ -57,10 +57,7 @@ def create_fork_scenario(scenario: Scenario, source_path: Path, version: int) ->
     if not _has_same_settings(scenario, original):
         earlier = original.list_phases()[original.find_phase_index(version - 1)]
         versions = [*(entry.version for entry in earlier.before_fork), version]
-        forks = tuple(
-            BeforeFork(version=number, **{name: getattr(phase, name) for name in FORKED_TABLES})
-            for number, phase in zip(versions, earlier.list_phases(), strict=True)
-        )
+        forks = _create_forks(versions, earlier.list_phases())
     scenario = replace(scenario, before_fork=forks)
     try:
         validate_scenario(scenario)
@@ -70,10 +67,15 @@ def create_fork_scenario(scenario: Scenario, source_path: Path, version: int) ->
 
 
 def inherit_forks(scenario: Scenario, run_directory: Path) -> Scenario:
-    """Return the scenario with which a fork is resumed, if the command does not repeat `--fork`."""
+    """Return the scenario with which a fork is resumed.
+
+    It has the recorded `before_fork`, unless `--fork` gave another. Format 2 recorded fewer tables.
+    """
     with contextlib.suppress(InputError):
         recorded = _read_scenario(Run(run_directory))
-        if recorded.before_fork and not scenario.before_fork:
+        versions = [entry.version for entry in recorded.before_fork]
+        forks = _create_forks(versions, recorded.list_phases()[:-1])
+        if forks and scenario.before_fork in ((), forks):
             scenario = replace(scenario, before_fork=recorded.before_fork)
             return _keep_fixed_point_bits(scenario, recorded)
     return scenario
@@ -137,6 +139,13 @@ def _read_scenario(run: Run) -> Scenario:
         return convert_scenario(resolve_files((), run.settings, run.path.absolute()))
     except SettingError as error:
         raise InputError(f"{run.path / layout.SCENARIO_FILE}: {error}") from None
+
+
+def _create_forks(versions: list[int], phases: list[Scenario]) -> tuple[BeforeFork, ...]:
+    return tuple(
+        BeforeFork(version=number, **{name: getattr(phase, name) for name in FORKED_TABLES})
+        for number, phase in zip(versions, phases, strict=True)
+    )
 
 
 def _has_same_settings(scenario: Scenario, other: Scenario) -> bool:
