@@ -1,6 +1,5 @@
 """Plan files that list a link in short adjacent rows, as a sampled export does."""
 
-import pytest
 from tests.contacts.test_formats import create_overrides, list_rows
 from tests.contacts.test_plan_passes import END_S, PASSES, format_passes
 from tests.seeded.contact_plans import format_ring
@@ -30,7 +29,6 @@ def write_plan(directory, rows):
     return create_overrides(path, "csv") | {"fleet.regions": [{"name": "valley", "relay_count": 2}]}
 
 
-@pytest.mark.xfail(strict=True, reason="rows whose delay_s differs are separate contacts")
 def test_sampled_light_times_give_the_plan_of_long_rows(build_world, tmp_path):
     sampled, whole = (
         build_world(write_plan(tmp_path, sample_rows(CROSSLINKS + GROUND_LINKS, *arguments)))[2]

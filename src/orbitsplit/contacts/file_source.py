@@ -14,6 +14,8 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT, Constellation
 from orbitsplit.tables.names import ignore_similar_names
 
+# Adjacent rows of one rate and one bin of `delay_us` are joined. Low orbits use only the first bin.
+DELAY_BIN_US = 50_000
 _logger = logging.getLogger(__name__)
 
 
@@ -49,7 +51,8 @@ def load_table_source(scenario: Scenario, relays: Relays) -> TableSource:
         )
     contacts = select_rows(contacts, has_satellite)
     if scenario.former_format_version is None:
-        contacts = join_adjacent(contacts, ("kbit_s", "delay_us"))
+        delay_bins = contacts["delay_us"] // DELAY_BIN_US
+        contacts = join_adjacent(contacts, (contacts["kbit_s"], delay_bins))
         if plan.nodes[0].tier and settings.relay_nodes:
             raise InputError(
                 f"constellation.relay_nodes = {list(settings.relay_nodes)} has no effect with "

@@ -113,17 +113,19 @@ def merge_overlapping(contacts: Rows) -> Rows:
     return merged
 
 
-def join_adjacent(contacts: Rows, equal_names: Sequence[str] = ()) -> Rows:
-    """Return `contacts` with each run of a link's adjacent rows as one, if `equal_names` agree.
+def join_adjacent(contacts: Rows, equal_columns: Sequence[NDArray[np.generic]] = ()) -> Rows:
+    """Return `contacts` with each run of a link's adjacent rows as one, if `equal_columns` agree.
 
-    Each link's rows must be consecutive, in order of start.
+    Each link's rows must be consecutive, in order of start. A run has its largest `delay_us`.
     """
     is_joined = contacts["start_us"][1:] == contacts["end_us"][:-1]
-    for name in ("source", "destination", *equal_names):
-        is_joined &= contacts[name][1:] == contacts[name][:-1]
+    for column in (contacts["source"], contacts["destination"], *equal_columns):
+        is_joined &= column[1:] == column[:-1]
     if not is_joined.any():
         return contacts
-    joined = select_rows(contacts, np.append(True, ~is_joined))
+    first = np.flatnonzero(np.append(True, ~is_joined))
+    joined = select_rows(contacts, first)
+    joined["delay_us"] = np.maximum.reduceat(contacts["delay_us"], first)
     joined["end_us"] = contacts["end_us"][np.append(~is_joined, True)]
     return joined
 
