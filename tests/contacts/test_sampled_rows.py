@@ -1,10 +1,18 @@
 """Plan files that list a link in short adjacent rows, as a sampled export does."""
 
+import pytest
 from tests.contacts.test_formats import create_overrides, list_rows
 from tests.contacts.test_plan_passes import END_S, PASSES, format_passes
 from tests.seeded.contact_plans import format_ring
 
-from orbitsplit.units import SECOND_US
+from orbitsplit.contacts.routing import Router
+from orbitsplit.protocol.messages import Branch, Packet, measure_message
+from orbitsplit.scenario import load_scenario
+from orbitsplit.simulation.conditions import RUNNING, Conditions
+from orbitsplit.simulation.control import Delivery, Undelivered
+from orbitsplit.simulation.links import SatelliteLinks
+from orbitsplit.simulation.world import build_world as build_simulation_world
+from orbitsplit.units import NEVER_US, SECOND_US
 
 CROSSLINKS, GROUND_LINKS = format_ring(8, END_S, 2000), format_passes(PASSES)
 
@@ -42,3 +50,47 @@ def test_large_step_of_light_time_is_kept(build_world, tmp_path):
     plan = build_world(write_plan(tmp_path, rows))[2]
     delays_us = [plan.get_contact(0, 1, time_s * SECOND_US).delay_us for time_s in (0, 100, 200)]
     assert delays_us == [10_000, 2_000_000, 10_000]
+
+
+@pytest.mark.xfail(strict=True, reason="a message must fit in one row")
+@pytest.mark.parametrize(
+    ("departure_s", "byte_count", "expected_s"),
+    [(0, 3000, 2.01), (0.5, 4000, 3.26), (3598, 9000, 3604.01), (3698, 3000, 3700.01)],
+)
+def test_route_continues_through_rate_steps(
+    build_world, tmp_path, departure_s, byte_count, expected_s
+):
+    rows = sample_rows(["satellite-0,satellite-1,0,3700,8"], 1, rate_factors=(1, 2))
+    plan = build_world(write_plan(tmp_path, rows + sample_rows(GROUND_LINKS, END_S)))[2]
+    route = Router(plan, 0).find_routes(0, [1], int(departure_s * SECOND_US), byte_count).get(1)
+    assert (route and route.arrival_us / SECOND_US) == expected_s
+
+
+@pytest.mark.xfail(strict=True, reason="a message must fit in one row")
+def test_queue_continues_through_rate_steps_until_a_gap(repository_directory, tmp_path):
+    periods = ["satellite-0,satellite-1,0,10,8", f"satellite-0,satellite-1,11,{END_S},8"]
+    others = [row for row in CROSSLINKS if not row.startswith("satellite-0,")] + GROUND_LINKS
+    rows = sample_rows(periods, 1, rate_factors=(1, 2)) + sample_rows(others, END_S)
+    path = repository_directory / "tests/scenarios/tiny.toml"
+    world = build_simulation_world(load_scenario(path, write_plan(tmp_path, rows)))
+    conditions = Conditions(world)
+    conditions.states[0] = conditions.states[1] = RUNNING
+    links = SatelliteLinks(world, conditions, 0, 0)
+    packets = [
+        Packet(0, b"", "record", 6200, Branch(1, True, ()), (), 0, index) for index in range(3)
+    ]
+    links.transmit_messages(0, [(1, packet, "record") for packet in packets])
+    while (wake_us := links.get_wake_us()) < NEVER_US:
+        links.transmit_messages(wake_us, [])
+    assert [type(item) for item in links.envelopes] == [Delivery, Delivery, Undelivered]
+    assert [item.message for item in links.envelopes] == packets
+    byte_counts = [0] * 10
+    for row in links.log:
+        byte_counts[(row.end_us - 1) // SECOND_US] += row.byte_count
+    assert byte_counts == pytest.approx([1000, 2000] * 5, abs=1)
+    arrivals_us = [
+        world.router.find_routes(0, [1], 0, count * measure_message(packets[0]))[1].arrival_us
+        for count in (1, 2, 3)
+    ]
+    assert arrivals_us[:2] == [item.arrival_us for item in links.envelopes[:2]]
+    assert arrivals_us[2] > 23 * SECOND_US  # All 18,600 bytes cross after the gap.
