@@ -10,17 +10,24 @@ from orbitsplit.contacts.routing import Router
 from orbitsplit.units import SECOND_US, compute_transmission_us, round_up
 
 
-def compute_arrival(contact, ready_us, byte_count, slot_us):
-    _, _, start_us, end_us, kbit_s, delay_us = contact
+def compute_arrival(contact, ready_us, byte_count, slot_us, contacts_by_start):
+    """The message continues in the link's row that starts at the end of `contact`, if any."""
+    sender, receiver, start_us, end_us, kbit_s, delay_us = contact
     departure_us = max(ready_us, start_us)
     sent_us = departure_us + compute_transmission_us(byte_count, kbit_s)
-    fits = departure_us < end_us and sent_us <= end_us
-    return round_up(sent_us + delay_us, slot_us) if fits else None
+    if departure_us >= end_us:
+        return None
+    if sent_us <= end_us:
+        return round_up(sent_us + delay_us, slot_us)
+    adjacent = contacts_by_start.get((sender, receiver, end_us))
+    byte_count -= (end_us - departure_us) * kbit_s / 8000
+    return adjacent and compute_arrival(adjacent, end_us, byte_count, slot_us, contacts_by_start)
 
 
 def search_exhaustively(contacts, slot_us, source, time_us, byte_count, busy, avoided, horizon_us):
     """Relax every contact until no arrival improves."""
     arrivals_us, has_changed = {source: time_us}, True
+    contacts_by_start = {contact[:3]: contact for contact in contacts}
     while has_changed:
         has_changed = False
         for contact in contacts:
@@ -30,7 +37,7 @@ def search_exhaustively(contacts, slot_us, source, time_us, byte_count, busy, av
             if sender in avoided and sender != source:
                 continue
             ready_us = max(arrivals_us[sender], busy.get(receiver, 0) if sender == source else 0)
-            arrival_us = compute_arrival(contact, ready_us, byte_count, slot_us)
+            arrival_us = compute_arrival(contact, ready_us, byte_count, slot_us, contacts_by_start)
             if arrival_us is not None and arrival_us < arrivals_us.get(receiver, 2**62):
                 arrivals_us[receiver], has_changed = arrival_us, True
     return arrivals_us

@@ -52,7 +52,6 @@ def test_large_step_of_light_time_is_kept(build_world, tmp_path):
     assert delays_us == [10_000, 2_000_000, 10_000]
 
 
-@pytest.mark.xfail(strict=True, reason="a message must fit in one row")
 @pytest.mark.parametrize(
     ("departure_s", "byte_count", "expected_s"),
     [(0, 3000, 2.01), (0.5, 4000, 3.26), (3598, 9000, 3604.01), (3698, 3000, 3700.01)],
@@ -66,7 +65,6 @@ def test_route_continues_through_rate_steps(
     assert (route and route.arrival_us / SECOND_US) == expected_s
 
 
-@pytest.mark.xfail(strict=True, reason="a message must fit in one row")
 def test_queue_continues_through_rate_steps_until_a_gap(repository_directory, tmp_path):
     periods = ["satellite-0,satellite-1,0,10,8", f"satellite-0,satellite-1,11,{END_S},8"]
     others = [row for row in CROSSLINKS if not row.startswith("satellite-0,")] + GROUND_LINKS

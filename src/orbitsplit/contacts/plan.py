@@ -4,6 +4,7 @@ The plan is unbounded in time and computed one block at a time. Every answer is 
 of the scenario and the arguments, whatever was asked before and whatever is cached.
 """
 
+import bisect
 import hashlib
 import itertools
 import math
@@ -110,6 +111,14 @@ class ContactPlan:
             if contact.start_us <= time_us < contact.end_us:
                 return contact
         return None
+
+    def find_adjacent_contact(self, source: int, destination: int, end_us: int) -> Contact | None:
+        """Return the link's row of a plan file that starts exactly at `end_us`."""
+        if self._table is None:
+            return None
+        rows = self.blocks.get_block(end_us // BLOCK_US).list_link_contacts(source, destination)
+        index = bisect.bisect_left(rows, end_us, key=lambda row: row.start_us)
+        return rows[index] if index < len(rows) and rows[index].start_us == end_us else None
 
     def list_relay_contacts(self, relay: int, time_us: int) -> list[Contact]:
         """Return the relay's uplinks that are open at `time_us`, in order of satellite."""

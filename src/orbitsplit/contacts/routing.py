@@ -16,7 +16,7 @@ class Router:
 
     def __init__(self, plan: ContactPlan, slot_us: int) -> None:
         self._slot_us = max(1, slot_us)
-        self._blocks = plan.blocks
+        self._plan = plan
         # An aggregator sends to many gateways in one slot, and one search serves them all.
         self._search: Search | None = None
         self._steps: Iterator[bool] = iter(())  # Held here, so that a search is in no cycle.
@@ -44,7 +44,7 @@ class Router:
         links = frozenset(failed_links).union((second, first) for first, second in failed_links)
         query = Query(source, time_us, byte_count, dict(busy_until_us), others, horizon_us, links)
         if self._search is None or self._search.query != query:
-            self._search = Search(self._blocks, self._slot_us, query)
+            self._search = Search(self._plan, self._slot_us, query)
             self._steps = self._search.settle_buckets()
         while not self._search.settled.issuperset(destinations) and next(self._steps, False):
             pass

@@ -13,7 +13,10 @@ import heapq
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
-from orbitsplit.contacts.blocks import BLOCK_US, BlockStore
+from msgspec.structs import replace
+
+from orbitsplit.contacts.blocks import BLOCK_US
+from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.rows import Contact
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
@@ -34,11 +37,11 @@ class Query(NamedTuple):
 class Search:
     """It advances only as far as it is asked."""
 
-    def __init__(self, blocks: BlockStore, slot_us: int, query: Query) -> None:
+    def __init__(self, plan: ContactPlan, slot_us: int, query: Query) -> None:
         self.query = query
         self.arrivals_us = {query.source: query.time_us}
-        self._blocks = blocks
-        self._block = blocks.get_block(query.time_us // BLOCK_US)
+        self._plan = plan
+        self._block = plan.blocks.get_block(query.time_us // BLOCK_US)
         self._slot_us = slot_us
         self._window, elapsed_us = divmod(query.time_us % BLOCK_US, self._block.adjacency.window_us)
         self._window_start_us = query.time_us - elapsed_us
@@ -144,7 +147,7 @@ class Search:
                 break
             yield block_us, None
             # A block may know a later end than its predecessor, so it lists all its links.
-            block, after_us = self._blocks.get_block(block_us // BLOCK_US), -1
+            block, after_us = self._plan.blocks.get_block(block_us // BLOCK_US), -1
         yield NEVER_US, None
 
     def _get_open_link(self, sender: int, receiver: int) -> Contact:
@@ -172,13 +175,34 @@ class Search:
             departure_us = max(departure_us, query.busy_until_us.get(receiver, 0))
         transmission_us = compute_transmission_us(query.byte_count, link.kbit_s)
         sent_us = departure_us + transmission_us
-        if sent_us > link.end_us or departure_us >= link.end_us:
+        if departure_us >= link.end_us:
             return
+        if sent_us > link.end_us:
+            if (extended := self._extend_link(link, departure_us)) is None:
+                return
+            link, sent_us = extended, extended.end_us
+            transmission_us = sent_us - departure_us
         arrival_us = round_up(sent_us + link.delay_us, self._slot_us)
         if arrival_us < self.arrivals_us.get(receiver, NEVER_US):
             self.arrivals_us[receiver] = arrival_us
             self._hops[receiver] = (arrival_us, (link, departure_us, transmission_us))
             self._get_bucket(arrival_us).add(receiver)
+
+    def _extend_link(self, link: Contact, departure_us: int) -> Contact | None:
+        """Return `link` extended through its adjacent rows until the last byte is transmitted.
+
+        The result has the `delay_us` of the last row. It is None if the link closes before that.
+        """
+        row, time_us, remaining_bytes = link, departure_us, float(self.query.byte_count)
+        while following := self._plan.find_adjacent_contact(
+            row.source, row.destination, row.end_us
+        ):
+            remaining_bytes -= row.kbit_s * (row.end_us - time_us) / 8000
+            row, time_us = following, following.start_us
+            sent_us = time_us + max(compute_transmission_us(remaining_bytes, row.kbit_s), 1)
+            if sent_us <= row.end_us:
+                return replace(link, end_us=sent_us, delay_us=row.delay_us)
+        return None
 
     def _get_bucket(self, arrival_us: int) -> set[int]:
         if arrival_us not in self._buckets:

@@ -284,7 +284,7 @@ class SatelliteLinks(Links):
                 self._report_delay(now_us, transfer)
         for channel in (self._downlink, *self._crosslinks.values()):
             if channel.next_event_us <= slot_end_us:
-                self._complete_transfers(now_us, channel.advance_time(slot_end_us))
+                self._complete_transfers(now_us, self._advance_channel(channel, slot_end_us))
         if self._crosslinks:
             self._remove_empty_channels()
 
@@ -303,6 +303,33 @@ class SatelliteLinks(Links):
                 delays_us = quality.draw_delays_us(self._generator)
                 self._deliver_message(now_us, transfer, crossed, now_us, delays_us)
             self._next_split_us = now_us + self._segment_us
+
+    def _advance_channel(self, channel: Channel, until_us: int) -> list[Completion]:
+        """Advance `channel`. A crosslink's queue continues in an adjacent row of the plan."""
+        completions = []
+        while channel.next_event_us <= until_us:
+            for transfer, end_us, is_complete in channel.advance_time(channel.next_event_us):
+                if not is_complete and self._enter_adjacent_row(transfer, end_us):
+                    channel.add_transfer(end_us, transfer)
+                else:
+                    completions.append((transfer, end_us, is_complete))
+        return completions
+
+    def _enter_adjacent_row(self, transfer: Transfer, end_us: int) -> bool:
+        """Move `transfer` to its crosslink's row that opens at `end_us`. Return whether one does."""
+        plan, link = self._world.plan, (transfer.source, transfer.destination)
+        if max(link) >= self._satellite_count or transfer.close_us != end_us:
+            return False
+        row, factor = (
+            plan.find_adjacent_contact(*link, end_us),
+            self._conditions.get_rate_factor(*link),
+        )
+        if row is None or not factor or (close_us := plan.get_real_end_us(row)) <= end_us:
+            return False
+        transfer.planned_kbit_s, transfer.link_kbit_s = row.kbit_s, row.kbit_s * factor
+        transfer.close_us = close_us
+        transfer.light_us = row.delay_us + (transfer.repeats.delay_us if transfer.repeats else 0)
+        return True
 
     def _report_delay(self, now_us: int, transfer: Transfer) -> None:
         packet = transfer.message
