@@ -115,3 +115,31 @@ def test_extension_restores_a_manifest_that_is_damaged_outside_its_digest(source
     path.write_bytes(msgspec.json.encode(msgspec.json.decode(content) | {"contributions": []}))
     resume_run(directory, {"stop.max_versions": 6})
     assert path.read_bytes() == content
+
+
+def damage_manifests(directory):
+    for path in load_run(directory).list_manifest_paths():
+        path.write_bytes(path.read_bytes().replace(b'"time_s":', b'"time_s":1'))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the digest is compared")
+@pytest.mark.parametrize("overrides", [{}, {"training.scheme": "central"}], ids=str)
+def test_replay_restores_every_damaged_manifest(tmp_path, overrides):
+    directory = resume_run(tmp_path / "run", overrides).path
+    versions = read_versions(directory)
+    damage_manifests(directory)
+    (directory / "summary.json").unlink()
+    assert resume_run(directory, overrides).summary["replay_failure"] is None
+    assert read_versions(directory) == versions
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the digest is compared")
+@pytest.mark.parametrize("format_version", [1, 2, 3])
+@pytest.mark.parametrize("name", ["finished", "central"])
+def test_restored_manifests_have_the_bytes_of_their_release(tmp_path, format_version, name):
+    directory = unpack_directory(format_version, name, tmp_path / "run")
+    versions = {key: value for key, value in read_versions(directory).items() if key < "000005"}
+    damage_manifests(directory)
+    overrides = {"training.scheme": "central"} if name == "central" else {}
+    assert resume_run(directory, overrides | {"stop.max_versions": 8}).verdict.passed
+    assert versions.items() <= read_versions(directory).items()

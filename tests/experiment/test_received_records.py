@@ -128,6 +128,14 @@ def test_result_that_lost_files_changes_nothing(
     assert read_files(extended_directory) == files
 
 
+@pytest.mark.xfail(strict=True, raises=RestartError, reason="only the digest is compared")
+def test_result_is_accepted_beside_a_damaged_manifest(sources, extended_directory):
+    path = extended_directory / "versions/000001.json"
+    path.write_bytes(path.read_bytes().replace(b'"clip_count":', b'"clip_count":1'))
+    send_result(sources / "long", extended_directory)
+    assert_same_record(extended_directory, sources / "long")
+
+
 def test_failed_result_does_not_replace_a_copy_with_more_versions(sources, new_directory, tmp_path):
     result = shutil.copytree(sources / "short", tmp_path / "worker")
     (result / "summary.json").write_text('{"status": "failed"}')

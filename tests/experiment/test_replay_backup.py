@@ -8,10 +8,11 @@ from tests.experiment.releases import resume_run
 from tests.experiment.test_sweep_checks import limit_free_space
 
 from orbitsplit import InputError, load_scenario, verify_run
-from orbitsplit.experiment.capacity import count_stored_bytes
+from orbitsplit.experiment.capacity import count_stored_bytes, measure_machine
 from orbitsplit.experiment.continuation.backup import create_backup
-from orbitsplit.experiment.job_limits import check_job_disk
-from orbitsplit.experiment.preview.costs import measure_job_size
+from orbitsplit.experiment.executor import Task
+from orbitsplit.experiment.job_limits import check_job_disk, fit_job
+from orbitsplit.experiment.preview.costs import estimate_disk_bytes, measure_job_size
 from orbitsplit.simulation.world import build_world
 
 
@@ -49,3 +50,42 @@ def test_replay_needs_space_for_a_second_copy(
         check_job_disk(world, measure_job_size(world), directory, is_resumed=True)
     limit_free_space(monkeypatch, 2 * byte_count)
     check_job_disk(world, measure_job_size(world), directory, is_resumed=True)
+
+
+@pytest.mark.xfail(strict=True, reason="every file counts as a part of the job")
+@pytest.mark.parametrize("name", ["interrupted-disks", "superseded", "notes"])
+def test_other_files_do_not_lower_the_required_space(
+    complete_directory, tmp_path, monkeypatch, name
+):
+    directory = shutil.copytree(complete_directory, tmp_path / "run")
+    scenario = load_scenario(directory / "scenario.toml", {"stop.max_versions": 10_000})
+    world = build_world(scenario, tmp_path)
+    limit_free_space(monkeypatch, 2 * count_stored_bytes(directory))
+    (directory / name).mkdir()
+    with (directory / name / "padding").open("wb") as stream:
+        stream.truncate(10**11)
+    with pytest.raises(InputError, match="of disk"):
+        check_job_disk(world, measure_job_size(world), directory, is_resumed=True)
+
+
+@pytest.mark.xfail(strict=True, reason="a spread job's disks are not counted")
+def test_spread_job_needs_space_for_the_disks_that_it_collects(
+    complete_directory, tmp_path, monkeypatch
+):
+    directory = shutil.copytree(complete_directory, tmp_path / "run")
+    world = build_world(load_scenario(directory / "scenario.toml"), tmp_path)
+    task = Task(
+        kind="job",
+        directory=str(directory),
+        cache_directory=str(tmp_path),
+        hang_timeout_s=60,
+        resume=True,
+        encoded_agents=b"agents",
+    )
+    peak_byte_count = estimate_disk_bytes(world, measure_job_size(world), 4)[1]
+    shutil.rmtree(directory / "nodes")
+    limit_free_space(monkeypatch, peak_byte_count)
+    fit_job(world, task, measure_machine())
+    (directory / "cluster-agents.json").write_text("[]")
+    with pytest.raises(InputError, match="of disk"):
+        fit_job(world, task, measure_machine())

@@ -1,6 +1,7 @@
 """After a kill and a cold start, rows that a disk lost are told from rows that no relay wrote."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -82,6 +83,46 @@ def test_rows_that_a_relay_never_wrote_are_a_violation(tmp_path):
     directory = run_killed_job(tmp_path / "run", drops_rows=True)
     assert (directory / LOG_NAME).stat().st_size == int((tmp_path / "length").read_text())
     assert resume_with_cold_start(directory).get_check("P2").result == "violated"
+
+
+def test_rows_that_a_relay_never_wrote_are_a_violation_after_a_move(tmp_path):
+    directory = run_killed_job(tmp_path / "run", drops_rows=True).rename(tmp_path / "moved")
+    assert resume_with_cold_start(directory).get_check("P2").result == "violated"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lengths are kept by path")
+def test_rows_that_a_disk_lost_are_an_omission_in_a_new_container(tmp_path):
+    directory = run_killed_job(tmp_path / "run")
+    os.truncate(directory / LOG_NAME, int((tmp_path / "length").read_text()))
+    shutil.rmtree(get_length_directory(directory))  # A container has its own /dev/shm.
+    verdict = resume_with_cold_start(directory)
+    assert verdict.passed, verdict.format_text()
+    assert verdict.get_check("P2").result == "partial"
+
+
+def test_copy_reads_the_lengths_and_leaves_them_to_its_original(tmp_path):
+    directory = run_killed_job(tmp_path / "run", drops_rows=True)
+    for path in (shutil.copytree(directory, tmp_path / "copy"), directory):
+        assert resume_with_cold_start(path).get_check("P2").result == "violated"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lengths are kept by path")
+def test_resume_after_a_move_deletes_the_lengths(tmp_path):
+    directory = run_killed_job(tmp_path / "run").rename(tmp_path / "moved")
+    assert resume_with_cold_start(directory).get_check("P2").result == "kept"
+    assert not get_length_directory(tmp_path / "run").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lengths are kept by path")
+def test_another_job_deletes_the_expired_lengths_of_a_deleted_run(tmp_path):
+    kept, deleted = (run_killed_job(tmp_path / name) for name in ("kept", "deleted"))
+    for directory in (kept, deleted):
+        os.utime(get_length_directory(directory), (0, 0))
+    shutil.rmtree(deleted)
+    resume_run(tmp_path / "other")
+    assert get_length_directory(kept).exists()
+    delete_written_lengths(kept)
+    assert not get_length_directory(deleted).exists()
 
 
 def test_kill_without_a_loss_leaves_no_omission(tmp_path):
