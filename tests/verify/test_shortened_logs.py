@@ -68,7 +68,6 @@ def test_rows_that_a_disk_lost_without_a_reboot_are_an_omission(tmp_path, is_del
     assert verdict.get_check("P2").result == "partial"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lengths are kept by path")
 def test_rows_that_a_disk_lost_before_a_move_are_an_omission(tmp_path):
     directory = run_killed_job(tmp_path / "run")
     os.truncate(directory / LOG_NAME, int((tmp_path / "length").read_text()))
@@ -90,7 +89,6 @@ def test_rows_that_a_relay_never_wrote_are_a_violation_after_a_move(tmp_path):
     assert resume_with_cold_start(directory).get_check("P2").result == "violated"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lengths are kept by path")
 def test_rows_that_a_disk_lost_are_an_omission_in_a_new_container(tmp_path):
     directory = run_killed_job(tmp_path / "run")
     os.truncate(directory / LOG_NAME, int((tmp_path / "length").read_text()))
@@ -106,14 +104,12 @@ def test_copy_reads_the_lengths_and_leaves_them_to_its_original(tmp_path):
         assert resume_with_cold_start(path).get_check("P2").result == "violated"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lengths are kept by path")
 def test_resume_after_a_move_deletes_the_lengths(tmp_path):
     directory = run_killed_job(tmp_path / "run").rename(tmp_path / "moved")
     assert resume_with_cold_start(directory).get_check("P2").result == "kept"
     assert not get_length_directory(tmp_path / "run").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lengths are kept by path")
 def test_another_job_deletes_the_expired_lengths_of_a_deleted_run(tmp_path):
     kept, deleted = (run_killed_job(tmp_path / name) for name in ("kept", "deleted"))
     for directory in (kept, deleted):

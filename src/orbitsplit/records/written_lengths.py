@@ -3,38 +3,58 @@
 A kill leaves these lengths, and so does a disk that drops unsynced writes. So a resume can tell a
 log that has lost rows from a client that never wrote them. Each length is the size of a sparse
 file, and is updated after the log, so it is never too high.
+
+Writers find the record by the run's path. The watermark has its id, so a resume also finds it
+after the run is moved or copied.
 """
 
 import contextlib
 import hashlib
 import os
 import shutil
+import time
+import uuid
 from pathlib import Path
 
 from orbitsplit.records.layout import HISTORY_DIRECTORY
 
+RECORD_ID_PATTERN = "^([0-9a-f]{32}/[0-9a-f]{32})?$"  # the digest of the run's path, and a nonce
+# A record whose run is absent is kept for this time, because that run may only have moved.
+ORPHAN_RETENTION_S = 24 * 3600
+_OWNER_LINK = "owner"  # a symbolic link to the run directory
+
 
 def get_length_directory(run_directory: Path) -> Path:
-    digest = hashlib.sha256(os.fsencode(run_directory.resolve())).hexdigest()
-    return Path(f"/dev/shm/orbitsplit-log-lengths-{os.getuid()}-{digest[:32]}")
+    return _get_record_path(_hash_path(run_directory))
 
 
-def reset_written_lengths(run_directory: Path) -> None:
-    """Begin a record without any length. No writer of the run is open."""
+def reset_written_lengths(run_directory: Path) -> str:
+    """Begin a record without any length, and return its id. No writer of the run is open."""
     delete_written_lengths(run_directory)
+    pattern = _get_record_path("*")
+    for directory in pattern.parent.glob(pattern.name):
+        _delete_orphan(directory, ORPHAN_RETENTION_S)
+    record_id = f"{_hash_path(run_directory)}/{uuid.uuid4().hex}"
+    nonce_path = _get_record_path(record_id)
     with contextlib.suppress(OSError):  # A job must not fail for a record that only `verify` needs.
-        get_length_directory(run_directory).mkdir(mode=0o700)
+        nonce_path.parent.mkdir(mode=0o700)
+        nonce_path.with_name(_OWNER_LINK).symlink_to(run_directory.resolve())
+        nonce_path.touch()
+    return record_id
 
 
-def delete_written_lengths(run_directory: Path) -> None:
+def delete_written_lengths(run_directory: Path, record_id: str = "") -> None:
+    """Delete the record of this path, and the record `record_id` of a former path."""
     shutil.rmtree(get_length_directory(run_directory), ignore_errors=True)
+    if record_id:
+        _delete_orphan(_get_record_path(record_id).parent, min_age_s=0)
 
 
 def find_length_path(run_directory: Path, name: str) -> Path | None:
     """Return the file for the length of the log `name`, or None if that length is not recorded."""
     parent, _, file_name = name.partition("/")
-    directory = _find_own_directory(run_directory) if parent == HISTORY_DIRECTORY else None
-    return directory / file_name if directory else None
+    directory = get_length_directory(run_directory) if parent == HISTORY_DIRECTORY else None
+    return directory / file_name if directory and _is_own_entry(directory) else None
 
 
 def record_written_length(length_path: Path, byte_count: int) -> None:
@@ -46,20 +66,35 @@ def record_written_length(length_path: Path, byte_count: int) -> None:
             os.truncate(length_path, byte_count)
 
 
-def has_shortened_log(run_directory: Path) -> bool:
-    """Return whether a history log is absent, or shorter than its writer left it."""
-    directory = _find_own_directory(run_directory)
-    for length_path in directory.iterdir() if directory else ():
-        path = run_directory / HISTORY_DIRECTORY / length_path.name
-        if (path.stat().st_size if path.exists() else 0) < length_path.stat().st_size:
-            return True
-    return False
+def may_have_shortened_log(run_directory: Path, record_id: str) -> bool:
+    """Return False only if the record `record_id` shows that no history log has lost a row."""
+    nonce_path = _get_record_path(record_id)
+    with contextlib.suppress(OSError):  # The resume of a copy's original can delete the record.
+        for length_path in nonce_path.parent.glob("*.log"):
+            path = run_directory / HISTORY_DIRECTORY / length_path.name
+            if (path.stat().st_size if path.exists() else 0) < length_path.stat().st_size:
+                return True
+        return not _is_own_entry(nonce_path)
+    return True
 
 
-def _find_own_directory(run_directory: Path) -> Path | None:
-    """Any user can create an entry in `/dev/shm`, so another user's is ignored."""
-    directory = get_length_directory(run_directory)
+def _hash_path(run_directory: Path) -> str:
+    return hashlib.sha256(os.fsencode(run_directory.resolve())).hexdigest()[:32]
+
+
+def _get_record_path(name: str) -> Path:
+    return Path(f"/dev/shm/orbitsplit-log-lengths-{os.getuid()}-{name}")
+
+
+def _delete_orphan(directory: Path, min_age_s: float) -> None:
     with contextlib.suppress(OSError):
-        if directory.lstat().st_uid == os.getuid():
-            return directory
-    return None
+        is_expired = time.time() - directory.lstat().st_mtime >= min_age_s
+        if is_expired and _is_own_entry(directory) and not (directory / _OWNER_LINK).exists():
+            shutil.rmtree(directory)
+
+
+def _is_own_entry(path: Path) -> bool:
+    """Any user can create an entry in `/dev/shm`, so another user's is ignored."""
+    with contextlib.suppress(OSError):
+        return path.lstat().st_uid == os.getuid()
+    return False

@@ -39,7 +39,7 @@ from orbitsplit.records.watermark import (
 )
 from orbitsplit.records.written_lengths import (
     delete_written_lengths,
-    has_shortened_log,
+    may_have_shortened_log,
     reset_written_lengths,
 )
 
@@ -69,9 +69,9 @@ class LogSyncer:
             if start_us:
                 with LogWriter(run_directory / EVENT_LOG) as event_log:
                     event_log.write([interruption])
+        self._watermark.length_record_id = reset_written_lengths(run_directory)
         self._sync_logs(start_us)
         (run_directory / FINAL_WATERMARK_FILE).unlink(missing_ok=True)
-        reset_written_lengths(run_directory)
 
     def advance_watermark(self, time_us: int) -> None:
         """Sync the logs if that is due. Every row before `time_us` must have been written."""
@@ -88,7 +88,9 @@ class LogSyncer:
         byte_counts = self.measure_logs()
         synced_logs = byte_counts.items() & self._watermark.byte_counts.items()
         final_counts = self._get_expected_counts() | self._measure_grown_logs(byte_counts)
-        final = msgspec.structs.replace(self._watermark, byte_counts=final_counts)
+        final = msgspec.structs.replace(
+            self._watermark, byte_counts=final_counts, length_record_id=""
+        )
         write_atomically(self._directory / FINAL_WATERMARK_FILE, msgspec.json.encode(final))
         skipped_paths = [*SYNCED_DIRECTORY_NAMES, *(name for name, _ in synced_logs)]
         sync_tree(self._directory, [*skipped_paths, *list_entries(self._directory).foreign])
@@ -149,7 +151,9 @@ class LogSyncer:
         paths = [self._directory / name for name in grown_counts]
         with self.record_failure():
             sync_paths([*paths, *{path.parent for path in paths}])
-        self._watermark = Watermark(time_us, self._watermark.boot_id, byte_counts, FORMAT_VERSION)
+        self._watermark = msgspec.structs.replace(
+            self._watermark, time_us=time_us, byte_counts=byte_counts
+        )
         _write_watermark(self._directory, self._watermark)
         now_s = time.monotonic()
         self._due_s = now_s + max(MIN_SYNC_INTERVAL_S, SYNC_INTERVAL_FACTOR * (now_s - started_s))
@@ -159,6 +163,7 @@ def mark_logs_synced(run_directory: Path, end_us: int) -> None:
     """Give a job that ended at `end_us` a watermark again, which covers all of its logs."""
     if read_watermark(run_directory) is None:
         LogSyncer(run_directory, end_us)
+        record_shortened_logs(run_directory)  # It releases the unused record of lengths.
 
 
 def lower_watermark(run_directory: Path) -> None:
@@ -175,10 +180,14 @@ def record_shortened_logs(run_directory: Path) -> None:
 
     An unfinished replay's logs stand for the backup's, which are on the same disk.
     """
+    if not ((current := read_watermark(run_directory)) and (record_id := current.length_record_id)):
+        return
     root = find_record_root(run_directory, WATERMARK_FILE)
-    if has_shortened_log(run_directory) and (watermark := read_watermark(root)):
-        _write_watermark(root, msgspec.structs.replace(watermark, boot_id=UNKNOWN_BOOT_ID))
-    delete_written_lengths(run_directory)
+    if may_have_shortened_log(run_directory, record_id) and (watermark := read_watermark(root)):
+        watermark.boot_id = current.boot_id = UNKNOWN_BOOT_ID
+        _write_watermark(root, watermark)
+    _write_watermark(run_directory, msgspec.structs.replace(current, length_record_id=""))
+    delete_written_lengths(run_directory, record_id)
 
 
 def replace_log(run_directory: Path, name: str, content: bytes) -> None:
