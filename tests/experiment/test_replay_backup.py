@@ -52,7 +52,6 @@ def test_replay_needs_space_for_a_second_copy(
     check_job_disk(world, measure_job_size(world), directory, is_resumed=True)
 
 
-@pytest.mark.xfail(strict=True, reason="every file counts as a part of the job")
 @pytest.mark.parametrize("name", ["interrupted-disks", "superseded", "notes"])
 def test_other_files_do_not_lower_the_required_space(
     complete_directory, tmp_path, monkeypatch, name
@@ -68,7 +67,6 @@ def test_other_files_do_not_lower_the_required_space(
         check_job_disk(world, measure_job_size(world), directory, is_resumed=True)
 
 
-@pytest.mark.xfail(strict=True, reason="a spread job's disks are not counted")
 def test_spread_job_needs_space_for_the_disks_that_it_collects(
     complete_directory, tmp_path, monkeypatch
 ):

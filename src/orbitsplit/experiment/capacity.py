@@ -14,6 +14,8 @@ from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.learning.memory import MAX_RETAINED_BYTE_COUNT, MIN_LARGE_VERSION_BYTE_COUNT
+from orbitsplit.records.layout import CACHE_DIRECTORY
+from orbitsplit.records.ownership import list_entries
 from orbitsplit.scenario import Scenario
 from orbitsplit.system_limits import (
     MAX_PROCESS_COUNT,
@@ -231,6 +233,12 @@ def count_stored_bytes(path: Path) -> int:
         with contextlib.suppress(FileNotFoundError):  # a temporary file of the cache
             byte_count += entry.stat().st_size
     return byte_count
+
+
+def count_job_bytes(run_directory: Path) -> int:
+    """Return the size of the entries that a job's estimate covers. Other files are no part of it."""
+    names = (*list_entries(run_directory).own, CACHE_DIRECTORY)
+    return sum(count_stored_bytes(run_directory / name) for name in names)
 
 
 def check_disk_space(directory: Path, byte_count: int, subject: str) -> None:

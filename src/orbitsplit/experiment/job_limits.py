@@ -9,6 +9,7 @@ from orbitsplit.experiment.capacity import (
     Resources,
     check_disk_space,
     check_memory,
+    count_job_bytes,
     count_stored_bytes,
     fit_process_count,
     limit_process_count,
@@ -17,11 +18,18 @@ from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.preview.costs import (
     count_certain_versions,
     estimate_disk_bytes,
+    estimate_node_disk_bytes,
     measure_job_size,
 )
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT
 from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
-from orbitsplit.records.layout import REPLAYED_ENTRIES, RUN_FILE, find_record_root
+from orbitsplit.records.layout import (
+    CLUSTER_AGENTS_FILE,
+    REPLAYED_ENTRIES,
+    RUN_FILE,
+    find_record_root,
+)
+from orbitsplit.records.run import Run
 from orbitsplit.scenario.link_budget import check_crosslink_rate
 from orbitsplit.scenario.sections.network import Impairment
 from orbitsplit.simulation.link_quality import get_link_quality
@@ -114,7 +122,11 @@ def check_job_disk(world: World, size: JobSize, directory: Path, is_resumed: boo
     version_count = count_certain_versions(world)
     byte_count = estimate_disk_bytes(world, size, version_count)[1]
     if is_resumed:
-        byte_count = max(byte_count - count_stored_bytes(directory), _count_replay_bytes(directory))
+        byte_count = max(byte_count - count_job_bytes(directory), _count_replay_bytes(directory))
+    if (directory / CLUSTER_AGENTS_FILE).exists():
+        # The collected disks are kept in `before-replay/` and in `interrupted-disks/`.
+        stored_count = len(Run(directory).list_manifest_paths())
+        byte_count += 2 * estimate_node_disk_bytes(size, stored_count)
     check_disk_space(directory, byte_count, f"the job's first {version_count:,} versions")
 
 
@@ -134,11 +146,10 @@ def fit_job(world: World, task: Task, machine: Resources) -> int:
     check_training_duration(world)
     if not Path(task.directory, RUN_FILE).exists():
         check_new_job(world)
-    if task.encoded_agents:  # The nodes are on the cluster's machines.
-        return limit_process_count(task.process_limit)
     directory, size = Path(task.directory), measure_job_size(world)
-    check_memory(size, machine)
+    if not task.encoded_agents:  # Otherwise the nodes are on the cluster's machines.
+        check_memory(size, machine)
     check_job_disk(world, size, directory, task.resume)
-    if task.hosts_key:
-        return limit_process_count(task.process_limit)  # which is the number of standing hosts
+    if task.encoded_agents or task.hosts_key:  # The limit is also the number of standing hosts.
+        return limit_process_count(task.process_limit)
     return fit_process_count(size, task.process_limit, machine)

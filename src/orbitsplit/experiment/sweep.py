@@ -14,7 +14,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import (
     check_disk_space,
     check_memory,
-    count_stored_bytes,
+    count_job_bytes,
     measure_machine,
 )
 from orbitsplit.experiment.continuation.defaults import (
@@ -260,7 +260,7 @@ def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bo
         except InputError as error:
             raise InputError(f"job {job.name}: {error}") from error
         is_replayed = job.continuation.is_replayed
-        stored_byte_count = count_stored_bytes(job.directory) if is_replayed else 0
+        stored_byte_count = count_job_bytes(job.directory) if is_replayed else 0
         byte_count += max(result.disk_byte_count - stored_byte_count, 0)
     # Each job checks the room for its temporary files as it starts.
     check_disk_space(scheduler.cache_directory.parent, byte_count, f"{len(jobs):,} jobs")

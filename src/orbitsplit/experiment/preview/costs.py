@@ -225,15 +225,26 @@ def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tupl
     )
     final_bytes = version_count * version_bytes + STORED_COPIES_PER_JOB * model_bytes
     final_bytes += node_count * EMPTY_DISK_BYTES + frozen_bytes
-    replica_count = min(size.satellite_count, version_count * REPLICAS_PER_VERSION)
-    copy_count = replica_count * WORKING_COPIES_PER_REPLICA + size.relay_count
-    working_bytes = copy_count * model_bytes + node_count * WORKING_BYTES_PER_NODE
+    working_bytes = _estimate_working_bytes(size, version_count)
     inline_bytes = CHECKPOINT_COUNT * ARCHIVE_COPY_COUNT * min(model_bytes, MIN_BLOB_BYTE_COUNT)
     checkpoint_bytes = round(CHECKPOINT_COUNT * WORKING_FRACTION_PER_CHECKPOINT * working_bytes)
     checkpoint_bytes += version_count * (model_bytes + inline_bytes)
     log_bytes, cache_bytes = _estimate_time_bytes(world, version_count)
     final_bytes += log_bytes
     return final_bytes, final_bytes + working_bytes + checkpoint_bytes + cache_bytes
+
+
+def estimate_node_disk_bytes(size: JobSize, version_count: int) -> int:
+    """Return the size of a running job's `nodes/`."""
+    archive_bytes = ARCHIVE_COPY_COUNT * size.version_byte_count + ARCHIVE_BYTES_PER_VERSION
+    return version_count * archive_bytes + _estimate_working_bytes(size, version_count)
+
+
+def _estimate_working_bytes(size: JobSize, version_count: int) -> int:
+    replica_count = min(size.satellite_count, version_count * REPLICAS_PER_VERSION)
+    copy_count = replica_count * WORKING_COPIES_PER_REPLICA + size.relay_count
+    node_count = size.satellite_count + size.relay_count
+    return copy_count * size.version_byte_count + node_count * WORKING_BYTES_PER_NODE
 
 
 def _estimate_time_bytes(world: World, version_count: int) -> tuple[int, int]:
