@@ -107,7 +107,6 @@ def test_extension_restores_a_damaged_version_before_its_checkpoint(sources, tmp
     assert_same_record(directory, sources / "long")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the digest is compared")
 def test_extension_restores_a_manifest_that_is_damaged_outside_its_digest(sources, tmp_path):
     directory = shutil.copytree(sources / "short", tmp_path / "run")
     path = load_run(directory).get_version_path(1).with_suffix(".json")
@@ -122,7 +121,6 @@ def damage_manifests(directory):
         path.write_bytes(path.read_bytes().replace(b'"time_s":', b'"time_s":1'))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the digest is compared")
 @pytest.mark.parametrize("overrides", [{}, {"training.scheme": "central"}], ids=str)
 def test_replay_restores_every_damaged_manifest(tmp_path, overrides):
     directory = resume_run(tmp_path / "run", overrides).path
@@ -133,7 +131,6 @@ def test_replay_restores_every_damaged_manifest(tmp_path, overrides):
     assert read_versions(directory) == versions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the digest is compared")
 @pytest.mark.parametrize("format_version", [1, 2, 3])
 @pytest.mark.parametrize("name", ["finished", "central"])
 def test_restored_manifests_have_the_bytes_of_their_release(tmp_path, format_version, name):

@@ -128,7 +128,6 @@ def test_result_that_lost_files_changes_nothing(
     assert read_files(extended_directory) == files
 
 
-@pytest.mark.xfail(strict=True, raises=RestartError, reason="only the digest is compared")
 def test_result_is_accepted_beside_a_damaged_manifest(sources, extended_directory):
     path = extended_directory / "versions/000001.json"
     path.write_bytes(path.read_bytes().replace(b'"clip_count":', b'"clip_count":1'))

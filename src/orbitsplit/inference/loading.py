@@ -165,7 +165,7 @@ def _build_model(
 def _load_checked_version(run: Run, version: int) -> Tensors:
     tensors = {name: value.copy() for name, value in run.load_version(version).items()}
     path = run.get_version_path(version)
-    if hash_if_readable(path) != run.read_manifest(version).get("digest"):
+    if not run.has_intact_version(version):
         raise InputError(f"{path}: it differs from its manifest; `orbitsplit recover` rebuilds it")
     return tensors
 

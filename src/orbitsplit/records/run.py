@@ -25,7 +25,12 @@ from orbitsplit.records.events import (
     TrainingStopped,
     Transmission,
 )
-from orbitsplit.records.files import FORMAT_VERSION, READABLE_FORMAT_VERSIONS, format_version_stem
+from orbitsplit.records.files import (
+    FORMAT_VERSION,
+    READABLE_FORMAT_VERSIONS,
+    format_version_stem,
+    hash_file,
+)
 from orbitsplit.records.generation import Generation, read_consistently
 from orbitsplit.records.layout import (
     EVENT_LOG,
@@ -244,6 +249,13 @@ class Run:
 
     def read_manifest(self, number: int) -> dict[str, Any]:
         return _read_json(self.get_version_path(number).with_suffix(".json"))
+
+    def has_intact_version(self, number: int) -> bool:
+        """Return whether the manifest of version `number` is readable, and has its file's digest."""
+        path = self.get_version_path(number)
+        with contextlib.suppress(InputError, OSError):
+            return path.is_file() and hash_file(path) == self.read_manifest(number).get("digest")
+        return False
 
     def load_model(
         self, version: int | None = None, *, factory: str | None = None

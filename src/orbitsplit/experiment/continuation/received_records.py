@@ -6,12 +6,13 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from orbitsplit.errors import InputError, RestartError
+from orbitsplit.experiment.continuation.damaged_manifests import repair_manifests
 from orbitsplit.experiment.continuation.installation import install_staged_records
 from orbitsplit.experiment.continuation.replay import find_replay_rewind
 from orbitsplit.experiment.continuation.rewind import read_kept_commit_times_us
 from orbitsplit.experiment.continuation.stored_job import COMPLETE_STATUSES
 from orbitsplit.records import layout
-from orbitsplit.records.files import format_version_stem, hash_file
+from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import Run
 from orbitsplit.records.watermark import find_short_logs
@@ -22,6 +23,7 @@ def accept_staged_records(run_directory: Path, copied_version_count: int = 0) ->
 
     `copied_version_count` is that of the job's checkpoint copy, which the records replace.
     """
+    repair_manifests(run_directory)  # The worker has repaired its copies.
     stored, staged = Run(run_directory), Run(run_directory / layout.STAGING_DIRECTORY)
     # On a worker, every job returns to the time before an unplanned fault.
     rewind, _ = find_replay_rewind(run_directory, is_in_sweep=True)
@@ -41,7 +43,7 @@ def accept_staged_records(run_directory: Path, copied_version_count: int = 0) ->
     kept_names = [
         name
         for number in kept_numbers
-        if _has_intact_model(stored, number) or not _has_intact_model(staged, number)
+        if stored.has_intact_version(number) or not staged.has_intact_version(number)
         for name in _list_version_names(number)
         if (run_directory / name).exists()
     ]
@@ -78,8 +80,8 @@ def _list_defects(
                 yield f"lacks {manifest_name}"
         elif number in kept_numbers and not is_stored:
             yield f"has another {manifest_name} than the committed one"
-        elif not _has_intact_model(staged, number):
-            if not is_stored or _has_intact_model(stored, number):
+        elif not staged.has_intact_version(number):
+            if not is_stored or stored.has_intact_version(number):
                 yield f"lacks an intact {model_name}"
         elif not (staged.path / audit_name).exists():
             has_sum = json.loads(manifest)["contributions"]
@@ -100,8 +102,3 @@ def _list_version_names(number: int) -> list[str]:
 def _read_manifest(run: Run, number: int) -> bytes | None:
     path = run.get_version_path(number).with_suffix(".json")
     return path.read_bytes() if path.exists() else None
-
-
-def _has_intact_model(run: Run, number: int) -> bool:
-    path = run.get_version_path(number)
-    return path.exists() and hash_file(path) == run.read_manifest(number)["digest"]

@@ -21,6 +21,7 @@ from orbitsplit.experiment.continuation.backup import (
     create_backup,
     restore_backup,
 )
+from orbitsplit.experiment.continuation.damaged_manifests import repair_manifests
 from orbitsplit.experiment.continuation.rewind import (
     Rewind,
     find_stop,
@@ -154,6 +155,7 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
     record_shortened_logs(run_directory)
     restore_backup(run_directory)
     restore_absent_versions(run_directory)
+    repair_manifests(run_directory)
     store.load_checkpoints()
     store.retain_checkpoints(store.checkpoints)
     reserved_us = _read_reserved_us(run_directory)

@@ -1,0 +1,79 @@
+"""Repairs the manifests in `versions/`, whose fields no checksum covers."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+from orbitsplit.backends.recovery import format_manifest, list_satellite_disks
+from orbitsplit.errors import JobError
+from orbitsplit.protocol.consensus.record import QUORUM_SIZE, VersionInfo, encode
+from orbitsplit.protocol.stored import StoredVersion, list_archived_infos, read_blob, read_record
+from orbitsplit.records.disk_reader import open_disk
+from orbitsplit.records.events import ReaderAdopted
+from orbitsplit.records.files import write_atomically
+from orbitsplit.records.layout import NODE_DIRECTORY, find_record_root
+from orbitsplit.records.run import Run
+from orbitsplit.scenario.file_digests import hash_if_readable
+from orbitsplit.simulation.cold_start import check_against_history, find_highest_record
+
+
+def repair_manifests(run_directory: Path) -> None:
+    """Overwrite each manifest that differs from the committed one of the file beside it."""
+    run = Run(run_directory)
+    stored = {int(path.stem): path.read_bytes() for path in run.list_manifest_paths()}
+    if not stored:
+        return
+    is_central = run.settings["training"].get("scheme") == "central"
+    for version in _derive_central_versions(run) if is_central else _find_replacements(run, stored):
+        path, content = run.get_version_path(version.info.number), format_manifest(version)
+        is_damaged = stored.get(version.info.number, content) != content
+        if is_damaged and hash_if_readable(path) == version.info.digest.hex():
+            write_atomically(path.with_suffix(".json"), content, sync=True)
+
+
+def _derive_central_versions(run: Run) -> Iterator[StoredVersion]:
+    """Yield them without their files. With no contribution, the reader's log has every field."""
+    rows = run.read_adoptions()
+    digests = {-1: b""} | {number: row.digest for number, row in rows.items()}
+    for number, row in rows.items():
+        if number - 1 in digests:
+            info = VersionInfo(number, row.digest, digests[number - 1], b"", row.time_us)
+            yield StoredVersion(info, b"", encode([]))
+
+
+def _find_replacements(run: Run, stored: Mapping[int, bytes]) -> list[StoredVersion]:
+    """Return, without their files, the committed versions whose `stored` manifest no disk has."""
+    root = find_record_root(run.path, NODE_DIRECTORY)
+    versions = [
+        version
+        for number, votes in _count_votes(root).items()
+        if number in stored and stored[number] not in map(format_manifest, votes)
+        for version, vote_count in votes.most_common(1)
+        if vote_count >= QUORUM_SIZE
+    ]
+    return versions if versions and _has_current_disks(root, run.read_adoptions()) else []
+
+
+def _count_votes(root: Path) -> dict[int, Counter[StoredVersion]]:
+    """A record can hold an unconfirmed version. An archive cannot, so it counts as a quorum."""
+    votes: dict[int, Counter[StoredVersion]] = defaultdict(Counter)
+    for directory in sorted(root.glob(f"{NODE_DIRECTORY}/satellite-*")):
+        with open_disk(directory) as disk:
+            record = read_record(disk.read)
+            weights = dict.fromkeys(record.round.versions if record else (), 1)
+            weights |= dict.fromkeys(list_archived_infos(disk.read, disk.keys), QUORUM_SIZE)
+            for info, weight in weights.items():
+                if manifest := read_blob(disk.read, info.manifest_digest):
+                    votes[info.number][StoredVersion(info, b"", manifest)] += weight
+    return votes
+
+
+def _has_current_disks(root: Path, adoptions: Mapping[int, ReaderAdopted]) -> bool:
+    """Outdated disks can hold a discarded drain, whose versions have other manifests."""
+    if (write := find_highest_record(list_satellite_disks(root))) is None:
+        return False
+    try:
+        check_against_history(write.record, adoptions.values())
+    except JobError:
+        return False
+    return True
