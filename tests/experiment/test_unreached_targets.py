@@ -3,6 +3,7 @@
 import pytest
 from tests.experiment.releases import resume_run
 
+from orbitsplit import verify_run
 from orbitsplit.records.layout import DIVERGENCE_FILE
 
 KEYS = ("reason", "stop_time_s", "max_commit_gap_s", "final_digest", "version_count")
@@ -30,3 +31,22 @@ def test_cold_start_after_a_removed_target_keeps_the_stop(tmp_path, limit):
     actual = resume_without_replay(tmp_path / "run", overrides)
     assert (actual["status"], actual["cold_start_count"]) == ("finished", 1)
     assert [actual[key] for key in KEYS] == [expected[key] for key in KEYS]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stops after the cold start")
+@pytest.mark.parametrize(
+    ("initial", "raised"),
+    [
+        ({"stop.max_time_s": 1000}, {"stop.max_time_s": 1001}),
+        ({"stop.max_time_s": 1000}, {"stop.max_time_s": 1450}),  # after a version of the drain
+        ({"stop.target_macro_recall": 0.1}, {"stop.target_macro_recall": 0.2}),
+        ({"stop.target_macro_recall": 0.1, "stop.max_versions": 2}, TARGET),
+        ({"stop.target_macro_recall": 0.1, "stop.max_time_s": 990}, TARGET),
+    ],
+)
+def test_stop_that_precedes_a_cold_start_has_its_own_time(tmp_path, initial, raised):
+    resume_run(tmp_path / "run", TARGET | initial)
+    expected = resume_run(tmp_path / "expected", TARGET | initial | raised).summary
+    actual = resume_without_replay(tmp_path / "run", TARGET | initial | raised)
+    assert [actual[key] for key in KEYS] == [expected[key] for key in KEYS]
+    assert actual["cold_start_count"] == 1 and verify_run(tmp_path / "run").passed
