@@ -33,7 +33,6 @@ def test_cold_start_after_a_removed_target_keeps_the_stop(tmp_path, limit):
     assert [actual[key] for key in KEYS] == [expected[key] for key in KEYS]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stops after the cold start")
 @pytest.mark.parametrize(
     ("initial", "raised"),
     [

@@ -47,7 +47,7 @@ from orbitsplit.records.log import encode_frame, read_rows
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import Run
-from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.units import NEVER_US
 
 Outcome = events.ContributionAcknowledged | events.ContributionRefused
 
@@ -230,24 +230,13 @@ def _read_reserved_us(run_directory: Path) -> int:
 
 
 def _cancel_stop(run_directory: Path, store: CheckpointStore) -> None:
-    """Extend the job from the end of its drain, whose versions stay, unless its limit still stops it."""
-    if not _is_stop_unchanged(run := Run(run_directory)):
+    """Extend the job from the end of its drain, whose versions stay. Batteries stay depleted."""
+    stop = find_stop(run := Run(run_directory))
+    if not (stop and stop.reason == events.BATTERIES_DEPLETED):
         store.retain_checkpoints([])  # they hold the length of the event log
         rows = [row for row in run.read_events() if not isinstance(row, events.TrainingStopped)]
         replace_log(run_directory, layout.EVENT_LOG, b"".join(encode_frame([row]) for row in rows))
     _delete_rewind(run_directory)
-
-
-def _is_stop_unchanged(run: Run) -> bool:
-    """Return whether the limit that stopped training would do so under the current settings too."""
-    if (stop := find_stop(run)) is None:
-        return False
-    limits = run.settings["stop"]
-    if stop.reason == "max_time":
-        return "max_time_s" in limits and to_microseconds(limits["max_time_s"]) <= stop.time_us
-    if stop.reason == "max_versions":
-        return limits["max_versions"] in read_kept_commit_times_us(run, Rewind(stop.time_us))
-    return stop.reason == events.BATTERIES_DEPLETED
 
 
 def _delete_rewind(run_directory: Path) -> None:

@@ -208,6 +208,8 @@ class JobCoordinator:
         self._cluster, self._pools = cluster, pools
         is_central = world.scenario.training.scheme == "central"
         try:
+            if self._start.divergence:
+                self._record_past_stop()
             if is_central:
                 end_us = train_centrally(world, self._results, self, self._events)
             else:
@@ -350,6 +352,12 @@ class JobCoordinator:
     def read_history(self) -> Iterator[Row]:
         for path in sorted(self._directory.glob(f"{HISTORY_DIRECTORY}/re*.log")):
             yield from read_rows(path)
+
+    def _record_past_stop(self) -> None:
+        """A stop at the cold start's own time would count the preceding drain as training."""
+        is_stopped = any(isinstance(row, TrainingStopped) for row in self._events)
+        if not is_stopped and (stop := self._results.find_past_stop(self._start_us)):
+            self.record_event(stop)
 
     def _describe_lost_versions(self) -> str | None:
         """Return why a spread job fails, if its collected disks lack a version that a client saw.

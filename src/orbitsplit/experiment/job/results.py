@@ -36,7 +36,7 @@ from orbitsplit.records.log import LogWriter
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.run import Run, is_drain_version
 from orbitsplit.simulation.world import World
-from orbitsplit.units import to_seconds
+from orbitsplit.units import NEVER_US, round_up, to_microseconds, to_seconds
 
 
 class Results:
@@ -122,6 +122,16 @@ class Results:
             if self.target_version is not None and self.target_version <= number:
                 return "target"
         return "max_versions" if number >= stop.max_versions else None
+
+    def find_past_stop(self, now_us: int) -> TrainingStopped | None:
+        """Return the stop that `[stop]` requires for the saved versions, or until `now_us`."""
+        slot_us, max_time_s = self._world.timing.slot_us, self._world.scenario.stop.max_time_s
+        limit_us = round_up(to_microseconds(max_time_s), slot_us) if max_time_s else NEVER_US
+        for number, version in enumerate(self.versions):
+            commit_us = to_microseconds(version["time_s"])
+            if commit_us < limit_us and (reason := self.find_stop_reason(number)):
+                return TrainingStopped(commit_us + slot_us, reason)
+        return TrainingStopped(limit_us, "max_time") if limit_us <= now_us else None
 
     def read_version(self, number: int) -> bytes:
         return self._get_path(VERSION_DIRECTORY, number).read_bytes()
