@@ -3,7 +3,6 @@
 import os
 import shutil
 
-import pytest
 from tests.experiment.interruptions import assert_same_record
 from tests.experiment.releases import resume_sweep
 
@@ -20,7 +19,6 @@ def create(input_shape, class_count, settings_path):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a replay can undo an attempt")
 def test_cold_start_is_repeated_after_a_rewritten_input(tmp_path, monkeypatch):
     (tmp_path / "model.py").write_text(MODEL_SOURCE)
     (settings_path := tmp_path / "settings.json").write_text("{}")

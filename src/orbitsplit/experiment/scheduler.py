@@ -15,6 +15,7 @@ import msgspec
 from orbitsplit.backends.watchdog import compute_silence_timeout_s
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import check_memory, measure_machine
+from orbitsplit.experiment.continuation.attempt_undo import AttemptUndo
 from orbitsplit.experiment.continuation.decision import (
     Continuation,
     Refusal,
@@ -24,10 +25,7 @@ from orbitsplit.experiment.continuation.decision import (
 )
 from orbitsplit.experiment.continuation.installation import finish_installation
 from orbitsplit.experiment.continuation.rewind import (
-    Rewind,
-    create_undo_rewind,
     read_rewind,
-    write_rewind,
 )
 from orbitsplit.experiment.continuation.stored_job import (
     COMPLETE_STATUSES,
@@ -60,7 +58,6 @@ from orbitsplit.records.layout import (
     SUMMARY_FILE,
     VERDICT_FILE,
 )
-from orbitsplit.records.ownership import remove_entries
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.scenario.file_digests import FileStamp
@@ -94,7 +91,7 @@ class ScheduledJob:
     verdict: "Verdict | None" = None
     stored: StoredJob = field(default_factory=StoredJob)  # Before the current attempt.
     continuation: Continuation = field(default_factory=lambda: Continuation("start"))
-    undo_rewind: Rewind | None = None  # In a sweep: it discards the current attempt.
+    attempt_undo: AttemptUndo | None = None  # In a sweep: it discards the current attempt.
     restart_reasons: list[str] = field(default_factory=list)
     attempt_count: int = 0  # Since the last attempt that made progress.
     was_preempted: bool = False  # It then runs after the other jobs.
@@ -395,7 +392,8 @@ class Scheduler:
                 raise JobError(str(error)) from error
         apply_continuation(job.continuation, job.directory, job.scenario, job.inputs)
         if self.is_sweep:
-            job.undo_rewind = create_undo_rewind(job.directory)
+            has_factory_data = bool(list_factory_data(job.scenario, job.inputs))
+            job.attempt_undo = AttemptUndo(job.directory, self.cache_directory, has_factory_data)
         job.state = "running"
         job.attempt_count += 1
         job.start_progress = _measure_progress(job)
@@ -421,7 +419,7 @@ class Scheduler:
             restart_reason = None
         has_progressed = _measure_progress(job) > job.start_progress
         job.inputs |= read_opened_log(job.directory)
-        if job.undo_rewind:
+        if job.attempt_undo:
             start_stamps = job.input_stamps
             if reason := _check_inputs(job, self.cache_directory):
                 summary, restart_reason = _create_failure_summary(reason), None
@@ -434,9 +432,9 @@ class Scheduler:
                 restart_reason = "an input file was rewritten while the job ran"
                 (job.directory / SUMMARY_FILE).unlink(missing_ok=True)
             if rewritten_paths & list_factory_data(job.scenario, job.inputs):
-                remove_entries(job.directory, [CHECKPOINT_COPY_DIRECTORY])
-                write_rewind(job.directory, job.undo_rewind)
+                job.attempt_undo.discard_attempt()
                 has_progressed = False
+            job.attempt_undo.delete_copy()
         if restart_reason is not None:
             if has_progressed:
                 job.attempt_count = 0
