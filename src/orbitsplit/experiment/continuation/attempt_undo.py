@@ -8,6 +8,7 @@ from orbitsplit.experiment.continuation.installation import (
     install_staged_records,
 )
 from orbitsplit.experiment.continuation.rewind import create_undo_rewind, write_rewind
+from orbitsplit.experiment.job.durability import record_shortened_logs
 from orbitsplit.records import layout
 from orbitsplit.records.files import move_entry
 from orbitsplit.records.ownership import list_entries, remove_entries
@@ -42,6 +43,7 @@ class AttemptUndo:
 
     def _copy_records(self) -> None:
         """A cold start overwrites disks that no replay can rebuild."""
+        record_shortened_logs(self._directory)  # The attempt deletes the written lengths.
         for name in list_entries(self._directory).own:
             source, target = self._directory / name, self._copy_directory / name
             target.parent.mkdir(parents=True, exist_ok=True)
