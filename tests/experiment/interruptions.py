@@ -39,6 +39,7 @@ def finish_scripted_slot(self, simulation):
         simulation.crash_unplanned([simulation.progress.get_aggregator()])
     is_due = checkpoint_times_s and now_s >= checkpoint_times_s[0]
     self._checkpointer._due_s = 0 if is_due else float("inf")
+    self._checkpointer._commit_due_s = float("inf")
     count = self._checkpointer.checkpoint_count
     finish_slot(self, simulation)
     self._checkpointer.finish_commit(timeout_s=600)
