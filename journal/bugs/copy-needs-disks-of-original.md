@@ -23,7 +23,7 @@ A copy that still needs a cold start needs the open round's acknowledged contrib
 so each resume keeps the disks that it collects in `interrupted-disks/`, and a copy's `cluster-id` has its original's path. That costs one `nodes/` for each interruption.
 Keeping them on the workers would fill disks that the user does not see, and sending each record to the launcher would add a synced write of the accumulator to each merge.
 
-The copy still fails if its original was resumed and then moved or deleted.
+The copy still fails if its original was resumed and then moved or deleted. A pointer on the workers would not help, because no command sees the move.
 
 ## Test
 

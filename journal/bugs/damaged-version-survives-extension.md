@@ -16,7 +16,9 @@ A replay compares only the versions after its checkpoint. The earlier ones were 
 
 A version that differs from its manifest is restored like an absent one. Cost: a continuation hashes every stored version once. It was not timed.
 
-Still open: a manifest that is damaged in another field than its digest. Finding that needs a comparison with the disks at every resume.
+That missed a manifest that is damaged in another field than its digest, which also made a replay diverge. Each continuation now reads the manifests on the disks once, and replaces
+one that no disk has. An equal digest is not enough evidence: a deposed aggregator's version or a discarded drain's can have it too. So the replacement must be archived or on a quorum,
+and the disks must have the reader's last version. A central job's manifests follow from the reader's log. The launcher repairs its own before it compares a worker's result.
 
 ## Test
 

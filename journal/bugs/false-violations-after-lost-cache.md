@@ -22,8 +22,13 @@ No checker can tell the two apart from the run directory. A disk that drops a re
 So the evidence must be outside it. After each append, the writer of a history log sets the size of a sparse file in `/dev/shm` to the log's length.
 A resume that finds a shorter log treats the interruption as a reboot. That record lasts exactly as long as the boot id that it supplements, and uses no pages.
 
-It costs an `lseek` and a `truncate` for each append: 5.6 to 6.3 µs of CPU instead of 1.4 to 1.7 µs for 100 bytes, in three alternating runs. A job that is killed and never resumed leaves its directory of empty inodes until the reboot.
-Without the record, as in a new container or under another path, the false violations remain. To count its absence as a loss would excuse dropped rows in every copied run.
+It costs an `lseek` and a `truncate` for each append: 5.6 to 6.3 µs of CPU instead of 1.4 to 1.7 µs for 100 bytes, in three alternating runs.
+
+At first a resume found the record by the run's path, so the false violations remained after a move and in a new container. The watermark now has the record's id, so a moved
+or copied run finds it. A record that is gone counts like a reboot. That was rejected while it would have excused dropped rows in every copy. It still has a cost: after a cold start
+in a new container, or in a copy whose original has resumed, the verdict is partial even if no row was lost.
+
+The record must outlive a kill. A resume deletes it, also after a move, and any job deletes one that is over a day old and whose run is absent.
 
 These designs were rejected:
 
@@ -37,4 +42,4 @@ The record in memory was at first rejected too, on the wrong assumption that eve
 
 ## Test
 
-`tests/verify/test_false_violations.py`, and `tests/verify/test_shortened_logs.py` on real jobs, with an expected failure for a moved run.
+`tests/verify/test_false_violations.py`, and `tests/verify/test_shortened_logs.py` on real jobs.

@@ -14,7 +14,10 @@ Any change of a target extended the job. The replay failed, and the cold start d
 
 ## Fix
 
-A complete job whose target stays out of reach is only relabelled. A cold start keeps a stop whose limit still applies.
+A complete job whose target stays out of reach is only relabelled.
+
+The first fix also kept a stop whose limit was unchanged. A review showed that this missed a raised target that is still met, and a raised limit inside the former drain.
+A cold start now derives the stop from the saved versions and the current settings, and logs it with its own time.
 
 ## Test
 
