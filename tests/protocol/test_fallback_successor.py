@@ -1,6 +1,5 @@
 """Successors that are lost just before their offer, which is 30 s before the setting at 360 s."""
 
-import pytest
 from msgspec.structs import replace
 from tests.protocol.harness import (
     RecordingNetwork,
@@ -41,7 +40,6 @@ def test_replica_takes_over_before_the_setting_if_two_successors_are_lost(tmp_pa
     assert (following.satellite, following.cause) == (5, "handoff")
 
 
-@pytest.mark.xfail(strict=True, reason="a known violation of F1")
 def test_second_fallback_takes_over_before_the_setting_if_the_first_is_lost(tmp_path):
     terms = run_with_crashes(tmp_path, {328: ["satellite-3"], 348: ["satellite-0"]})
     assert next(term for term in terms if term.time_us > 328 * SECOND_US).time_us <= 360 * SECOND_US
@@ -55,7 +53,6 @@ def create_succession(directory):
     return context, monitor, Succession(context, monitor, None)
 
 
-@pytest.mark.xfail(strict=True, reason="a known violation of F1")
 def test_offer_expires_after_one_round_trip_if_its_receiver_is_suspected(tmp_path):
     context, monitor, succession = create_succession(tmp_path)
     succession.update_successor()
@@ -68,7 +65,6 @@ def test_offer_expires_after_one_round_trip_if_its_receiver_is_suspected(tmp_pat
     assert succession.successor.satellite == 4
 
 
-@pytest.mark.xfail(strict=True, reason="a known violation of F1")
 def test_candidate_that_has_missed_a_probe_does_not_replace_a_lost_successor(tmp_path):
     context, monitor, succession = create_succession(tmp_path)
     succession.update_successor()

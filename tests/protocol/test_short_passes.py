@@ -14,7 +14,6 @@ END_S = 6000
 
 
 @pytest.mark.parametrize("satellites", [[1], [1, 2, 3, 4]], ids=["one_successor", "all_successors"])
-@pytest.mark.xfail(strict=True, reason="a known violation of F1")
 def test_term_ends_within_the_first_pass_of_its_satellite(tmp_path, satellites):
     scenario = create_ring_scenario(tmp_path, 5, 1, end_s=END_S)
     passes = [(0, 0, WINDOW_S), *((satellite, WINDOW_S, WINDOW_S + 15) for satellite in satellites)]

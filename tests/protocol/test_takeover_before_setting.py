@@ -1,6 +1,5 @@
 """Takeovers on a ring of 12, on which satellite 2 sets at 360 s and satellite 3 at 480 s."""
 
-import pytest
 from tests.protocol.harness import create_ring_scenario, run_job
 from tests.seeded.promises import select_rows
 
@@ -19,12 +18,10 @@ def run_until_takeover(directory, kind, satellites, start_s, end_s):
     return next(term for term in terms if term.cause == "takeover")
 
 
-@pytest.mark.xfail(strict=True, reason="a known violation of F1")
 def test_last_write_of_a_resumed_aggregator_does_not_delay_the_takeover(tmp_path):
     assert run_until_takeover(tmp_path, "pause", [0, 1, 2], 236, 336).time_us <= 360 * SECOND_US
 
 
-@pytest.mark.xfail(strict=True, reason="a known violation of F1")
 def test_aggregator_that_a_failed_campaign_deposes_is_replaced_in_time(tmp_path, monkeypatch):
     """The Prepare of satellite 1, which has crashed since, reaches only satellite 4, at 325 s."""
     accept_term = Replica.accept_term
@@ -39,6 +36,5 @@ def test_aggregator_that_a_failed_campaign_deposes_is_replaced_in_time(tmp_path,
     assert run_until_takeover(tmp_path, "crash", [1, 3], 325, 925).time_us <= 360 * SECOND_US
 
 
-@pytest.mark.xfail(strict=True, reason="a known violation of F1")
 def test_winner_of_a_pre_vote_that_is_about_to_set_does_not_take_over(tmp_path):
     assert run_until_takeover(tmp_path, "link_outage", [0, 1, 2], 304, 476).satellite != 3

@@ -299,6 +299,18 @@ class Resignation(Message, frozen=True):
     stall_count: int
 
 
+class TermEnded(Message, frozen=True):
+    """The aggregator of `term` has stepped down, so its replicas need not wait for their timeout."""
+
+    term: Term
+
+
+class Nomination(Message, frozen=True):
+    """The sender has won a pre-vote but is about to set, so the receiver campaigns instead."""
+
+    highest_term: Term  # that the sender knows
+
+
 class Retire(Message, frozen=True):
     """A quorum holds the record at `position`, whose replica set excludes the receiver."""
 
@@ -397,7 +409,7 @@ SatelliteMessage = (
     UploadPart | Submission | BootQuery | Replies | VersionQuery | VersionReply | VersionOrder
     | Announcement | AggregatorQuery | SlowSatellites
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
-    | WitnessRequest | WitnessReply
+    | WitnessRequest | WitnessReply | TermEnded | Nomination
     | BlobPart | BlobQuery | LinkTest | LinkTestReply | RateTest | Resignation | Handoff
     | HolderMessage | ArchiveStatus | ManifestReply
 )  # fmt: skip

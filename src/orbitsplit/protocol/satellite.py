@@ -158,6 +158,10 @@ class Satellite:
             case m.Resignation():
                 network.record_slow_satellite(source)
                 self._follow_term(replica.handle_resignation(message))
+            case m.TermEnded():
+                self._follow_term(replica.end_term(message.term))
+            case m.Nomination() if self._aggregator is None:
+                self._election.handle_nomination(message)
             case m.Prepare():
                 vote = replica.handle_prepare(message, self._aggregator is not None)
                 mechanism = get_mechanism(self._context.environment, replica.record)

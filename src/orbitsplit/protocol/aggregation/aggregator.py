@@ -36,6 +36,7 @@ from orbitsplit.protocol.messages import (
     Resignation,
     Retire,
     Submission,
+    TermEnded,
     UploadPart,
     WitnessReply,
 )
@@ -197,6 +198,8 @@ class Aggregator:
     def handle_replica_status(self, source: int, status: ReplicaStatus) -> None:
         if status.current_term > self.term:
             self._context.count_branch("stale_aggregator_rejected")
+            if not self._succession.is_offered_to(status.current_term.satellite):
+                self._announce_term_end()
             self._step_down()
             return
         self._monitor.record_reply(source, status.incarnation)
@@ -250,6 +253,7 @@ class Aggregator:
         ]
         if not record.has_quorum(responsive):
             context.count_branch("aggregator_lost_quorum")
+            self._announce_term_end()
             self._step_down()
             return
         if self.stall_detector.detect_stall():
@@ -314,6 +318,11 @@ class Aggregator:
             or self._succession.has_flushed
             or self._context.now_us < self._next_write_us
         )
+
+    def _announce_term_end(self) -> None:
+        """The last write or heartbeat has restarted the failure timeout of each replica that got it."""
+        voters = self._replicator.record.list_voters()
+        self._network.multicast((member.satellite for member in voters), TermEnded(self.term))
 
     def _resign_term(self) -> None:
         self._context.count_branch("stalled_aggregator_resigns")

@@ -8,6 +8,8 @@ The election is control traffic alone. Blobs move only if the winner lacks some 
 
 A slow satellite wins it as easily as any other, so a candidate tests its own links meanwhile, and
 withdraws if they are slow. Satellites that are known to be slow campaign last, and do not withdraw.
+
+The winner of a pre-vote that would set before it could hand off nominates one of its voters instead.
 """
 
 from collections.abc import Callable
@@ -27,6 +29,7 @@ from orbitsplit.protocol.messages import (
     Handoff,
     Heartbeat,
     MissingBlobs,
+    Nomination,
     Prepare,
     Resignation,
     SlowSatellites,
@@ -83,6 +86,7 @@ class Election:
         self._highest_term = replica.current_term
         self._retired_at: Position | None = None
         self._next_test_us = 0
+        self._last_nomination: Nomination | None = None
         # Votes that cross a slow satellite arrive late, until a campaign changes the record.
         self._backoff: Backoff[Position] = Backoff(context, 0)
 
@@ -164,6 +168,13 @@ class Election:
             campaign.witnessed = vote.witnessed
         self._continue_campaign(campaign)
 
+    def handle_nomination(self, nomination: Nomination) -> None:
+        """Campaign without a pre-vote, unless a later campaign has begun since the sender's."""
+        if nomination.highest_term >= max(self._highest_term, self._replica.current_term):
+            self._highest_term = nomination.highest_term
+            self.start_campaign("takeover")
+            self._test_links()
+
     def handle_part(self) -> None:
         """Continue the fetch of an elected candidate, whose replica has assembled another part."""
         campaign = self._campaign
@@ -211,10 +222,31 @@ class Election:
                 self._network.multicast(unasked, campaign.prepare, campaign.get_traffic_kind())
                 self._extend_campaign()
         elif campaign.prepare.is_pre_vote:
-            self.start_campaign(campaign.cause)
+            if not self._nominate_voter(campaign):
+                self.start_campaign(campaign.cause)
         else:
             campaign.is_elected = True
             self._collect_blobs(campaign)
+
+    def _nominate_voter(self, campaign: Campaign) -> bool:
+        """Return whether a voter campaigns instead. It may fail to, so a term has one nomination."""
+        context, network = self._context, self._network
+        nomination = Nomination(max(self._highest_term, self._replica.current_term))
+        term_us = context.now_us + 2 * context.timing.control_round_trip_us
+        setting = list_setting_satellites(context.environment, context.now_us, term_us)
+        if context.node not in setting or nomination == self._last_nomination:
+            return False
+        voters = {item.satellite for item in campaign.voters.intersection(campaign.record.members)}
+        eligible = voters.difference(setting, network.list_slow_satellites())
+        eligible.discard(campaign.record.term.satellite)
+        nominees = [satellite for satellite in campaign.holders if satellite in eligible]
+        if not (nominees := nominees or sorted(eligible)):
+            return False
+        context.count_branch("setting_candidate_nominates")
+        self._last_nomination = nomination
+        network.send(nominees[0], nomination, "urgent")
+        self._abandon_campaign()
+        return True
 
     def _collect_blobs(self, campaign: Campaign) -> None:
         campaign.blobs = self._replica.read_blobs(campaign.record.list_blob_digests())

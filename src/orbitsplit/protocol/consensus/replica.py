@@ -49,6 +49,7 @@ class Replica:
         self.last_contact_us = context.now_us  # with an aggregator or a candidate
         self.silence_timeout_us = context.timing.failure_timeout_us  # counted from that contact
         self.resignation: Resignation | None = None  # since the last stored record's term began
+        self._ended_term: Term | None = None  # the last whose aggregator announced its end
         self._witnessed: Record | None = None  # the highest
         self.assembler = BlobAssembler()
         self._pending: Record | None = None  # of the current term, while it lacks blobs
@@ -110,8 +111,8 @@ class Replica:
         if term > self.current_term:
             self._pending = None  # a vote reports the record, so no older one may follow it
         self.current_term = term
-        # A resignation overtakes the earlier messages of its term.
-        if not (self.resignation and self.resignation.term == term):
+        # The announcement of a term's end overtakes the earlier messages of that term.
+        if term != self._ended_term:
             self.last_contact_us = self._context.now_us
             self.silence_timeout_us = self._context.timing.failure_timeout_us
         return True
@@ -185,7 +186,17 @@ class Replica:
         """Return whether `resignation` ends the current term, without a further timeout."""
         if resignation.term != self.current_term or resignation == self.resignation:
             return False
-        self.resignation = resignation
+        self.resignation, self._ended_term = resignation, resignation.term
+        self.last_contact_us, self.silence_timeout_us = self._context.now_us, 0
+        return True
+
+    def end_term(self, term: Term) -> bool:
+        """Return whether the end of `term` makes the silence timeout expire earlier."""
+        if term != self.current_term:
+            return False
+        self._ended_term = term
+        if self._context.now_us >= self.last_contact_us + self.silence_timeout_us:
+            return False
         self.last_contact_us, self.silence_timeout_us = self._context.now_us, 0
         return True
 

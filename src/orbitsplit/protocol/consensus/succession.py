@@ -56,6 +56,16 @@ def rank_passes(environment: Environment, set_us: int, delay_us: int = 0) -> lis
     )
 
 
+def find_earlier_pass(
+    environment: Environment, later: RegionPass, start_us: int
+) -> RegionPass | None:
+    """Return the first pass of the same satellite and region between `start_us` and `later`."""
+    for entry in environment.plan.list_region_passes(start_us, max(later.start_us, start_us + 1)):
+        if (entry.satellite, entry.region) == (later.satellite, later.region):
+            return entry if entry.end_us < later.start_us else None
+    return None
+
+
 def list_setting_satellites(environment: Environment, start_us: int, term_us: int) -> set[int]:
     """Return the satellites that set after `start_us`, but too soon to hand off a term of `term_us`."""
     end_us = term_us + environment.timing.handoff_lead_us
@@ -127,6 +137,8 @@ class Succession:
                 SuccessorChosen(now_us, context.node, self.successor.satellite)
             )
             self._probe_candidates()
+            if self._monitor.is_suspected(self.successor.satellite):
+                self.update_successor()
 
     def get_fallback_us(self) -> int:
         """Return the last time at which an offer can start a term before the setting."""
@@ -138,13 +150,13 @@ class Succession:
         `ready` are the replicas that answer and have the record, nearest first.
         """
         context, successor = self._context, self.successor
-        now_us, timing = context.now_us, context.timing
+        now_us = context.now_us
         if successor is None:
             return False
         if self._offered_us is None:
             if successor.satellite in ready:
                 return True
-        elif now_us < self._offered_us + MIN_OFFER_COUNT * timing.control_round_trip_us:
+        elif now_us < self._get_replacement_us(self._offered_us):
             return True
         setting = list_setting_satellites(context.environment, now_us, self.pass_end_us)
         others = [item for item in ready if item not in setting and item != successor.satellite]
@@ -176,6 +188,9 @@ class Succession:
     def is_offered(self) -> bool:
         return self._offered_us is not None
 
+    def is_offered_to(self, satellite: int) -> bool:
+        return self.is_offered() and self._candidates[0] == satellite
+
     def record_offer(self) -> None:
         now_us = self._context.now_us
         if self._offered_us is None:
@@ -185,9 +200,11 @@ class Succession:
     def _list_candidates(self, time_us: int) -> list[RegionPass]:
         """Return the best passes from `time_us` on, one for each satellite that is usable.
 
-        A satellite that the plan separates from this one at the handoff is not.
+        A satellite that the plan separates from this one at the handoff is not. A term ends with
+        its satellite's first pass over the region, so a first pass that is too short goes last.
         """
         context, passes = self._context, dict[int, RegionPass]()
+        short_passes = dict[int, RegionPass]()
         handoff_us = max(self._handoff_us, context.now_us)
         reachable = context.environment.plan.find_component(context.node, handoff_us)
         reachable.remove(context.node)
@@ -198,11 +215,22 @@ class Succession:
                 key=lambda entry: get_domain(entry.satellite) == get_domain(context.node),
             ):
                 satellite = entry.satellite
-                if satellite in reachable and not self._monitor.is_suspected(satellite):
-                    passes.setdefault(satellite, entry)
-            if len(passes) >= CANDIDATE_COUNT:
+                if satellite not in reachable or self._monitor.is_suspected(satellite):
+                    continue
+                if satellite in passes or len(passes) == CANDIDATE_COUNT:
+                    continue
+                earlier = find_earlier_pass(context.environment, entry, handoff_us)
+                if earlier is None:
+                    passes[satellite] = entry
+                elif earlier.end_us > time_us and self.anchor_region != NO_REGION:
+                    short_passes.setdefault(satellite, earlier)
+            if len(passes) == CANDIDATE_COUNT:
                 break
-        candidates = list(passes.values()) or self._list_idle_satellites(reachable, time_us)
+        candidates = (
+            list(passes.values())
+            or self._list_idle_satellites(reachable, time_us)
+            or sorted(short_passes.values(), key=lambda entry: -entry.end_us)
+        )
         return candidates[:CANDIDATE_COUNT]
 
     def _list_idle_satellites(self, reachable: set[int], time_us: int) -> list[RegionPass]:
@@ -248,4 +276,16 @@ class Succession:
     def _get_offer_expiry_us(self) -> int:
         if self._offered_us is None:
             return NEVER_US
-        return self._offered_us + self._context.timing.offer_timeout_us
+        timing = self._context.timing
+        if self.successor and self._monitor.is_suspected(self.successor.satellite):
+            return self._offered_us + timing.control_round_trip_us
+        return self._offered_us + timing.offer_timeout_us
+
+    def _get_replacement_us(self, offered_us: int) -> int:
+        """Return when a fallback replaces the receiver of an unanswered offer of `offered_us`.
+
+        The pass's last round trip is left for that, because the first fallback may be lost too.
+        """
+        round_trip_us = self._context.timing.control_round_trip_us
+        latest_us = max(self.pass_end_us - round_trip_us, offered_us + round_trip_us)
+        return min(offered_us + MIN_OFFER_COUNT * round_trip_us, latest_us)
