@@ -92,7 +92,8 @@ def test_upload_after_a_fetch_through_a_returning_gateway_commits_in_time():
     Trial(19010079).run()
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a known violation of F1")
-@pytest.mark.parametrize("seed", [19005294], ids=["two_crashes_before_the_setting"])
+@pytest.mark.parametrize(
+    "seed", [19005294, 19004452], ids=["two_crashes_before_the_setting", "later_pass_is_reported"]
+)
 def test_round_leaves_its_aggregator_before_the_setting(seed):
     Trial(seed).run()

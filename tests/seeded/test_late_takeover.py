@@ -22,3 +22,12 @@ def test_round_leaves_in_time_although_the_first_candidate_is_paused(tmp_path):
         {"kind": "pause", "targets": ["satellite-1"], "at_s": 109, "duration_s": 30},
     ]
     run_job(create_ring_scenario(tmp_path, 6, 1, overrides={"faults": faults}), 150)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ViolationError,
+    reason="a known miss of F1: a quorum is connected again only 2 s before the setting",
+)
+def test_round_leaves_in_time_after_a_partition_without_a_quorum():
+    Trial(19_002_624).run()
