@@ -16,6 +16,10 @@ These are the seven of the 22,000 trials from 19,000,000, 1,019,000,000 and 2,01
 | `aggregator_fault_after_gap` | The upload ends 0.1 s after the ideal one. The aggregator is slowed to 1% half a second into the commit, with 5.8 s left. The takeover and its commit take 15 s. | Open, not attempted |
 | Geometry 10790 | No miss of P4, which exempts the partition. The replicas would have to follow the passes between groups of satellites. | Open, not attempted |
 
+With those fixes, 2 of 2,000 new trials have a violation: 1,200 from 22,000,000, 500 from 22,002,000 and 300 from 2,022,000,000. Both have it without the fixes too.
+Seed 22000732 violates F1 after two crashes. In 2022000053 (rule 4), later versions restart the downloads twice, and the gateway is then slowed.
+None of 118 geometries from 1,000,220,000 has one.
+
 ## The campaign before those
 
 At afd570e, after [the changes below](#changes-after-that-campaign), **28 of about 135,000 seeds** miss a deadline: 22 of rule 2 and 6 of rule 4.
