@@ -5,6 +5,7 @@ from tests.contacts.test_formats import create_overrides, list_rows
 from tests.contacts.test_plan_passes import END_S, PASSES, format_passes
 from tests.seeded.contact_plans import format_ring
 
+from orbitsplit import run_job
 from orbitsplit.contacts.routing import Router
 from orbitsplit.protocol.messages import Branch, Packet, measure_message
 from orbitsplit.scenario import load_scenario
@@ -15,6 +16,14 @@ from orbitsplit.simulation.world import build_world as build_simulation_world
 from orbitsplit.units import NEVER_US, SECOND_US
 
 CROSSLINKS, GROUND_LINKS = format_ring(8, END_S, 2000), format_passes(PASSES)
+SCENARIO = """
+constellation = { kind = "contact_plan", format = "csv", path = "plan.csv" }
+fleet = { sensors_per_relay = 2, regions = [{ name = "valley", relay_count = 12 }] }
+links = { satellite_uplink_kbit_s = 100, satellite_downlink_kbit_s = 300 }
+training = { sensors_per_round = 1, steps_per_round = 2, batch_size = 1, sensor_step_s = 10 }
+data = { clips_per_sensor = 4, synthetic = { train_clips_per_class = 4, test_clips_per_class = 1 } }
+stop = { target_macro_recall = 0, max_time_s = 1500 }
+"""
 
 
 def sample_rows(rows, duration_s, delays_s=(0.01,), rate_factors=(1,)):
@@ -92,3 +101,31 @@ def test_queue_continues_through_rate_steps_until_a_gap(repository_directory, tm
     ]
     assert arrivals_us[:2] == [item.arrival_us for item in links.envelopes[:2]]
     assert arrivals_us[2] > 23 * SECOND_US  # All 18,600 bytes cross after the gap.
+
+
+@pytest.mark.parametrize(
+    "rate_factors",
+    [
+        (1,),
+        pytest.param(
+            (1, 1.1, 1.2),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a ground transfer stops at each rate step",
+            ),
+        ),
+    ],
+)
+def test_slow_ground_links_in_short_rows_keep_p4(tmp_path, rate_factors):
+    passes = []
+    for index in range(8):
+        times = f"{380 * index},{380 * index + 400}"
+        for relay in range(12):
+            passes.append(f"relay-{relay},satellite-{index},{times},4")
+            passes.append(f"satellite-{index},relay-{relay},{times},16")
+    rows = sample_rows(passes, 10, rate_factors=rate_factors)
+    write_plan(tmp_path, rows + sample_rows(format_ring(8, 6000, 1000), 6000))
+    (tmp_path / "scenario.toml").write_text(SCENARIO)
+    scenario = load_scenario(tmp_path / "scenario.toml")
+    assert run_job(scenario, tmp_path / "run", process_limit=1, report=False).verdict.passed
