@@ -15,6 +15,7 @@ from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint, is
 
 CODE = """
 import functools
+import time
 import numpy as np
 import torch
 from torch import nn
@@ -56,6 +57,52 @@ load_backbone = functools.cache(lambda: nn.Sequential(nn.Linear(8, 8), nn.BatchN
 
 def create_with_backbone(input_shape, class_count):
     return assemble_model(input_shape, class_count, load_backbone())
+
+class Wrapper(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layer, self.backbone = GLOBAL_LAYER, load_backbone()
+    def forward(self, values):
+        return self.backbone(self.layer(values))
+
+class Lookup(Wrapper):
+    def forward(self, values):
+        return load_backbone()(values)
+
+class Timestamped(nn.Module):
+    draw_matrix = staticmethod(functools.cache(lambda: torch.randn(8, 8)))
+    def __init__(self):
+        super().__init__()
+        self.matrix, self.start_ns = self.draw_matrix(), time.time_ns()
+    def forward(self, values):
+        return values @ self.matrix
+
+class Frozen(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.script = torch.jit.freeze(torch.jit.script(nn.Linear(8, 8).eval()))
+    def forward(self, values):
+        return self.script(values)
+
+class Cached(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.weight, self.cache = nn.Parameter(torch.randn(8, 8)), None
+    def train(self, mode=True):
+        if mode or self.cache is None:
+            self.cache = None if mode else self.weight.detach().tanh()
+        return super().train(mode)
+    def forward(self, values):
+        return values @ (self.weight.tanh() if self.training else self.cache)
+
+HOOKED_LAYER = nn.Linear(8, 8)
+HOOKED_LAYER.register_forward_hook(lambda _, __, output: output + HOOKED_LAYER.bias)
+
+def create_with_layer(input_shape, class_count, kind="Wrapper"):
+    model = assemble_model(input_shape, class_count, HOOKED_LAYER)
+    if kind != "hooked":
+        model[3] = globals()[kind]()
+    return model.eval()
 """
 
 
@@ -88,6 +135,24 @@ def test_loading_a_version_does_not_change_an_earlier_model(tmp_path, function_n
     for version, model in enumerate(models):
         for name, expected in run.load_version(version).items():
             assert np.array_equal(model.state_dict()[name], expected), (version, name)
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+@pytest.mark.parametrize(
+    "kind",
+    ["Wrapper", "Lookup", "hooked"]
+    + [
+        pytest.param(kind, marks=pytest.mark.xfail(strict=True))
+        for kind in ("Timestamped", "Frozen", "Cached")
+    ],
+)
+def test_loaded_versions_are_correct_and_independent(tmp_path, kind):
+    run = train_model(tmp_path / "run", "create_with_layer", kind=kind)
+    model, clips = run.load_model(), torch.ones(2, *run.info["model"]["input_shape"])
+    expected = model(clips)
+    assert evaluate_run(run)["loss"] == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
+    assert not torch.equal(run.load_model(0)(clips), expected)
+    assert torch.equal(model(clips), expected)
 
 
 def test_version_0_is_needed_only_if_the_factory_creates_other_values(tmp_path):
