@@ -46,12 +46,18 @@ def test_timestamp_adds_few_steps(tmp_path):
 
 
 HEADER = """
-import json, logging, os, time
+import io, json, logging, os, time
 from datetime import datetime
 from time import perf_counter as read_time
 
 def format_time():
     return datetime.now().isoformat()
+
+def log(message):
+    print(message)
+
+def save(array, value):
+    array[0] = value
 
 def is_late():
     return time.time() > float(os.getenv("DEADLINE", "inf"))
@@ -63,6 +69,7 @@ LOGGING_BODIES = {
     "since_construction": "print(time.time() - self.start_s)",
     "helper": "row = {'time': format_time(), 'pid': os.getpid()}\nprint(json.dumps(row))",
     "file": "with open(os.devnull, 'a') as stream:\n    stream.write(f'{time.time()}')",
+    "own_logger": "log(f'{round(time.time(), 1)} {len(inputs)} {inputs.mean().item()}')",
     "local_import": "import time as clock\nif is_late():\n    print(clock.time())",
     "finally": "try:\n    inputs = inputs + 0\nfinally:\n    print(time.time())",
 }
@@ -79,6 +86,13 @@ DEPENDENT_BODIES = {
     "walrus": "print(late := is_late())\ninputs = inputs * (1 + late)",
     "closure": "late = is_late()\ninputs = (lambda: inputs * (1 + late))()",
     "exception": "try:\n    _ = 1 / (1 - is_late())\nexcept ArithmeticError:\n    return inputs * 2",
+    "modified_argument": "gain = np.ones(1)\n_ = np.put(gain, 0, 1 + is_late())\ninputs = inputs * gain[0]",
+    "shuffle": (
+        "rng, gain = np.random.default_rng(), np.arange(1e3)\nif os.getenv('DEADLINE'):\n"
+        "    _ = rng.shuffle(gain)\ninputs = inputs + torch.tensor(np.resize(gain / 1e3, inputs.shape)).float()"
+    ),
+    "stream": "stream = io.StringIO()\nstream.write('x' * is_late())\ninputs = inputs * (1 + len(stream.getvalue()))",
+    "own_output_function": "gain = np.ones(1)\nsave(gain, 1 + is_late())\ninputs = inputs * gain[0]",
 }
 
 
@@ -107,7 +121,14 @@ def test_layer_that_only_logs_or_waits_is_repeated_in_a_sample(tmp_path, capsys,
     assert 32 <= capsys.readouterr().out.splitlines().count("pass") < 40
 
 
-@pytest.mark.parametrize("kind", DEPENDENT_BODIES)
+@pytest.mark.parametrize(
+    "kind",
+    list(DEPENDENT_BODIES)[:-4]
+    + [
+        pytest.param(kind, marks=pytest.mark.xfail(strict=True))
+        for kind in list(DEPENDENT_BODIES)[-4:]
+    ],
+)
 def test_clock_that_reaches_the_result_is_found_in_every_step(tmp_path, monkeypatch, kind):
     learner = build_learner(tmp_path, DEPENDENT_BODIES[kind])
     set_deadline(monkeypatch)
