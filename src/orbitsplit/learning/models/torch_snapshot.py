@@ -117,10 +117,11 @@ class StateSnapshot:
         if isinstance(
             module, torch.jit._script.RecursiveScriptModule
         ):  # Its attributes are in C++.
+            # `torch.jit.freeze` returns a module without `_concrete_type`.
+            kind: Any = torch._C.ConcreteModuleType.from_jit_type(module._c._type())
             names = [
                 name
-                for name in module._concrete_type.get_attributes().keys()
-                - module.state_dict().keys()
+                for name in kind.get_attributes().keys() - module.state_dict().keys()
                 if isinstance(getattr(module, name), (*SCALAR_TYPES, torch.Tensor))
             ]
             self._add_names(
@@ -263,6 +264,22 @@ class StateSnapshot:
                 _Variable(lambda: tuple(map(read_entry, initial)), write, describe_contents)
             )
             self._pending += [(describe(name), value) for name, value in initial.items()]
+
+
+def inspect_pass_code(
+    modules: Sequence[tuple[str, nn.Module]],
+    tensors: Iterable[torch.Tensor],
+    list_used_names: Callable[[types.CodeType], list[str]] = list_names,
+) -> StateSnapshot:
+    """Return a snapshot that omits what only the constructors of `modules` use."""
+    constructors = {
+        getattr(vars(kind).get("__init__"), "__code__", None)
+        for _, module in modules
+        for kind in type(module).__mro__
+    }
+    return StateSnapshot(
+        modules, tensors, lambda code: [] if code in constructors else list_used_names(code)
+    )
 
 
 def describe_late_state(descriptions: list[str]) -> JobError:
