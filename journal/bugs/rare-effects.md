@@ -23,7 +23,7 @@ A witness that has had fewer rounds than the base version replays a recorded rou
 valid counters of one round. The count is a lower bound, that of one relay. Multiplying it by the relays would refuse thresholds that a job never reaches.
 
 The search for those names also follows global variables, attributes, methods and containers through installed packages (`learning/models/library_functions.py`), and a generator object there counts too.
-Their functions get the paused clock. Still open: one in compiled code, or in a function that the library looks up by a computed name, is found only by the sample. Repeating every pass of every model that uses a library would double its time.
+Their functions get the paused clock. A function that uses `globals` reaches its whole module, and one that uses `getattr` the whole of each module that it names. Still open: one in compiled code, or in an object's method with a computed name, is found only by the sample. Repeating every pass of every model that uses a library would double its time.
 
 Cost: two passes for such layers, a third call for plug-ins that read the clock, and at most one replay for each version, process and witness.
 CPU time of one round of the tests' tiny scenario, in three alternating runs before and after on a loaded machine: a layer that reads the clock 2.9, 3.2, 2.4 ms and 6.1, 6.6, 10.7 ms;
@@ -31,4 +31,4 @@ SCAFFOLD 3.7, 4.8, 4.9 and 4.0, 3.3, 5.0; SCAFFOLD with a clock 4.2, 3.8, 3.1 an
 
 ## Test
 
-`tests/plugins/test_rare_effects.py`, and the last test of `tests/plugins/test_late_effects.py`. The last of `tests/experiment/test_unobserved_effects.py` covers libraries, and its computed name is an expected failure.
+`tests/plugins/test_rare_effects.py`, and the last test of `tests/plugins/test_late_effects.py`. The last of `tests/experiment/test_unobserved_effects.py` covers libraries, and its compiled generator is an expected failure.

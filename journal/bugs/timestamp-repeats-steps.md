@@ -20,7 +20,9 @@ one step in 16 is repeated in any case, so the analysis decides only the cost an
 
 Repeating only a sample would again miss a deadline that acts in one step. Readings of a `float` subclass that notes comparisons were rejected: the job's own pass would get another type, and native code reads it unobserved.
 
-The review of this fix found that `_ = x.add_(noise)` counted as logging, so an unseeded generator in one step went unnoticed. A statement with an in-place call, by its name or by `out=` or `inplace=`, now counts for the result. Any other function that modifies its argument while its value is unused is still left to the sample.
+The review of this fix found that `_ = x.add_(noise)` counted as logging, so an unseeded generator in one step went unnoticed. A statement with an in-place call, by its name or by `out=` or `inplace=`, now counts for the result. That missed `_ = rng.shuffle(a)`, so every call with an argument now counts, except for a list of formatting and output functions.
+The arguments of `write` and its like count too if a pass reads a stream, or if a function of that name in the user's code may modify an object. Cost: such layers run twice in each step.
+A library's function of such a name, and a stream that is read only by iteration, are still left to the sample.
 
 A layer that keeps a time in an attribute, as to limit the rate of its log, has changed its state, so each of its passes still runs twice.
 

@@ -83,7 +83,7 @@ def test_file_that_a_subprocess_finds_by_itself_is_an_input(tmp_path):
 
 
 LIBRARY = """
-    import os, random, time
+    import ctypes, noisy, os, random, time
     draw_gain = lambda: random.Random().random() if os.getenv("NOISY") else 1
 
     def is_late():
@@ -102,6 +102,12 @@ LIBRARY = """
     def dispatch_call():
         return globals()["draw_" + "gain"]()
 
+    def dispatch_attribute():
+        return getattr(noisy, "draw_" + "gain")()
+
+    def draw_natively():
+        return ctypes.CDLL(None).rand() / 2**31 if os.getenv("NOISY") else 1
+
     def advance_generator():
         return GENERATOR.random() if os.getenv("NOISY") else 1
 
@@ -119,7 +125,8 @@ UNNAMED_FUNCTION = pytest.mark.xfail(
         *("noisy.Sampler().draw_gain", "noisy.SAMPLER", "noisy.REGISTRY['gain'][0]"),
         "SAMPLERS[0].draw_gain",
         "getattr(noisy, 'draw_' + 'gain')",
-        pytest.param("noisy.dispatch_call", marks=UNNAMED_FUNCTION),
+        *("noisy.dispatch_call", "noisy.dispatch_attribute"),
+        pytest.param("noisy.draw_natively", marks=UNNAMED_FUNCTION),
     ],
 )
 def test_generator_or_clock_of_a_library_in_one_step_ends_the_job(tmp_path, monkeypatch, function):

@@ -121,14 +121,7 @@ def test_layer_that_only_logs_or_waits_is_repeated_in_a_sample(tmp_path, capsys,
     assert 32 <= capsys.readouterr().out.splitlines().count("pass") < 40
 
 
-@pytest.mark.parametrize(
-    "kind",
-    list(DEPENDENT_BODIES)[:-4]
-    + [
-        pytest.param(kind, marks=pytest.mark.xfail(strict=True))
-        for kind in list(DEPENDENT_BODIES)[-4:]
-    ],
-)
+@pytest.mark.parametrize("kind", DEPENDENT_BODIES)
 def test_clock_that_reaches_the_result_is_found_in_every_step(tmp_path, monkeypatch, kind):
     learner = build_learner(tmp_path, DEPENDENT_BODIES[kind])
     set_deadline(monkeypatch)

@@ -47,6 +47,11 @@ def _list_references(value: Any, names: frozenset[str]) -> list[_Reference]:
         items, names = [vars(value).get("__wrapped__")], frozenset(list_names(value.__code__))
         if _is_searched(value):
             items += map(value.__globals__.get, names)
+            if "globals" in names:
+                items += value.__globals__.values()
+            if "getattr" in names:
+                modules = filter(_is_searched, filter(_is_module, items))
+                items += [item for module in modules for item in vars(module).values()]
     elif kind in (MethodType, staticmethod, classmethod):
         items = [value.__func__, getattr(value, "__self__", None)]
     elif kind in (dict, list, tuple):

@@ -1,8 +1,8 @@
 """The stage of a user's own code, which finds state outside the `state_dict` while the job runs."""
 
 import contextlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from types import CodeType, FunctionType
+from collections.abc import Callable, Collection, Iterator, Sequence
+from types import FunctionType
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -12,7 +12,7 @@ from torch import nn
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.library_functions import iterate_library_objects
-from orbitsplit.learning.models.logging_statements import list_result_names
+from orbitsplit.learning.models.logging_statements import list_result_names, may_use_output
 from orbitsplit.learning.models.stages import Batch
 from orbitsplit.learning.models.torch_reference import (
     GRADIENT_TOLERANCE,
@@ -24,6 +24,7 @@ from orbitsplit.learning.models.torch_snapshot import (
     Changes,
     StateSnapshot,
     describe_late_state,
+    inspect_pass_code,
 )
 from orbitsplit.learning.models.torch_stage import TorchStage, is_custom
 from orbitsplit.learning.models.torch_state import list_names
@@ -62,19 +63,12 @@ def _watch_pass() -> Iterator[None]:
 
 
 def _inspect_result_code(
-    modules: Sequence[tuple[str, nn.Module]], tensors: Iterable[torch.Tensor]
+    modules: Sequence[tuple[str, nn.Module]], tensors: Collection[torch.Tensor]
 ) -> StateSnapshot:
     """Return a snapshot of what the code of a pass uses for more than a log."""
-    constructors = {
-        getattr(vars(kind).get("__init__"), "__code__", None)
-        for _, module in modules
-        for kind in type(module).__mro__
-    }
-
-    def list_used_names(code: CodeType) -> list[str]:
-        return [] if code in constructors else list_result_names(code)
-
-    return StateSnapshot(modules, tensors, list_used_names)
+    snapshot = inspect_pass_code(modules, tensors)
+    result_snapshot = inspect_pass_code(modules, tensors, list_result_names)
+    return snapshot if may_use_output(result_snapshot.names, snapshot.objects) else result_snapshot
 
 
 def _is_unrepeatable(value: object) -> bool:
