@@ -18,7 +18,7 @@ The fingerprint runs on temporary memory, and takes frozen parameters and buffer
 
 Rejected: `copy.deepcopy` leaves hooks' closures on the original layers, and synthetic buffers are invalid as indices.
 
-Costs: each load calls the factory twice and reads version 0. Without that file, a model whose factory creates other frozen parameters or buffers is refused. The process keeps the modules of each load that shares tensors.
+Costs: each load calls the factory twice and reads version 0. Without that file, a model whose factory creates other frozen parameters or buffers is refused. The process keeps the modules of each load that shares tensors, unless [a deep copy is independent](module-state-between-runs.md).
 
 ## Test
 

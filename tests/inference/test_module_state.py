@@ -138,14 +138,7 @@ def test_loading_a_version_does_not_change_an_earlier_model(tmp_path, function_n
 
 
 @pytest.mark.filterwarnings("ignore:.*torch.jit")
-@pytest.mark.parametrize(
-    "kind",
-    ["Wrapper", "Lookup", "hooked"]
-    + [
-        pytest.param(kind, marks=pytest.mark.xfail(strict=True))
-        for kind in ("Timestamped", "Frozen", "Cached")
-    ],
-)
+@pytest.mark.parametrize("kind", ["Wrapper", "Lookup", "hooked", "Timestamped", "Frozen", "Cached"])
 def test_loaded_versions_are_correct_and_independent(tmp_path, kind):
     run = train_model(tmp_path / "run", "create_with_layer", kind=kind)
     model, clips = run.load_model(), torch.ones(2, *run.info["model"]["input_shape"])
@@ -217,6 +210,27 @@ def test_fingerprint_distinguishes_models_that_need_positive_values(front):
     assert is_other_function(*fingerprints)
 
 
+class FixedPoint(nn.Linear):
+    """`iteration_count` has a limit only so that the test ends."""
+
+    iteration_count = 0
+
+    def forward(self, values):
+        previous, state = values, torch.zeros_like(values)
+        while (state - previous).abs().max() > 1e-4 and self.iteration_count < 10_000:
+            previous, state = state, torch.sin(3 * super().forward(state) + values)
+            self.iteration_count += 1
+        return state
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its parameters are not the model's")
+def test_fingerprint_lets_an_iteration_converge():
+    model = FixedPoint(16, 16, bias=False)
+    nn.init.constant_(model.weight, 0.001)
+    compute_fingerprint(model, (16,), copy_state(model))
+    assert model.iteration_count < 10_000
+
+
 REPEATED_TOP_LEVEL = pytest.mark.xfail(
     strict=True, raises=InputError, reason="each load needs the top level's effect again"
 )
@@ -226,7 +240,9 @@ REPEATED_TOP_LEVEL = pytest.mark.xfail(
     ("function_name", "statement"),
     [
         ("create_with_options", ""),
-        pytest.param("create_with_backbone", "", marks=REPEATED_TOP_LEVEL),
+        ("create_with_backbone", ""),
+        ("create_with_layer", ""),
+        pytest.param("create_with_layer", "Wrapper = Lookup", marks=REPEATED_TOP_LEVEL),
         pytest.param(
             "create_with_options", "torch.backends.mkldnn.enabled = False", marks=REPEATED_TOP_LEVEL
         ),
@@ -244,9 +260,21 @@ def test_runs_load_if_the_top_level_can_run_only_once(tmp_path, function_name, s
         assert evaluate_run(run)["loss"] == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sys.modules keeps every copy")
-def test_global_layer_is_freed_with_its_model(tmp_path):
-    run = train_model(tmp_path / "run", "create_with_global_layer")
+RETAINED_MODULES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="sys.modules keeps every copy"
+)
+
+
+@pytest.mark.parametrize(
+    ("function_name", "arguments"),
+    [
+        ("create_with_global_layer", {}),
+        ("create_with_layer", {"kind": "Wrapper"}),
+        pytest.param("create_with_layer", {"kind": "hooked"}, marks=RETAINED_MODULES),
+    ],
+)
+def test_global_layer_is_freed_with_its_model(tmp_path, function_name, arguments):
+    run = train_model(tmp_path / "run", function_name, **arguments)
     reference = weakref.ref(run.load_model()[3])
     run.load_model()
     gc.collect()

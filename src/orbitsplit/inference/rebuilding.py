@@ -1,5 +1,7 @@
 """Calls a model's factory in the caller's process, whose hash seed and threads are not the job's."""
 
+import contextlib
+import copy
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -9,10 +11,16 @@ from torch import nn
 from orbitsplit.errors import InputError
 from orbitsplit.hash_seed import call_with_job_hash_seed, has_job_hash_seed
 from orbitsplit.learning.layout import Tensors
-from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint, is_other_function
+from orbitsplit.learning.models.torch_fingerprint import (
+    compute_fingerprint,
+    invalidate_state,
+    is_other_function,
+)
+from orbitsplit.learning.models.torch_snapshot import StateSnapshot, inspect_pass_code
 from orbitsplit.learning.seeding import digest_generators
 from orbitsplit.scenario.sources import discard_reusable_sources
 
+_MAX_REPETITION_COUNT = 2  # of a factory's call. Its first call may draw values that it caches.
 _ORDER_CAUSE = "it iterates over a set of strings: start Python with PYTHONHASHSEED=0, which gives the job's order"
 _INPUT_CAUSE = (
     "something that no hash records has changed, such as a directory's names, a file that a "
@@ -39,28 +47,70 @@ def rebuild_module(
     hash seed. Only it has the picklable `compute_reference`, which returns its fingerprint.
     """
     is_compared = bool(fingerprint) and not (compute_reference and has_job_hash_seed())
-    sample, generator_digest = create_module(), digest_generators()
-    model = create_module()
-    if digest_generators() != generator_digest and _list_constants(sample) != _list_constants(
-        model
-    ):
-        raise InputError(
-            f"{description} has random constants, and another thread of this program drew from "
-            "the global random generators while it ran. Give that thread its own generator"
-        )
+    sample, model = _create_module_pair(create_module, description)
+    model.train()  # As in a job, it clears a cache that the factory's call of `eval` has filled.
+    if not _list_state_addresses(sample).isdisjoint(_list_state_addresses(model)):
+        sample, model = _isolate_modules(sample, model, input_shape, initial_tensors)
     actual = compute_fingerprint(sample, input_shape, initial_tensors) if is_compared else []
     if compute_reference and is_other_function(actual, fingerprint):
         fingerprint = call_with_job_hash_seed(compute_reference)
     if is_other_function(actual, fingerprint):
-        causes = [] if initial_tensors else [_VERSION_CAUSE]
-        causes += [] if has_job_hash_seed() else [_ORDER_CAUSE]
-        causes += [] if compute_reference else [_INPUT_CAUSE]
+        causes = _format_causes(bool(initial_tensors), is_job_factory=compute_reference is None)
         raise InputError(
-            f"{description} gives another model here than in the job. Probably {'. Or '.join(causes)}"
+            f"{description} gives another model here than in the job. Probably {causes}"
         )
-    if not _list_state_addresses(sample).isdisjoint(_list_state_addresses(model)):
-        discard_reusable_sources()  # Otherwise the next version would be loaded into `model` too.
     return model
+
+
+def _format_causes(has_initial_tensors: bool, is_job_factory: bool) -> str:
+    causes = [] if has_initial_tensors else [_VERSION_CAUSE]
+    causes += [] if has_job_hash_seed() else [_ORDER_CAUSE]
+    causes += [_INPUT_CAUSE] if is_job_factory else []
+    return ". Or ".join(causes)
+
+
+def _create_module_pair(
+    create_module: Callable[[], nn.Sequential], description: str
+) -> tuple[nn.Sequential, nn.Sequential]:
+    """Return two instances whose constants no other thread has changed, or raise InputError."""
+    model, digest = create_module(), digest_generators()
+    for _ in range(_MAX_REPETITION_COUNT):
+        sample, sample_digest = model, digest
+        model, digest = create_module(), digest_generators()
+        if digest == sample_digest or _list_constants(sample) == _list_constants(model):
+            return sample, model
+    raise InputError(
+        f"{description} has random constants, and another thread of this program drew from "
+        "the global random generators while it ran. Give that thread its own generator"
+    )
+
+
+def _isolate_modules(
+    sample: nn.Sequential, model: nn.Sequential, input_shape: tuple[int, ...], tensors: Tensors
+) -> tuple[nn.Sequential, nn.Sequential]:
+    """Return instances that share no layer or tensor with those of a later load.
+
+    They are deep copies if a copy computes the same logits from `tensors` without the originals.
+    Otherwise they are the originals, and the next load executes the factory's modules again.
+    """
+    with contextlib.suppress(Exception):  # Some attributes, such as a lock, cannot be copied.
+        sample.train()
+        sample_copy, snapshot = copy.deepcopy(sample), _inspect_module(sample)
+        referenced_ids = map(id, _inspect_module(sample_copy).objects)
+        has_hook = any(each._backward_hooks for each in sample.parameters())  # A copy loses it.
+        if tensors and _list_state_addresses(sample).isdisjoint(referenced_ids) and not has_hook:
+            expected = compute_fingerprint(sample, input_shape, tensors)
+            with invalidate_state(sample):
+                actual = compute_fingerprint(sample_copy, input_shape, tensors)
+            # A later load would inherit a cache that the pass has filled.
+            if expected and actual == expected and not snapshot.find_changes():
+                return sample_copy, copy.deepcopy(model)
+    discard_reusable_sources()
+    return sample, model
+
+
+def _inspect_module(model: nn.Module) -> StateSnapshot:
+    return inspect_pass_code(list(model.named_modules()), model.state_dict(keep_vars=True).values())
 
 
 def _list_state_addresses(model: nn.Module) -> set[int]:

@@ -42,6 +42,15 @@ def compute_fingerprint(
 
 
 @contextlib.contextmanager
+def invalidate_state(model: nn.Module) -> Iterator[None]:
+    """Temporarily overwrite the `state_dict`, so that a result shows any use of it."""
+    with _preserve_state(model):
+        for tensor in model.state_dict().values():
+            tensor.fill_(math.nan if tensor.is_floating_point() else 1)
+        yield
+
+
+@contextlib.contextmanager
 def _preserve_state(model: nn.Module) -> Iterator[None]:
     """Give the `state_dict` temporary memory, because other instances may share its tensors."""
     state = {id(tensor): tensor for tensor in model.state_dict(keep_vars=True).values()}
