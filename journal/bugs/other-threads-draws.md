@@ -16,7 +16,7 @@ The global generators are seeded and restored, under a lock that only this packa
 
 The built-in model no longer touches the generators. In a program with several threads, a user's model is built twice: if the generators end differently and a constant differs too, it is refused. That costs a second call of the factory.
 
-**Still open:** a user's code has to be seeded, so another thread's values can repeat during that call. Considered and not built: a thread-local dispatch mode covers only those PyTorch operators that take a generator, and neither NumPy nor `random`; a new interpreter cannot return `load_model`'s result or call a progress callback.
+**Still open:** a user's code has to be seeded, so another thread's values can repeat during that call. A prototype passed a private generator to each random operator, through a thread-local dispatch mode. It reproduced `nn.Linear` and `torch.randn`, but gave other constants than the job for a factory that calls `torch.manual_seed`, and `native_dropout` takes no generator. So it would break programs with one thread, and it covers neither NumPy nor `random`. Not built: a new interpreter cannot return `load_model`'s result or call a progress callback.
 
 ## Test
 
