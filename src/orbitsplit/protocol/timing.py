@@ -157,6 +157,12 @@ def _list_crosslink_rates(scenario: Scenario, plan: ContactPlan) -> FloatArray:
     return rates if len(rates) else np.array([scenario.links.crosslink_kbit_s])
 
 
+def _estimate_light_time_us(plan: ContactPlan) -> int:
+    """Return the median of the plan's first crosslinks, but at least that of 6,000 km."""
+    delays_us = plan.blocks.get_block(0).crosslinks["delay_us"]
+    return max(20_000, int(np.median(delays_us)) if len(delays_us) else 0)
+
+
 def derive_timing(
     scenario: Scenario, plan: ContactPlan, sensors: Sensors, relay_count: int, learner: Learner
 ) -> Timing:
@@ -169,7 +175,9 @@ def derive_timing(
     min_tick_us = compute_transmission_us(MIN_TICK_BYTE_COUNT, kbit_s)
     scale_us = max(min(window_us, max(duration_us, 12 * min_tick_us)), 24 * slot_us)
     tick_us = round_up(scale_us // 12, slot_us)
-    hop_us = round_up(get_max_latency_us(scenario, "crosslink") + 20_000, slot_us)
+    hop_us = round_up(
+        get_max_latency_us(scenario, "crosslink") + _estimate_light_time_us(plan), slot_us
+    )
     record_bytes, blob_bytes = relay_count * RECORD_BYTES_PER_RELAY, _measure_round_state(learner)
 
     def compute_round_trip_us(byte_count: int) -> int:
