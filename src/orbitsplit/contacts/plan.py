@@ -135,6 +135,12 @@ class ContactPlan:
                 return min(starts_us)
         return end_index * BLOCK_US
 
+    def find_next_downlink_us(self, uplink: Contact, time_us: int) -> int:
+        """Return when the reverse of `uplink` next opens or, if not soon, when to ask again."""
+        contacts = self._get_block(time_us).list_link_contacts(uplink.destination, uplink.source)
+        starts_us = (contact.start_us for contact in contacts if contact.start_us > time_us)
+        return min(starts_us, default=(time_us // BLOCK_US + 1) * BLOCK_US)
+
     def list_neighbors(self, satellite: int, time_us: int) -> list[int]:
         """Return the satellites to which `satellite` has an open crosslink, in ascending order."""
         neighbors = []

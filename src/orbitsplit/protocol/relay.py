@@ -473,7 +473,7 @@ class Relay:
 
     def _upload_part(self, upload: Upload, contact: Contact, grant: m.UploadGrant | None) -> None:
         """Send a part, and then the next one or a query for the outcome."""
-        is_whole = upload.start == 0
+        is_whole, contact = upload.start == 0, self._selector.limit_uplink(contact)
         finish_us = upload.send_part(contact, grant)
         if is_whole and not upload.has_unsent_bytes():  # Only a fault can delay the outcome.
             retry_us = self._selector.choose_gateways(is_download=False).retry_us

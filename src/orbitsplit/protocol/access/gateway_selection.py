@@ -2,16 +2,20 @@
 
 On an uncontended link admission has nothing to decide, so it asks them all and needs no grant.
 A gateway that has reported itself as slow is the last choice, and only until another one rises.
+So is one whose planned link is far slower than another's, or that has no downlink for its replies.
 """
 
 import zlib
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from orbitsplit.contacts.plan import Contact
-from orbitsplit.protocol.access.budget import Budget
+from orbitsplit.protocol.access.budget import Budget, Request
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import DownloadRequest, UploadRequest
+from orbitsplit.units import NEVER_US, compute_transmission_us
 
 
 class Selection(NamedTuple):
@@ -42,6 +46,7 @@ class GatewaySelector:
             else:
                 contacts.append(contact)
         candidates = contacts or list(in_view)
+        inferior = self._list_inferior(candidates, is_download)
         is_uncontended = all(self._is_uncontended(item, is_download) for item in candidates)
         if is_uncontended:
             # Without another gateway, a repeat delays no one and finds a return at once.
@@ -50,6 +55,7 @@ class GatewaySelector:
                 key=lambda item: (
                     backoff.count_timeouts(item.destination),
                     self._is_slow(item.destination),
+                    item in inferior,
                     -item.end_us,
                 )
             )
@@ -57,10 +63,13 @@ class GatewaySelector:
         if is_uncontended or not contacts:
             retries_us.append(self._plan.find_next_rise_us(self._relay, now_us))
         else:
-            contacts = [max(contacts, key=self._rank_contact)] if contacts[1:] else contacts
+            if contacts[1:]:
+                contacts = [max(contacts, key=lambda item: self._rank_contact(item, inferior))]
             retries_us = [now_us + timing.request_timeout_us]
             if self._is_slow(contacts[0].destination):
                 retries_us.append(self._plan.find_next_rise_us(self._relay, now_us))
+        if contacts and not self._plan.get_contact(contacts[0].destination, context.node, now_us):
+            retries_us += [self._plan.find_next_downlink_us(item, now_us) for item in in_view]
         # The last bytes of a download arrive one slot after the end of its contact.
         retries_us += [contact.end_us + is_download * timing.slot_us for contact in contacts]
         return Selection(contacts, is_uncontended, min(retries_us))
@@ -72,6 +81,35 @@ class GatewaySelector:
         contacts = self.choose_gateways(is_download=False).contacts
         return bool(contacts) and not self._is_slow(contacts[0].destination)
 
+    def limit_uplink(self, uplink: Contact) -> Contact:
+        """Return `uplink` until a far faster one is in view, but for at least a tick."""
+        time_us = self._context.now_us
+        min_end_us = time_us + self._context.timing.tick_us
+        finish_us = min(uplink.end_us, time_us + _compute_transfer_us(self._uplink, uplink))
+        while max(time_us, min_end_us) < finish_us:
+            in_view = self._plan.list_relay_contacts(self._relay, time_us)
+            if uplink in self._list_inferior(in_view, is_download=False):
+                return replace(uplink, end_us=max(time_us, min_end_us))
+            time_us = self._plan.find_next_rise_us(self._relay, time_us)
+        return uplink
+
+    def _list_inferior(self, uplinks: list[Contact], is_download: bool) -> list[Contact]:
+        """Return those whose transfer takes over a tick more than twice the fastest one's."""
+        if not uplinks[1:]:
+            return []
+        durations_us = {item: self._estimate_transfer_us(item, is_download) for item in uplinks}
+        limit_us = 2 * min(durations_us.values()) + self._context.timing.tick_us
+        return [item for item in uplinks if durations_us[item] > limit_us]
+
+    def _estimate_transfer_us(self, uplink: Contact, is_download: bool) -> int:
+        time_us = max(self._context.now_us, uplink.start_us)
+        downlink = self._plan.get_contact(uplink.destination, uplink.source, time_us)
+        if downlink is None:
+            return NEVER_US
+        if is_download:
+            return _compute_transfer_us(self._downlink, downlink)
+        return _compute_transfer_us(self._uplink, uplink)
+
     def _is_slow(self, satellite: int) -> bool:
         return self._context.now_us < self.slow_until_us.get(satellite, 0)
 
@@ -82,7 +120,7 @@ class GatewaySelector:
         downlink = is_download and self._plan.get_contact(uplink.destination, node, now_us)
         return not (downlink and self._downlink.is_contended(downlink.kbit_s))
 
-    def _rank_contact(self, contact: Contact) -> tuple[bool, bool, bool, int]:
+    def _rank_contact(self, contact: Contact, inferior: list[Contact]) -> tuple[int, ...]:
         """Rendezvous hashing spreads a region's relays over the satellites that answer."""
         context, satellite = self._context, contact.destination
         key = zlib.crc32(b"%d/%d" % (self._relay, satellite))
@@ -90,5 +128,10 @@ class GatewaySelector:
             self.backoff.count_timeouts(satellite) < 2,
             contact.end_us - context.now_us > context.timing.tick_us,
             not self._is_slow(satellite),
+            contact not in inferior,
             key * 2654435761 % 2**32,
         )
+
+
+def _compute_transfer_us(budget: Budget[Request], contact: Contact) -> int:
+    return compute_transmission_us(budget.byte_count, min(contact.kbit_s, budget.kbit_s))

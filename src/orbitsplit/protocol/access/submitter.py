@@ -44,6 +44,7 @@ class Submitter:
         self._pending: dict[int, PendingRequest] = {}  # by relay
         self._next_search_us = 0
         self._search_count = 0
+        self._first_query_us = self._last_query_us = NEVER_US  # since the aggregator's last reply
 
     def handle_announcement(self, announcement: m.Announcement) -> bool:
         """Return whether `announcement` names a new aggregator, which gets the open requests."""
@@ -87,7 +88,23 @@ class Submitter:
             self._network.send(self._announcement.term.satellite, message, kind)
         self._context.advance_timer(self.search_aggregator, reply_us)
 
+    def record_query(self) -> None:
+        """Record a request that a reachable aggregator answers at once."""
+        if not self._is_querying():
+            self._first_query_us = self._context.now_us
+        self._last_query_us = self._context.now_us
+
+    def is_disconnected(self) -> bool:
+        """Return whether the queries have been unanswered for longer than a takeover takes."""
+        deadline_us = self._first_query_us + 2 * self._context.timing.failure_timeout_us
+        return self._is_querying() and self._context.now_us > deadline_us
+
+    def _is_querying(self) -> bool:
+        context = self._context
+        return 0 <= context.now_us - self._last_query_us <= context.timing.pass_window_us
+
     def cancel_search(self) -> None:
+        self._last_query_us = NEVER_US
         self._context.cancel_timers(self.search_aggregator)
 
     def search_aggregator(self) -> None:
@@ -107,6 +124,8 @@ class Submitter:
         self._network.multicast(queried.union(self._announcement.replicas), m.AggregatorQuery())
 
     def submit_request(self, message: m.Submission | m.BootQuery) -> None:
+        if isinstance(message, m.BootQuery):
+            self.record_query()
         request = self._get_request(message)
         request.attempt_count = 0
         self._await_reply(request, needs_query=True)

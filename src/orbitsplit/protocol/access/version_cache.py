@@ -81,6 +81,7 @@ class VersionCache:
             # A gateway that missed the announcement of a term gets no reply.
             reply_us = context.now_us + timing.control_round_trip_us + timing.link_timeout_us
             query = m.VersionQuery(self.latest - (not self.is_complete(self.latest)))
+            self._submitter.record_query()
             self._submitter.send_message(query, "control", reply_us)
 
     def restart_query(self) -> None:
