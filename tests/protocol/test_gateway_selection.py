@@ -9,7 +9,6 @@ from tests.seeded.promises import select_rows
 
 from orbitsplit.records import events
 
-OPEN = pytest.mark.xfail(strict=True, reason="relays stay with that gateway")
 RELAY_COUNT, END_S, ROUND_COUNT = 8, 6000, 20
 CONTENDED = {"links.satellite_uplink_kbit_s": 12, "links.satellite_downlink_kbit_s": 12}
 PARTITION = {"kind": "partition", "targets": ["satellite-8"], "at_s": 100, "duration_s": 2200}
@@ -40,9 +39,7 @@ def format_plan(uplink_kbit_s, downlink_kbit_s, pass_s):
         pytest.param((0.03, 0.03, WINDOW_S), CONTENDED, id="narrow_contended"),
         pytest.param((0.03, 64, 60), {}, id="narrow_in_gaps"),
         pytest.param((64, 0, WINDOW_S), CONTENDED, id="no_downlink"),
-        pytest.param(
-            (64, 64, WINDOW_S), CONTENDED | {"faults": [PARTITION]}, id="partitioned", marks=OPEN
-        ),
+        pytest.param((64, 64, WINDOW_S), CONTENDED | {"faults": [PARTITION]}, id="partitioned"),
     ],
 )
 def test_every_relay_is_in_most_versions(tmp_path, links, overrides):

@@ -183,9 +183,11 @@ class Satellite:
                 self._election.start_campaign(mechanism, message)
 
     def _warn_relay(self, node: int) -> None:
-        """Tell the relay once that this satellite has been found slow."""
+        """Tell the relay once that this satellite has been found slow, or is disconnected."""
         context = self._context
         until_us = self._network.slow_until_us.get(context.node, 0)
+        if self._submitter.is_disconnected():
+            until_us = max(until_us, context.now_us + context.timing.pass_window_us)
         if self._warned_until_us.get(node, 0) <= context.now_us < until_us:
             self._warned_until_us[node] = until_us
             context.send(node, m.SlowGateway(until_us))
