@@ -1,15 +1,16 @@
 """Code that works in a plain loop, although a job creates, forks and calls its objects otherwise."""
 
 import logging
+import threading
 
 import numpy as np
 import pytest
+from tests.experiment.studies import MODEL_SETTINGS, format_model, run_study, write_study
 
 from orbitsplit.errors import InputError
 from orbitsplit.learning.plugins.algorithm import load_algorithm
 from orbitsplit.learning.plugins.instances import create_plugin
 from orbitsplit.scenario import Factory
-from tests.experiment.studies import MODEL_SETTINGS, format_model, run_study, write_study
 
 EXTRAS_ALGORITHM = """
 class Plugin:
@@ -96,7 +97,6 @@ def write_extras_algorithm(write_plugin, method_name, default=""):
     return {"training.algorithm_factory": write_plugin(source), "stop.max_versions": 2}
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 def test_log_handlers_do_not_accumulate(write_plugin, tmp_path, logger):
     logger.addHandler(logging.FileHandler(tmp_path / "caller.log"))
     create_logging_plugins(write_plugin, tmp_path, "'object.log'")
@@ -111,7 +111,6 @@ def test_log_handlers_with_unique_file_names_do_not_accumulate(write_plugin, tmp
     assert len(logger.handlers) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @pytest.mark.parametrize("method_name", ["correct_change", "correct_gradient"])
 def test_extras_read_an_attribute_of_their_round(run_tiny, write_plugin, tmp_path, method_name):
     versions = []
@@ -129,7 +128,6 @@ def test_extras_read_an_attribute_of_the_loss(run_tiny, write_plugin):
     assert run.summary["status"] == "finished"
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 def test_refusal_of_extras_explains_the_first_call(load_tiny, write_plugin):
     scenario = load_tiny(write_extras_algorithm(write_plugin, "compute_loss"))
     with pytest.raises(InputError, match=r"no attribute 'norm'.*compute_loss"):
@@ -142,7 +140,6 @@ def test_random_augmentation_caches_a_layer(run_tiny, write_plugin):
     assert run.summary["status"] == "finished"
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 def test_refusal_of_a_pickled_tensor_names_a_working_alternative(run_tiny, write_plugin):
     def run_codec(save, load):
         factory = write_plugin(SERIALIZING_CODEC.format(save=save, load=load))
@@ -154,12 +151,16 @@ def test_refusal_of_a_pickled_tensor_names_a_working_alternative(run_tiny, write
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers inherit the model by a fork")
-def test_no_layer_is_called_without_its_thread(tmp_path):
+def test_no_layer_is_called_without_its_thread(tmp_path, monkeypatch, request):
     """TensorBoard's `SummaryWriter` deadlocks in a process that lacks its thread."""
+    test_finished = threading.Event()
+    monkeypatch.setattr("sys.test_finished", test_finished, raising=False)
+    request.addfinalizer(test_finished.set)
     header = f"""
-        import threading
+        import sys, threading
 
-        thread = threading.Thread(target=threading.Event().wait, daemon=True)
+        test_finished = getattr(sys, "test_finished", threading.Event())
+        thread = threading.Thread(target=test_finished.wait, daemon=True)
         thread.start()
 
         def record_thread_state():

@@ -15,6 +15,7 @@ from orbitsplit.scenario.clocks import PausedClock, reads_clock
 from orbitsplit.scenario.files import get_factory_source
 from orbitsplit.scenario.input_guard import InputGuard, get_guard
 from orbitsplit.scenario.keys import format_suggestion, format_value
+from orbitsplit.scenario.log_handlers import remove_duplicate_handlers
 from orbitsplit.scenario.module_copies import ModuleCopies, load_shared_copies
 from orbitsplit.scenario.sections.base import Section
 from orbitsplit.scenario.sources import Sources, reuse_sources
@@ -78,7 +79,8 @@ class Factory:
     def create_isolated_object(self, copies: ModuleCopies) -> Any:
         """Like `create_object`, in `copies` of the user's modules, which must be new."""
         copies.attach_sources(self.modules.sources)
-        return self._call_function(copies, ())
+        with remove_duplicate_handlers():
+            return self._call_function(copies, ())
 
     def _call_function(self, copies: ModuleCopies, values: tuple[object, ...]) -> Any:
         if self._guard:

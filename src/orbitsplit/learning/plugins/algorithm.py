@@ -4,6 +4,7 @@ The *broadcast* is part of each version's file, the *extras* are part of each pa
 state* stays on the relay's disk. So replication, audits and checkpoints cover all three.
 """
 
+import contextlib
 import math
 from collections.abc import Collection
 from dataclasses import dataclass, field
@@ -76,8 +77,7 @@ class Algorithm:
         context = RoundContext(
             0, 0, training.steps_per_round, training.learning_rate, base, broadcast, state
         )
-        change = {name: np.zeros_like(value) for name, value in parameters.items()}
-        extras = self._create_tensors("compute_extras", change, context)
+        extras = self._create_sample_extras(parameters, context)
         self.broadcast_layout, self.extras_layout, self.relay_state_layout = (
             Layout(tensors, list(tensors))
             for tensors in (self.initial_broadcast, extras, relay_state)
@@ -133,6 +133,31 @@ class Algorithm:
                 f'{description} has {", ".join(unused_names)}, which training.scheme = "central" '
                 'never calls; set training.algorithm_factory to "" or to an algorithm without them'
             )
+
+    def _create_sample_extras(self, parameters: Tensors, context: RoundContext) -> Tensors:
+        """Return extras with the shapes of every round's, which are needed before any round.
+
+        The earlier methods may reject a sample, so they get one only if `compute_extras` fails alone.
+        """
+        change = {name: np.zeros_like(value) for name, value in parameters.items()}
+        with contextlib.suppress(InputError):
+            return self._create_tensors("compute_extras", change, context)
+        generator = np.random.default_rng(0)
+        change = copy_tensors(
+            {name: generator.normal(0, 0.01, value.shape) for name, value in parameters.items()}
+        )
+        try:
+            if "correct_gradient" in self.methods:
+                for name, value in copy_tensors(parameters).items():
+                    arguments = name, change[name].copy(), value, context
+                    self._instance.call_method("correct_gradient", lambda _: None, *arguments)
+            change = self._create_tensors("correct_change", change, context) or change
+            return self._create_tensors("compute_extras", change, context)
+        except (InputError, PluginError) as error:
+            raise InputError(
+                f"{error}. This call has a sample change, to find the shapes of the extras. No "
+                "compute_loss precedes it, so an attribute which that method sets needs a default"
+            ) from error
 
     def _create_tensors(self, method_name: str, *values: object) -> Tensors:
         def convert_result(result: Any) -> Tensors:

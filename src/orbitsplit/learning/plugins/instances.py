@@ -41,6 +41,7 @@ Result = TypeVar("Result")
 MAX_SIZE_FACTOR = 16
 MAX_EXTRA_BYTE_COUNT = 1 << 20
 MISSPELLING_SIMILARITY = 0.85
+_ENCODER_HINT = ". A pickle of a PyTorch tensor contains its memory address, so use torch.save"
 # By pid: a forked process neither calls nor destroys its parent's objects, whose threads it lacks.
 _idle_witnesses = weakref.WeakKeyDictionary[Factory, dict[int, list[Witness]]]()
 # By role: the last session's calls, or None once their replay has failed.
@@ -149,8 +150,9 @@ class PluginInstance:
                 "file that changes, and no attribute or global variable from another node or "
                 "round. A job creates the object anew for each, so that state would be lost. Keep "
                 "it in a codec's bytes, an algorithm's targets, relay state or broadcast, or a "
-                "strategy's state, or reset it whenever `context` is another object "
-                "(docs/extending.md)"
+                "strategy's state, or reset it whenever `context` is another object. If it caches "
+                "an nn.Module, create that in __init__, because its constructor draws random values"
+                f"{_ENCODER_HINT if name == 'encode_tensor' else ''} (docs/extending.md)"
             )
         return result
 
