@@ -19,9 +19,9 @@ Each seed and set of arguments has its own copies, and the fingerprint comes fir
 The review of that fix found a regression: a top level with `torch.set_num_interop_threads` or `torch.library.Library(..., "DEF")` fails when it is repeated, so a program could not load a sweep's second seed. If new copies fail where earlier ones of the same files did not, the call now uses those. Their state is then shared again, and the fingerprint refuses a model that this changes.
 
 The loader also discarded the modules if the factory returned layers that its module keeps. Each load then repeated the top level, and `sys.modules` kept every copy. It now returns a deep copy of the model,
-if no code of a pass names an original, and the copy gives the same logits while the originals hold NaN. Cost: two copies and two passes of two clips for each such load.
+if no code of a pass names an original, and the copy gives the same logits while the originals hold NaN. Cost: two copies and two passes of two clips for each such load. The PyTorch settings that the modules leave are stored, and applied again at the next load.
 
-Still open: a model that fails that test, or cannot be copied, needs new modules for each load. So does a factory that changes a PyTorch setting, and a run without a fingerprint.
+Still open: a model that fails that test, or cannot be copied, needs new modules for each load. So does a run that has lost version 0.
 Removing old modules from `sys.modules` was rejected: `pickle` needs them while any of their layers lives.
 
 ## Test

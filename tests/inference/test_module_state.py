@@ -11,6 +11,7 @@ from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
 from torch import nn
 
 from orbitsplit import InputError, evaluate_run, run_job
+from orbitsplit.inference.loading import load_classifier
 from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint, is_other_function
 
 CODE = """
@@ -243,9 +244,7 @@ REPEATED_TOP_LEVEL = pytest.mark.xfail(
         ("create_with_backbone", ""),
         ("create_with_layer", ""),
         pytest.param("create_with_layer", "Wrapper = Lookup", marks=REPEATED_TOP_LEVEL),
-        pytest.param(
-            "create_with_options", "torch.backends.mkldnn.enabled = False", marks=REPEATED_TOP_LEVEL
-        ),
+        ("create_with_options", "torch.backends.mkldnn.enabled = False"),
     ],
 )
 def test_runs_load_if_the_top_level_can_run_only_once(tmp_path, function_name, statement):
@@ -258,6 +257,16 @@ def test_runs_load_if_the_top_level_can_run_only_once(tmp_path, function_name, s
         options = {"overrides": overrides | {"seed": seed}, "process_limit": 1, "report": False}
         run = run_job(TINY_SCENARIO_PATH, tmp_path / f"seed-{seed}", **options)
         assert evaluate_run(run)["loss"] == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
+
+
+def test_each_load_has_the_settings_of_the_top_level(tmp_path):
+    (path := tmp_path / "model.py").write_text(f"{CODE}\ntorch.backends.mkldnn.enabled = False")
+    overrides = {"model.factory": f"{path}:create_with_options", "stop.max_versions": 1}
+    options = {"overrides": overrides, "process_limit": 1, "report": False}
+    run = run_job(TINY_SCENARIO_PATH, tmp_path / "run", **options)
+    for _ in range(2):
+        assert not load_classifier(run, None, None).settings.uses_mkldnn
+        assert torch.backends.mkldnn.enabled
 
 
 RETAINED_MODULES = pytest.mark.xfail(

@@ -26,6 +26,7 @@ from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint
 from orbitsplit.learning.process_settings import (
     ProcessSettings,
+    apply_process_settings,
     isolate_caller,
     read_process_settings,
 )
@@ -35,16 +36,18 @@ from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.file_digests import hash_if_readable
 from orbitsplit.scenario.input_guard import watch_call
+from orbitsplit.scenario.module_copies import ModuleCopies
 from orbitsplit.scenario.opened_files import read_input_digests
 from orbitsplit.scenario.relocation import iterate_copies
 from orbitsplit.scenario.run_inputs import RunGuard
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.scenario.sections.learning import Model
-from orbitsplit.scenario.sources import discard_reusable_sources
 
 BATCH_SIZE = 64
 
 _Section = TypeVar("_Section", Data, Model)
+# A later load reuses the modules without executing their top level, but needs its effect.
+_factory_settings: dict[ModuleCopies, ProcessSettings] = {}
 
 
 @dataclass(frozen=True)
@@ -143,6 +146,8 @@ def _build_model(
         guard = _create_guard(run, settings, factory)
         settings = guard.scenario.model
         with guard.guard_factories():
+            modules = torch_model.load_model_factory(settings, run.settings["seed"]).modules
+            apply_process_settings(_factory_settings.setdefault(modules, read_process_settings()))
             model = rebuild_module(
                 _bind_factory(run, settings),
                 input_shape,
@@ -151,8 +156,7 @@ def _build_model(
                 f"{run.path}: model.factory = {settings.factory!r}",
                 functools.partial(_compute_reference, run.path, factory) if factory else None,
             )
-        if (process_settings := read_process_settings()) != ProcessSettings():
-            discard_reusable_sources()  # The next call needs the top level's effect too.
+        process_settings = _factory_settings[modules] = read_process_settings()
     try:
         load_state(model, tensors)
     except RuntimeError as error:
@@ -173,7 +177,7 @@ def _load_checked_version(run: Run, version: int) -> Tensors:
 def _load_fingerprint_tensors(run: Run) -> Tensors:
     """Return version 0, or none if it is lost. Most factories create the same values again."""
     with contextlib.suppress(InputError):
-        return _load_checked_version(run, 0) if run.info.get("model_fingerprint") else {}
+        return _load_checked_version(run, 0)
     return {}
 
 

@@ -193,13 +193,18 @@ def create_user_module(
     return create_converted_module(create_module, settings.cut, input_shape)
 
 
+def load_model_factory(settings: Model, seed: int) -> Factory:
+    seed_generators(CONSTRUCTION_SEED)  # for the top level of its file
+    factory = Factory("model.factory", str(settings.factory), settings.arguments, 2, seed)
+    factory.modules.enclose_late_import = seed_late_import
+    return factory
+
+
 def _call_factory(
     settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
 ) -> nn.Sequential:
     specification = str(settings.factory)
-    seed_generators(CONSTRUCTION_SEED)  # for the top level of its file
-    factory = Factory("model.factory", specification, settings.arguments, 2, seed)
-    factory.modules.enclose_late_import = seed_late_import
+    factory = load_model_factory(settings, seed)
     seed_generators(seed)
     model = factory.create_object(input_shape, class_count)
     torch.set_num_threads(1)  # The factory may have changed these.
