@@ -13,6 +13,7 @@ from tests.experiment.interruptions import (
 from tests.experiment.releases import read_file_states, resume_run, resume_sweep, unpack_directory
 
 from orbitsplit import InputError, load_run, run_job
+from orbitsplit.experiment.continuation.damaged_manifests import repair_manifests
 from orbitsplit.experiment.output_directory import lock_directory
 from orbitsplit.records.log import encode_frame, read_rows
 
@@ -140,3 +141,13 @@ def test_restored_manifests_have_the_bytes_of_their_release(tmp_path, format_ver
     overrides = {"training.scheme": "central"} if name == "central" else {}
     assert resume_run(directory, overrides | {"stop.max_versions": 8}).verdict.passed
     assert versions.items() <= read_versions(directory).items()
+
+
+def test_outdated_disks_replace_no_manifest(sources, tmp_path):
+    directory = shutil.copytree(sources / "long", tmp_path / "run")
+    shutil.rmtree(directory / "nodes")
+    shutil.copytree(sources / "short/nodes", directory / "nodes")
+    damage_manifests(directory)
+    versions = read_versions(directory)
+    repair_manifests(directory)
+    assert read_versions(directory) == versions
