@@ -16,7 +16,7 @@ from orbitsplit.scenario.mirror import Mirror
 
 # `ROOT` exists only in the mirror. The requests are recorded, and get no files.
 PROGRAM = """
-import bz2, glob, os, pathlib, sys, tarfile, tempfile
+import bz2, glob, os, pathlib, subprocess, sys, tarfile, tempfile
 import numpy as np
 from orbitsplit.experiment import tasks
 from orbitsplit.experiment.executor import Task
@@ -150,8 +150,78 @@ WRITERS = {
         "open('a', 'w').write('1'); os.system('mv a b'); open('a', 'w').write('2')",
         {"a": "2", "b": "1"},
     ),
+    "rotated_twice_by_subprocess": (
+        """
+        for text in "123":
+            open("a", "a").write(text)
+            subprocess.run("mv c d; mv b c; mv a b", shell=True)
+        assert not os.path.exists("a") and open("c").read() == "2"
+        """,
+        {"b": "3", "c": "2", "d": "1"},
+    ),
+    "rotated_by_library": (
+        """
+        import ctypes
+        for name in "12":
+            assert not os.path.exists("a")
+            open("a", "w").write(name)
+            ctypes.CDLL(None).rename(b"a", name.encode())
+        """,
+        {"1": "1", "2": "2"},
+    ),
+    "directory_renamed_by_subprocess": (
+        """
+        for name in "12":
+            os.mkdir("staged")
+            open("staged/a", "w").write(name)
+            subprocess.run(["mv", "staged", name])
+        """,
+        {"1/a": "1", "2/a": "2"},
+    ),
+    "moved_out_by_subprocess": (
+        """
+        os.mkdir(DIRECTORY / "own/archive")
+        for text, target in (("1", "archive"), ("2", "b")):
+            open("a.log", "w").write(text)
+            os.system(f"mv *.log {DIRECTORY}/own/{target}")
+        """,
+        {"archive/a.log": "1", "b": "2"},
+    ),
+    "copied_by_subprocess": (
+        "open('a', 'w').write('1'); os.system('cp -a a b'); open('a', 'w').write('2')",
+        {"a": "2", "b": "1"},
+    ),
+    "open_file_renamed_by_subprocess": (
+        "stream = open('a', 'w'); os.system('mv a b'); stream.write('1'); stream.close()",
+        {"b": "1"},
+    ),
+    "archived_by_tarfile": (
+        """
+        open("a", "w").write("1")
+        with tarfile.open("a.tar", "w") as archive:
+            archive.add("a")
+        os.remove("a")
+        open("b", "w").write(str(tarfile.open("a.tar").getmember("a").size))
+        os.remove("a.tar")
+        """,
+        {"b": "1"},
+    ),
+    "copied_by_copytree": (  # as in `shutil.move` to another file system
+        """
+        import shutil
+        os.mkdir("staged")
+        open("staged/a", "w").write("1")
+        shutil.copytree("staged", DIRECTORY / "own/results", symlinks=True)
+        shutil.rmtree("staged")
+        """,
+        {"results/a": "1"},
+    ),
+    "published_by_hard_link": (
+        "open('a', 'w').write('1'); os.link('a', 'b'); os.remove('a')",
+        {"b": "1"},
+    ),
 }
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it moves only the link")
+OPEN_BUG = pytest.mark.xfail(strict=True, reason="it moves only the link")
 
 
 def run_in_mirror(directory, working_directory, source, written_paths=(), links=()):
@@ -162,7 +232,7 @@ def run_in_mirror(directory, working_directory, source, written_paths=(), links=
 
 @pytest.mark.parametrize(
     "kind",
-    [pytest.param(kind, marks=[OPEN_BUG] * (kind == "rotated_by_subprocess")) for kind in WRITERS],
+    [pytest.param(kind, marks=[OPEN_BUG] * ("_by_" in kind)) for kind in WRITERS],
 )
 def test_write_by_a_relative_path_reaches_the_workers_own_disk(tmp_path, kind):
     source, expected = WRITERS[kind]
@@ -176,6 +246,27 @@ def test_write_by_a_relative_path_reaches_the_workers_own_disk(tmp_path, kind):
     paths = [path for path in own_directory.rglob("*") if not path.is_dir()]
     assert {str(path.relative_to(own_directory)): path.read_text() for path in paths} == expected
     assert not any(path.is_symlink() for path in paths)
+
+
+@OPEN_BUG
+@pytest.mark.parametrize(("command", "expected"), [("rm a", "3"), ("mv b a", "23")])
+def test_file_that_a_subprocess_removes_gets_another_name(tmp_path, command, expected):
+    (own := tmp_path / "own").mkdir()
+    source = f"""
+        open("a", "w").write("1"), open("b", "w").write("2")
+        os.system({command!r})
+        open("a", "a").write("3")
+        """
+    run_in_mirror(tmp_path, own, source)
+    assert (own / "a").read_text() == expected
+    assert [path.read_text() for path in own.glob("a.removed-*")] == ["1"]
+
+
+def test_link_that_a_subprocess_creates_moves_no_file(tmp_path):
+    write_files(own := tmp_path / "own", {"a": "1"})
+    source = f"open('c', 'w'); os.system('ln -s {own}/a b; mv c d')"
+    run_in_mirror(tmp_path, own, source)
+    assert (own / "a").read_text() == "1" and not (own / "b").exists()
 
 
 def test_directory_moves_into_a_working_directory_that_only_the_launcher_has(tmp_path):

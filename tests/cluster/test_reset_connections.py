@@ -3,7 +3,9 @@
 import contextlib
 import itertools
 import socket
+import socketserver
 import struct
+import threading
 from types import SimpleNamespace
 
 import pytest
@@ -48,6 +50,20 @@ if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
         if stream in outgoing
         else sendmsg(stream, buffers, *rest)
     )
+"""
+
+# Every connection of this worker to another one ends at `FIREWALL_ADDRESS`. Only its agent has a
+# short timeout, so that load fences no other machine.
+FIREWALL = """
+import socket, sys
+from orbitsplit.backends.cluster import reachability
+
+if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
+    connect_ex, create_reachability = socket.socket.connect_ex, reachability.Reachability
+    socket.socket.connect_ex = lambda self, target: connect_ex(
+        self, FIREWALL_ADDRESS if self.family == socket.AF_INET else target
+    )
+    reachability.Reachability = lambda timeout_s: create_reachability(timeout_s / 15)
 """
 
 
@@ -171,6 +187,23 @@ def test_machine_that_gets_no_frame_through_is_unreachable():
                 machines = reachability.list_unreachable({1: listener.getsockname()})
                 proxy.forward_bytes()
     assert machines == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="a probe carries no bytes")
+def test_spread_job_fences_a_machine_that_gets_no_frame_through(
+    start_cluster, scenario_path, tmp_path, request
+):
+    # Closing a connection with unread bytes resets it.
+    firewall = socketserver.ThreadingTCPServer(("127.0.0.1", 0), lambda stream, *_: stream.recv(1))
+    firewall.daemon_threads = True
+    threading.Thread(target=firewall.serve_forever).start()
+    request.addfinalizer(firewall.server_close)
+    request.addfinalizer(firewall.shutdown)
+    source = f"FIREWALL_ADDRESS = {firewall.server_address}\n{FIREWALL}"
+    cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
+    arguments = ["run", scenario_path, "--output", tmp_path / "run", "--processes=6"]
+    assert cluster.start_command(*arguments, placement="spread").wait(WAIT_TIMEOUT_S) == 0
+    assert read_json(tmp_path / "run/summary.json")["lost_machine_count"] == 1
 
 
 def test_spread_job_has_the_digest_of_one_machine(start_cluster, scenario_path, tmp_path):

@@ -50,6 +50,18 @@ DIRECTORY = Path({directory})
 def write_logs():
     subprocess.run(f"printf 3 > {{DIRECTORY}}/logs/{{uuid.uuid4()}}.log", shell=True, check=True)
 """
+ROTATION = """
+import subprocess, uuid
+DIRECTORY = Path({directory}) / "logs"
+
+def write_logs():
+    path = DIRECTORY / uuid.uuid4().hex
+    for text in "12":
+        with open(path, "a") as stream:
+            stream.write(text)
+        subprocess.run(["mv", path, path.with_suffix("." + text)], check=True)
+        assert not path.exists() and path.with_suffix("." + text).read_text() == text
+"""
 CONDITIONAL_HEADER = """
 import fcntl, os
 PATH = Path({directory}) / "results.csv"
@@ -109,6 +121,14 @@ def test_subprocess_files_exist_when_the_command_returns(cluster, tmp_path, dire
     contents = [path.read_text() for path in study.glob("logs/*.log")]
     assert len(contents) >= 2 and set(contents) == {"3"}
     assert not list(study.rglob("*.recovered-*"))
+
+
+@pytest.mark.xfail(strict=True, reason="it moves only the link")
+@pytest.mark.parametrize("directory", ["'.'", "Path(__file__).parent"])
+def test_subprocess_renames_the_users_file(cluster, tmp_path, directory):
+    run_sweep(cluster, study := tmp_path / "study", ROTATION, directory, [1, 2, 3, 4])
+    contents = {(path.suffix, path.read_text()) for path in study.glob("logs/*")}
+    assert contents == {(".1", "1"), (".2", "2"), (".txt", "")}
 
 
 def test_subprocess_files_of_a_spread_job_are_kept(cluster, tmp_path):
