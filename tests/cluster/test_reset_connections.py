@@ -177,7 +177,6 @@ def test_last_frame_is_retransmitted_without_a_later_call():
         assert host.proxy.reset_count == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a probe carries no bytes")
 def test_machine_that_gets_no_frame_through_is_unreachable():
     with wire.create_listener("127.0.0.1") as agent, wire.create_listener("127.0.0.1") as listener:
         proxy = Proxy(listener, agent.getsockname(), itertools.repeat(1))
@@ -189,7 +188,25 @@ def test_machine_that_gets_no_frame_through_is_unreachable():
     assert machines == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="a probe carries no bytes")
+def test_resets_do_not_count_while_the_job_progresses():
+    with wire.create_listener("127.0.0.1") as agent, wire.create_listener("127.0.0.1") as listener:
+        reachability = Reachability(timeout_s=0)
+        with contextlib.closing(Proxy(listener, agent.getsockname(), itertools.repeat(1))) as proxy:
+            for index in range(40):
+                assert not reachability.list_unreachable({1: listener.getsockname()}, index // 8)
+                proxy.forward_bytes()
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_agent_is_reachable_during_a_long_slot(is_busy):
+    with wire.create_listener("127.0.0.1") as listener:
+        reachability, other = Reachability(timeout_s=0), Reachability(timeout_s=0)
+        for _ in range(40):
+            assert not reachability.list_unreachable({1: listener.getsockname()})
+            if not is_busy:
+                other.accept_probes(listener, 1)
+
+
 def test_spread_job_fences_a_machine_that_gets_no_frame_through(
     start_cluster, scenario_path, tmp_path, request
 ):

@@ -7,6 +7,7 @@ its hosts die with it. Their disks stay, so that a resumed job can collect them.
 import contextlib
 import gc
 import os
+import resource
 import socket
 import sys
 from functools import partial
@@ -17,7 +18,7 @@ import msgspec
 from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
-from orbitsplit.backends.cluster.reachability import Reachability, accept_probes
+from orbitsplit.backends.cluster.reachability import Reachability
 from orbitsplit.backends.cluster.remote_host import run_remote_host
 from orbitsplit.backends.cluster.tls import create_context
 from orbitsplit.backends.forking import ChildTable
@@ -106,8 +107,10 @@ class Agent:
             case frames.AgentProbe():
                 self._pool_poller.dispatch_events(0)
                 self._watchdog.kill_hung_processes(self._world.scenario.runtime.hang_timeout_s)
-                accept_probes(self._listener)
-                unreachable_machines = self._reachability.list_unreachable(request.addresses)
+                self._reachability.accept_probes(self._listener, len(request.addresses))
+                unreachable_machines = self._reachability.list_unreachable(
+                    request.addresses, request.progress_count
+                )
                 return frames.ProbeReply(unreachable_machines, get_step_time_ns())
             case frames.ReadDisks():
                 return self._read_disks(request.is_inherited)
@@ -171,6 +174,8 @@ def main() -> None:
     settings = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=AgentSettings)
     if settings.source_digest != SOURCE_DIGEST:
         sys.exit("this machine now has another version of orbitsplit than the launcher")
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))  # for `Reachability`
     with open(create_table_file(), "rb") as table_file:
         StepTimes.current = StepTimes(table_file.fileno())
     with socket.socket(fileno=settings.listener_descriptor) as listener:

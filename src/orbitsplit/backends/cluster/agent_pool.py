@@ -45,6 +45,7 @@ class AgentPool:
         self._remote_steps = RemoteSteps()
         self._last_error = ""
         self.lost_count = 0
+        self.progress_count = 0  # for `AgentProbe`
         for machine, (address, port) in enumerate(group.addresses):
             try:
                 self._streams[machine] = wire.connect_listener(
@@ -83,7 +84,7 @@ class AgentPool:
                 others = {
                     key: self._group.addresses[key] for key in self._streams if key != machine
                 }
-                agent.send(frames.AgentProbe(others))
+                agent.send(frames.AgentProbe(others, self.progress_count))
                 self._probe_times_s[machine] = now_s
             except OSError as error:
                 self.drop_machine(machine, error)

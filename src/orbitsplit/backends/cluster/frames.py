@@ -36,6 +36,7 @@ class AgentProbe(Frame):
     """Tests that the machine answers, and lets its watchdog run."""
 
     addresses: dict[int, tuple[str, int]]  # of the other agents
+    progress_count: int  # of the hosts' requests that the root has served
 
 
 class PrepareWorld(Frame):

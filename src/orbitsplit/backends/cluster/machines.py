@@ -197,6 +197,7 @@ class ClusterSpawner:
 
     def _serve_request(self, host: int, header: memoryview, payload: memoryview) -> None:
         request, connection = _decode_request(header), self._connections[host][1]
+        self._agents.progress_count += 1
         try:
             if isinstance(request, frames.ReadLog):
                 connection.send_frame(frames.LogContent(self._logs.read_file(request.name)))
