@@ -221,7 +221,7 @@ WRITERS = {
         {"b": "1"},
     ),
 }
-OPEN_BUG = pytest.mark.xfail(strict=True, reason="it moves only the link")
+OPEN_BUG = pytest.mark.xfail(strict=True, reason="a subprocess sees only the link")
 
 
 def run_in_mirror(directory, working_directory, source, written_paths=(), links=()):
@@ -230,10 +230,7 @@ def run_in_mirror(directory, working_directory, source, written_paths=(), links=
     subprocess.run([sys.executable, "-c", PROGRAM, directory, textwrap.dedent(source)], check=True)
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [pytest.param(kind, marks=[OPEN_BUG] * ("_by_" in kind)) for kind in WRITERS],
-)
+@pytest.mark.parametrize("kind", WRITERS)
 def test_write_by_a_relative_path_reaches_the_workers_own_disk(tmp_path, kind):
     source, expected = WRITERS[kind]
     (own_directory := tmp_path / "own").mkdir()
@@ -248,7 +245,6 @@ def test_write_by_a_relative_path_reaches_the_workers_own_disk(tmp_path, kind):
     assert not any(path.is_symlink() for path in paths)
 
 
-@OPEN_BUG
 @pytest.mark.parametrize(("command", "expected"), [("rm a", "3"), ("mv b a", "23")])
 def test_file_that_a_subprocess_removes_gets_another_name(tmp_path, command, expected):
     (own := tmp_path / "own").mkdir()
@@ -260,6 +256,44 @@ def test_file_that_a_subprocess_removes_gets_another_name(tmp_path, command, exp
     run_in_mirror(tmp_path, own, source)
     assert (own / "a").read_text() == expected
     assert [path.read_text() for path in own.glob("a.removed-*")] == ["1"]
+
+
+@OPEN_BUG
+@pytest.mark.parametrize(
+    "source",
+    [
+        "os.system('tar cf a.tar a'); assert tarfile.open('a.tar').getmember('a').size == 1",
+        "os.system('sh -c \"rm a\"'); assert not os.access(DIRECTORY / 'own/a', os.F_OK)",
+    ],
+)
+def test_subprocess_acts_on_the_own_file(tmp_path, source):
+    (own := tmp_path / "own").mkdir()
+    run_in_mirror(tmp_path, own, f"open('a', 'w').write('1'); {source}")
+
+
+def test_subprocess_does_not_replace_a_file_that_the_code_has_not_seen(tmp_path):
+    write_files(own := tmp_path / "own", {"b": "own"})
+    source = "open('a', 'w').write('1'); os.system('mv a b'); open('b', 'a').write('2')"
+    run_in_mirror(tmp_path, own, source)
+    assert [path.read_text() for path in sorted(own.iterdir())] == ["own", "12"]
+
+
+def test_equal_appends_of_two_workers_subprocesses_are_both_kept(tmp_path):
+    (own := tmp_path / "own").mkdir()
+    for name in ("session-1", "session-2"):
+        (tmp_path / name).mkdir()
+        run_in_mirror(tmp_path / name, own, "os.system('printf 1 >> a')")
+    remove_orphaned_sessions(tmp_path)
+    assert (own / "a").read_text() == "11"
+
+
+def test_links_are_recovered_from_a_linked_scratch_directory(tmp_path):
+    (own := tmp_path / "own").mkdir()
+    (directory := tmp_path / "session-1").mkdir()
+    (tmp_path / "scratch").symlink_to(tmp_path)
+    run_in_mirror(directory, own, "open('a', 'w').write('1'); os.symlink('a', 'latest')")
+    remove_orphaned_sessions(tmp_path / "scratch")
+    assert {path.name: path.read_text() for path in own.iterdir()} == {"a": "1", "latest": "1"}
 
 
 def test_link_that_a_subprocess_creates_moves_no_file(tmp_path):

@@ -123,7 +123,6 @@ def test_subprocess_files_exist_when_the_command_returns(cluster, tmp_path, dire
     assert not list(study.rglob("*.recovered-*"))
 
 
-@pytest.mark.xfail(strict=True, reason="it moves only the link")
 @pytest.mark.parametrize("directory", ["'.'", "Path(__file__).parent"])
 def test_subprocess_renames_the_users_file(cluster, tmp_path, directory):
     run_sweep(cluster, study := tmp_path / "study", ROTATION, directory, [1, 2, 3, 4])

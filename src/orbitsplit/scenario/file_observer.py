@@ -12,7 +12,7 @@ from types import FrameType
 from typing import Any
 
 from orbitsplit.errors import is_user_file
-from orbitsplit.scenario import mirror_links
+from orbitsplit.scenario import mirror_links, mirror_moves
 from orbitsplit.scenario.file_requests import FileRequest
 from orbitsplit.scenario.mapped_writes import MAPPED_WRITE_EVENT
 from orbitsplit.scenario.module_copies import ModuleCopies, get_active_copies, get_frame_copies
@@ -33,7 +33,12 @@ _EVENTS = frozenset(("open", "os.rename", "sqlite3.connect", "pickle.find_class"
 _WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 # What these open is a library's own file, or source text for a traceback or for `inspect`.
 _IGNORED_CALLERS = {("importlib._bootstrap", "_find_and_load"), ("linecache", "updatecache")}
-_OWN_MODULES = (Sources.__module__, FileRequest.__module__, mirror_links.__name__)
+_OWN_MODULES = (
+    Sources.__module__,
+    FileRequest.__module__,
+    mirror_links.__name__,
+    mirror_moves.__name__,
+)
 
 
 class _ThreadState(threading.local):

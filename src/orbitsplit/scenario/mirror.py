@@ -19,11 +19,10 @@ import msgspec
 
 from orbitsplit.errors import JobError
 from orbitsplit.records.layout import MIRROR_FILE
-from orbitsplit.scenario import mirror_links
+from orbitsplit.scenario import mirror_links, mirror_moves
 from orbitsplit.scenario.file_digests import is_changed_since, read_file_clock_ns
 from orbitsplit.scenario.file_requests import FileRequest, RequestKind, has_content, wait_for_reply
 from orbitsplit.scenario.mirror_entries import DirectoryIterator
-from orbitsplit.scenario.mirror_recovery import ROOT_MARKER_SUFFIX
 from orbitsplit.scenario.opened_files import OpenedFile, is_library_file
 from orbitsplit.scenario.sources import MODULE_PREFIX
 from orbitsplit.scenario.written_paths import is_written_path
@@ -67,7 +66,8 @@ def enter_mirror(directory: Path) -> None:
     others = [entry for entry in sys.path if os.path.abspath(entry) != os.getcwd()]
     sys.path[:] = [*(_root + entry for entry in _mirror.import_directories), *others]
     os.makedirs(_root + _mirror.working_directory, exist_ok=True)
-    Path(_root + ROOT_MARKER_SUFFIX).touch()
+    os.makedirs(_root + mirror_links.RECORD_SUFFIX, exist_ok=True)
+    Path(_root + mirror_links.ROOT_MARKER_SUFFIX).touch()
     os.chdir(_root + _mirror.working_directory)
     # The code may name files by their absolute paths.
     builtins.open = io.open = functools.partial(_open_file, io.open)
@@ -78,6 +78,8 @@ def enter_mirror(directory: Path) -> None:
         setattr(os, name, functools.partial(_list_directory, getattr(os, name)))
     for name in ("rename", "replace"):
         setattr(os, name, functools.partial(_rename_path, getattr(os, name)))
+    for name in ("link", "symlink"):
+        setattr(os, name, functools.partial(_create_link, getattr(os, name)))
     _replace_bound_functions()
     sys.addaudithook(_handle_event)
 
@@ -105,7 +107,9 @@ def restore_path(path: str) -> str:
 
 def fetch_file(path: str) -> str:
     """Like `redirect_path`, after asking the launcher for a file that the user's code looks for."""
-    if (launcher_path := _find_launcher_path(path)) and not has_content(_root + launcher_path):
+    if launcher_path := _find_launcher_path(path):
+        mirror_moves.update_entry(_root, _root + launcher_path)
+    if launcher_path and not has_content(_root + launcher_path):
         if launcher_path in _mirror.written_paths and os.access(launcher_path, os.F_OK):
             os.makedirs(os.path.dirname(_root + launcher_path), exist_ok=True)
             share_file(_root + launcher_path, may_create=True)  # The launcher does not send it.
@@ -142,11 +146,21 @@ def share_file(path: str, may_create: bool = False) -> str:
     """
     if not (_root and path) or "\0" in path:
         return path
-    copy = redirect_path(mirror_links.normalize_path(path))
+    absolute_path = mirror_links.normalize_path(path)
+    mirror_moves.update_entry(_root, _root + restore_path(absolute_path))
+    copy = redirect_path(absolute_path)
     if not copy.startswith(f"{_root}/"):
         return path
     may_create = may_create and copy not in _hidden_paths
     return mirror_links.link_copy(_root, copy, may_create, fetch_write_status)
+
+
+def find_command_links(
+    directory: object, words: Iterable[object]
+) -> mirror_moves.CommandLinks | None:
+    """Precede the start of a subprocess. Return None if this process has no mirror."""
+    paths = (path for path in map(_decode_path, words) if "\0" not in path)
+    return mirror_moves.CommandLinks(_root, _decode_path(directory), paths) if _root else None
 
 
 def fetch_module(name: str, directories: Iterable[str]) -> bool:
@@ -281,6 +295,17 @@ def _rename_path(function: Callable[..., None], /, src: Any, dst: Any, **keyword
     return mirror_links.move_file(_root, source, target)
 
 
+def _create_link(
+    function: Callable[..., None], /, src: Any, dst: Any, *values: Any, **keywords: Any
+) -> None:
+    """The parameters are those of `os.link` and `os.symlink`, which can duplicate a mirror's link."""
+    function(src, dst, *values, **keywords)
+    path = os.fsdecode(dst)
+    is_duplicate = mirror_links.read_own_path(path) and not mirror_links.is_linked(_root, path)
+    if is_duplicate and is_user_call(sys._getframe()):
+        mirror_moves.replace_by_copy(path)
+
+
 def _share_entry(path: str, may_create: bool = False) -> None:
     """Precede a removal or renaming, which does not follow a symbolic link."""
     if not mirror_links.link_entry(_root, redirect_path(path)):
@@ -293,6 +318,8 @@ def _inspect_path(function: Callable[..., Any], /, path: Any, **keywords: Any) -
     is_mirrored = not os.path.isabs(text) or text.startswith(f"{_root}/")
     if text and (is_mirrored or not os.access(text, os.F_OK)):
         path = _look_for_file(text)
+        if sys._getframe(1).f_globals.get("__name__") == "tarfile":  # It would store only the link.
+            path = mirror_links.read_own_path(path) or path
     return function(path, **keywords)
 
 

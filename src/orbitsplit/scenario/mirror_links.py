@@ -5,6 +5,7 @@
 
 import contextlib
 import errno
+import hashlib
 import io
 import os
 import shutil
@@ -14,6 +15,10 @@ from pathlib import Path
 
 from orbitsplit.scenario.file_digests import is_changed_since
 from orbitsplit.scenario.file_requests import has_content, is_requested_copy
+
+ROOT_MARKER_SUFFIX = ".orbitsplit-mirror"  # of an empty file beside each mirror's root
+RECORD_SUFFIX = ".links"  # of a directory beside the root, with an entry for each linked path
+_TARGET_PREFIX = "/./."  # It tells a link to an own file from one that the user's code creates.
 
 
 def link_copy(root: str, path: str, may_create: bool, is_written: Callable[[str], bool]) -> str:
@@ -32,7 +37,7 @@ def link_copy(root: str, path: str, may_create: bool, is_written: Callable[[str]
         else:
             is_shared = may_create and os.access(f"{os.path.dirname(own_path)}/", os.W_OK)
         if is_shared:
-            _replace_by_link(copy, own_path)
+            link_own_file(root, own_path)
     return os.path.realpath(copy)
 
 
@@ -54,12 +59,25 @@ def is_outdated_copy(root: str, path: str) -> bool:
 
 def is_linked(root: str, path: str) -> bool:
     """Return whether the mirror's `path` is a link to the own file of the same name."""
-    return os.path.islink(path) and root + os.readlink(path) == _resolve_parent(path)
+    return bool(own_path := read_own_path(path)) and root + own_path == resolve_parent(path)
+
+
+def was_linked(root: str, own_path: str) -> bool:
+    """Return whether the mirror has ever had a link to `own_path`."""
+    return os.access(_name_record(root, own_path), os.F_OK)
+
+
+def read_own_path(path: str) -> str:
+    """Return the target of a link from `link_own_file`, wherever it is now, or an empty string."""
+    with contextlib.suppress(OSError):
+        if (target := os.readlink(path)).startswith(f"{_TARGET_PREFIX}/"):
+            return target.removeprefix(_TARGET_PREFIX)
+    return ""
 
 
 def repeat_on_own_disk(root: str, event: str, path: str) -> None:
     """Precede the audited `os.mkdir`, `os.rmdir` or `os.remove` of the mirror's `path`."""
-    own_path = _resolve_parent(path).removeprefix(root)
+    own_path = resolve_parent(path).removeprefix(root)
     with contextlib.suppress(OSError):
         if event == "os.mkdir":
             os.mkdir(own_path)
@@ -72,7 +90,7 @@ def repeat_on_own_disk(root: str, event: str, path: str) -> None:
 def move_file(root: str, source: str, target: str) -> None:
     """Replace `target` atomically. Each path may be a link of the mirror, or outside the mirror."""
     real_source, real_target = (
-        os.readlink(path) if is_linked(root, path) else path for path in (source, target)
+        read_own_path(path) if is_linked(root, path) else path for path in (source, target)
     )
     try:
         os.replace(real_source, real_target)
@@ -87,7 +105,7 @@ def move_file(root: str, source: str, target: str) -> None:
 
 def move_directory(root: str, source: str, target: str) -> None:
     """Rename the worker's own directory, and move the mirror's entries to their new paths."""
-    own_source, own_target = (_resolve_parent(path).removeprefix(root) for path in (source, target))
+    own_source, own_target = (resolve_parent(path).removeprefix(root) for path in (source, target))
     if not (os.access(own_source, os.F_OK) and os.access(os.path.dirname(own_target), os.W_OK)):
         return os.rename(source, target)
     os.rename(own_source, own_target)
@@ -101,21 +119,21 @@ def move_directory(root: str, source: str, target: str) -> None:
             is_own_file = is_linked(root, f"{directory}/{name}")
             os.replace(f"{directory}/{name}", path := f"{new_directory}/{name}")
             if is_own_file:
-                _replace_by_link(path, path.removeprefix(root))
+                link_own_file(root, path.removeprefix(root))
         os.rmdir(directory)
     if target.startswith(f"{root}/") and not source.startswith(f"{root}/"):
         for directory, _, names in os.walk(own_target):
             os.makedirs(root + directory, exist_ok=True)
             for path in (f"{directory}/{name}" for name in names):
                 if not has_content(root + path):
-                    _replace_by_link(root + path, path)
+                    link_own_file(root, path)
     return None
 
 
 def normalize_path(path: str) -> str:
     """Return an absolute path. A `..` after a symbolic link leads to the parent of its target."""
     has_parent_reference = os.pardir in path.split("/")
-    return os.path.abspath(_resolve_parent(path.rstrip("/")) if has_parent_reference else path)
+    return os.path.abspath(resolve_parent(path.rstrip("/")) if has_parent_reference else path)
 
 
 def link_entry(root: str, path: str) -> bool:
@@ -123,16 +141,27 @@ def link_entry(root: str, path: str) -> bool:
 
     Return whether it does. A removal or renaming then applies to the user's link.
     """
-    own_path = (entry := _resolve_parent(path)).removeprefix(root)
+    own_path = (entry := resolve_parent(path)).removeprefix(root)
     is_users_link = os.path.islink(entry) and os.readlink(entry).startswith(f"{root}/")
     if is_users_link and own_path != entry:
         with contextlib.suppress(OSError):
             os.readlink(own_path)  # It raises OSError unless the worker has that link too.
-            _replace_by_link(entry, own_path)
+            link_own_file(root, own_path)
     return is_users_link
 
 
-def _resolve_parent(path: str) -> str:
+def link_own_file(root: str, own_path: str) -> None:
+    io.FileIO(_name_record(root, own_path), "a").close()
+    replace_by_symlink(root, root + own_path, _TARGET_PREFIX + own_path)
+
+
+def replace_by_symlink(root: str, path: str, target_path: str) -> None:
+    """The link is staged outside the mirror, where `mirror_moves` would take it for a moved one."""
+    os.symlink(target_path, link_path := _name_staged_file(_name_record(root, path)))
+    os.replace(link_path, path)
+
+
+def resolve_parent(path: str) -> str:
     directory, name = os.path.split(path)
     return os.path.join(os.path.realpath(directory), name)
 
@@ -143,9 +172,8 @@ def _is_equal(first_path: str, second_path: str) -> bool:
         return first.readall() == second.readall()
 
 
-def _replace_by_link(path: str, target_path: str) -> None:
-    os.symlink(target_path, link_path := _name_staged_file(path))
-    os.replace(link_path, path)
+def _name_record(root: str, path: str) -> str:
+    return f"{root}{RECORD_SUFFIX}/{hashlib.sha256(os.fsencode(path)).hexdigest()}"
 
 
 def _name_staged_file(path: str) -> str:

@@ -18,8 +18,9 @@ from orbitsplit.scenario.file_requests import (
     PLACEHOLDER_TIME_NS,
     UNCHANGED_TIME_NS,
 )
+from orbitsplit.scenario.mirror_links import ROOT_MARKER_SUFFIX
+from orbitsplit.scenario.mirror_moves import apply_moves
 
-ROOT_MARKER_SUFFIX = ".orbitsplit-mirror"  # of an empty file beside each mirror's root
 _SENT_TIMES_NS = (PLACEHOLDER_TIME_NS, UNCHANGED_TIME_NS, CHANGED_TIME_NS)
 
 _logger = logging.getLogger(__name__)
@@ -33,13 +34,14 @@ def remove_with_mirrors(directory: Path) -> None:
 
 def recover_files(directory: Path) -> None:
     """Copy each written file of the mirrors under `directory` once. No file is overwritten."""
-    for parent, _, names in os.walk(directory):
+    for parent, _, names in os.walk(directory.resolve()):
         for name in names:
             if name.endswith(ROOT_MARKER_SUFFIX):
                 _recover_mirror(f"{parent}/{name.removesuffix(ROOT_MARKER_SUFFIX)}")
 
 
 def _recover_mirror(root: str) -> None:
+    apply_moves(root, [root])
     for parent, directory_names, names in os.walk(root):
         directory_names[:] = set(directory_names) - {"__pycache__"}
         for path in (f"{parent}/{name}" for name in names):
@@ -51,6 +53,10 @@ def _recover_mirror(root: str) -> None:
 
 def _recover_file(path: str, own_path: str) -> None:
     status = os.lstat(path)
+    if stat.S_ISLNK(status.st_mode) and not os.path.isabs(link_target := os.readlink(path)):
+        os.makedirs(os.path.dirname(own_path), exist_ok=True)
+        with contextlib.suppress(FileExistsError):  # Only the user's code creates relative links.
+            os.symlink(link_target, own_path)
     if not stat.S_ISREG(status.st_mode) or status.st_mtime_ns in _SENT_TIMES_NS:
         return
     os.makedirs(own_directory := os.path.dirname(own_path), exist_ok=True)

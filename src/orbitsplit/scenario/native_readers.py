@@ -3,6 +3,7 @@
 import functools
 import importlib.util
 import inspect
+import itertools
 import os
 import shlex
 import subprocess
@@ -14,7 +15,7 @@ from types import ModuleType
 from typing import Any
 
 from orbitsplit.scenario.mapped_writes import observe_mapped_writes
-from orbitsplit.scenario.mirror import create_parent, fetch_file, share_file
+from orbitsplit.scenario.mirror import create_parent, fetch_file, find_command_links, share_file
 
 OPEN_EVENT = "orbitsplit.open"  # with the path, and whether the file is opened for writing
 # With a word of a command, which may be a path, or with a path that is opened for an update.
@@ -38,6 +39,7 @@ _READERS = {
 }
 _MODULES_WITH_MODES = ("av", "h5py", "soundfile")  # The second parameter is `mode`.
 _SQLITE_WRITE_ACTIONS = (9, 18, 23)  # SQLITE_DELETE, SQLITE_INSERT and SQLITE_UPDATE
+_LINKS_ATTRIBUTE = "_orbitsplit_links"  # of a `Popen`, until its exit is noticed
 
 
 class _ReaderFinder:
@@ -73,16 +75,39 @@ def wrap_native_readers() -> None:
     def start_observed_process(*values: Any, **keywords: Any) -> None:
         call = signature.bind(*values, **keywords)
         call.arguments["args"] = _report_command(call.arguments["args"], call.arguments.get("cwd"))
+        words = _split_command(call.arguments["args"])
+        vars(values[0])[_LINKS_ATTRIBUTE] = find_command_links(call.arguments.get("cwd"), words)
         start_process(*call.args, **call.kwargs)
 
+    def run_observed_command(command: Any) -> int:
+        command = _report_command(command, None)
+        links = find_command_links(None, _split_command(command))
+        status = run_command(command)
+        if links:
+            links.apply_changes()
+        return status
+
     subprocess.Popen.__init__ = start_observed_process  # type: ignore[method-assign]
-    os.system = lambda command: run_command(_report_command(command, None))
+    for name in ("poll", "wait"):
+        setattr(subprocess.Popen, name, _wrap_status_method(getattr(subprocess.Popen, name)))
+    os.system = run_observed_command
 
 
 def parse_database_path(name: str) -> str:
     """Return the path in a name that `sqlite3.connect` takes, which may be a URI."""
     is_uri = name.startswith("file:")
     return urllib.parse.unquote(urllib.parse.urlsplit(name).path) if is_uri else name
+
+
+def _wrap_status_method(method: Callable[..., int | None]) -> Callable[..., int | None]:
+    @functools.wraps(method)
+    def read_status(process: object, *values: Any, **keywords: Any) -> int | None:
+        status = method(process, *values, **keywords)
+        if status is not None and (links := vars(process).pop(_LINKS_ATTRIBUTE, None)):
+            links.apply_changes()
+        return status
+
+    return read_status
 
 
 def _execute_module(execute: Callable[[ModuleType], None], module: ModuleType) -> None:
@@ -165,15 +190,25 @@ def _report_command(command: Any, directory: Any) -> Any:
     if isinstance(command, list | tuple):
         return [_report_word(word, directory, index > 0) for index, word in enumerate(command)]
     if isinstance(command, str):
-        words = shlex.shlex(command, posix=True, punctuation_chars=True)
-        words.whitespace_split = True
-        try:
-            indices = {word: index for index, word in enumerate(words)}
-        except ValueError:  # The shell reports the unclosed quotation.
-            return command
+        words = _split_command(command)
+        indices = {word: index for index, word in enumerate(words)}
         for word, index in indices.items():
             command = command.replace(word, _report_word(word, directory, index > 0))
+        for operator, word in itertools.pairwise(words):
+            if operator == ">>" and set(word).isdisjoint("$~`"):  # All workers append to one file.
+                share_file(os.path.join(os.fsdecode(directory or ""), word), may_create=True)
     return command
+
+
+def _split_command(command: Any) -> list[Any]:
+    if not isinstance(command, str):
+        return list(command) if isinstance(command, list) else []
+    words = shlex.shlex(command, posix=True, punctuation_chars=True)
+    words.whitespace_split = True
+    try:
+        return list(words)
+    except ValueError:  # The shell reports the unclosed quotation.
+        return []
 
 
 def _report_word(word: Any, directory: Any, is_redirected: bool) -> Any:

@@ -1,0 +1,180 @@
+"""Applies to the worker's own files what a subprocess or a native library has done to their links.
+
+It deletes and overwrites no file: a link that has vanished may have moved to an unknown path.
+"""
+
+import contextlib
+import fcntl
+import glob
+import io
+import logging
+import os
+import shutil
+import threading
+import uuid
+from collections.abc import Iterable, Iterator
+
+from orbitsplit.scenario import mirror_links
+from orbitsplit.scenario.mirror_links import ROOT_MARKER_SUFFIX, is_linked, read_own_path
+
+_logger = logging.getLogger(__name__)
+_lock_owners: set[int] = set()
+
+
+class CommandLinks:
+    """The links that the `words` of a subprocess's command name, before it starts in `directory`."""
+
+    def __init__(self, root: str, directory: str, words: Iterable[str]) -> None:
+        self._root = root
+        self._paths = {
+            mirror_links.normalize_path(os.path.join(directory, path))
+            for word in (os.path.expanduser(os.path.expandvars(word)) for word in words)
+            for path in (word, *glob.glob(word, root_dir=directory or None))
+            if path
+        }
+        self._inodes = {
+            link: _read_inode(link.removeprefix(root))
+            for path in self._paths
+            if path.startswith(f"{root}/")
+            for link in _iterate_links(path)
+            if is_linked(root, link)
+        }
+
+    def apply_changes(self) -> None:
+        """Call it once the subprocess has exited."""
+        root = self._root
+        moved_links = [
+            path
+            for path in self._list_destinations()
+            if read_own_path(path) and not is_linked(root, path)
+        ]
+        sources = {root + read_own_path(link) for link in moved_links}
+        if not all(is_linked(root, link) for link in self._inodes.keys() - sources):
+            apply_moves(root, [root, *moved_links])
+        elif moved_links:
+            apply_moves(root, moved_links)
+        for link, inode in self._inodes.items():
+            own_path = link.removeprefix(root)
+            if inode and not os.path.lexists(link) and _read_inode(own_path) == inode:
+                with _log_failure(own_path):
+                    _rename_removed_file(own_path)
+
+    def _list_destinations(self) -> set[str]:
+        """Return the paths to which `mv` or `cp` would take the links."""
+        suffixes = set()
+        for link in self._inodes:
+            source = link
+            while source != (parent := os.path.dirname(source)):
+                if source in self._paths:
+                    suffixes |= {link.removeprefix(source), link.removeprefix(parent)}
+                source = parent
+        directories = [path for path in self._paths if os.access(f"{path}/", os.F_OK)]
+        return self._paths | {path + suffix for path in directories for suffix in suffixes}
+
+
+def update_entry(root: str, path: str) -> None:
+    """Precede a use of the mirror's `path`, from or to which unobserved code may have moved a link."""
+    own_path = path.removeprefix(root)
+    is_missing = mirror_links.was_linked(root, own_path) and not os.access(path, os.F_OK)
+    if (is_missing or os.path.islink(path)) and not is_linked(root, path):
+        with _log_failure(root), _lock_mirror(root):  # Another job may be applying that move.
+            if read_own_path(path) or (is_missing and os.access(own_path, os.F_OK)):
+                apply_moves(root, [root])
+
+
+def apply_moves(root: str, paths: Iterable[str]) -> None:
+    """Rename or copy the own file of each link at or under `paths` that belongs to another path."""
+    with _log_failure(root), _lock_mirror(root):
+        destinations: dict[str, str] = {}  # by the own file's path
+        for link in {
+            link for path in paths for link in _iterate_links(mirror_links.resolve_parent(path))
+        }:
+            own_path = read_own_path(link)
+            if is_linked(root, link) or not os.access(own_path, os.F_OK):
+                continue
+            if is_linked(root, root + own_path) or destinations.setdefault(own_path, link) != link:
+                with _log_failure(own_path):
+                    replace_by_copy(link)
+        # In a rotation, the destination of one file is the source of another.
+        staged_paths = {}
+        for own_path, link in destinations.items():
+            with _log_failure(own_path):
+                staged_paths[link] = _rename_removed_file(own_path)
+                if link.startswith(f"{root}/"):  # It stays readable if `_finish_move` fails.
+                    mirror_links.replace_by_symlink(root, link, staged_paths[link])
+        for link, staged_path in staged_paths.items():
+            with _log_failure(staged_path):
+                _finish_move(root, staged_path, link)
+
+
+def replace_by_copy(link: str) -> None:
+    """A second link to an own file would lose its content when that file is rewritten or removed."""
+    staged_path = _name_sibling(link, "staged")
+    with (
+        io.FileIO(read_own_path(link)) as source,
+        io.BufferedWriter(io.FileIO(staged_path, "x")) as target,
+    ):
+        os.fchmod(target.fileno(), os.fstat(source.fileno()).st_mode & 0o777)
+        shutil.copyfileobj(source, target)
+    os.replace(staged_path, link)
+
+
+def _finish_move(root: str, staged_path: str, link: str) -> None:
+    own_path = link.removeprefix(root)
+    if own_path == link:
+        return mirror_links.move_file(root, staged_path, link)
+    if _read_inode(own_path):
+        if not mirror_links.was_linked(root, own_path):  # The code has not seen that file.
+            mirror_links.move_file(root, staged_path, path := _name_sibling(own_path, "recovered"))
+            return mirror_links.replace_by_symlink(root, link, path)
+        _rename_removed_file(own_path)
+    os.makedirs(os.path.dirname(own_path), exist_ok=True)
+    mirror_links.move_file(root, staged_path, own_path)
+    return mirror_links.link_own_file(root, own_path)
+
+
+def _rename_removed_file(own_path: str) -> str:
+    os.rename(own_path, path := _name_sibling(own_path, "removed"))
+    return path
+
+
+def _name_sibling(path: str, label: str) -> str:
+    return f"{path}.{label}-{uuid.uuid4().hex[:12]}"
+
+
+def _read_inode(own_path: str) -> int:
+    """Return 0 if there is no such file. `os.lstat` would then be redirected to the mirror."""
+    with contextlib.suppress(OSError):
+        return os.lstat(own_path).st_ino if os.access(own_path, os.F_OK) else 0
+    return 0
+
+
+def _iterate_links(path: str) -> Iterator[str]:
+    if read_own_path(path):
+        yield path
+        return
+    with contextlib.suppress(OSError):
+        for entry in list(os.scandir(path)):
+            if read_own_path(entry.path) if entry.is_symlink() else entry.is_dir():
+                yield from _iterate_links(entry.path)
+
+
+@contextlib.contextmanager
+def _lock_mirror(root: str) -> Iterator[None]:
+    """Exclude the other threads and jobs that share the mirror. It is reentrant."""
+    with contextlib.ExitStack() as stack:
+        if (thread_id := threading.get_native_id()) not in _lock_owners:
+            lock = stack.enter_context(io.FileIO(root + ROOT_MARKER_SUFFIX, "a"))
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            stack.callback(fcntl.flock, lock, fcntl.LOCK_UN)  # A forked child may share `lock`.
+            _lock_owners.add(thread_id)
+            stack.callback(_lock_owners.remove, thread_id)
+        yield
+
+
+@contextlib.contextmanager
+def _log_failure(path: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        _logger.warning("cannot apply the renaming or removal of %s: %s", path, error)
