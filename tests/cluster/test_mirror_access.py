@@ -296,6 +296,19 @@ def test_links_are_recovered_from_a_linked_scratch_directory(tmp_path):
     assert {path.name: path.read_text() for path in own.iterdir()} == {"a": "1", "latest": "1"}
 
 
+def test_move_of_another_jobs_running_subprocess_is_not_applied(tmp_path):
+    (own := tmp_path / "own").mkdir()
+    source = """
+        import ctypes
+        open("a", "w"), open("other", "w")
+        ctypes.CDLL(None).rename(b"other", b"moving")
+        os.system("sh -c 'mv a b'")
+        open("a", "w")
+        """
+    run_in_mirror(tmp_path, own, source)
+    assert sorted(path.name for path in own.iterdir()) == ["a", "b", "other"]
+
+
 def test_link_that_a_subprocess_creates_moves_no_file(tmp_path):
     write_files(own := tmp_path / "own", {"a": "1"})
     source = f"open('c', 'w'); os.system('ln -s {own}/a b; mv c d')"

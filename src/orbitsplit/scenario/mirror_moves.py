@@ -36,7 +36,7 @@ class CommandLinks:
             link: _read_inode(link.removeprefix(root))
             for path in self._paths
             if path.startswith(f"{root}/")
-            for link in _iterate_links(path)
+            for link in iterate_links(path)
             if is_linked(root, link)
         }
 
@@ -49,9 +49,11 @@ class CommandLinks:
             if read_own_path(path) and not is_linked(root, path)
         ]
         sources = {root + read_own_path(link) for link in moved_links}
-        if not all(is_linked(root, link) for link in self._inodes.keys() - sources):
-            apply_moves(root, [root, *moved_links])
-        elif moved_links:
+        if any(
+            mirror_links.was_linked(root, link.removeprefix(root)) for link in moved_links
+        ) or any(not is_linked(root, link) for link in self._inodes.keys() - sources):
+            moved_links += _list_related_links(root, {*self._inodes, *moved_links})
+        if moved_links:
             apply_moves(root, moved_links)
         for link, inode in self._inodes.items():
             own_path = link.removeprefix(root)
@@ -79,16 +81,14 @@ def update_entry(root: str, path: str) -> None:
     if (is_missing or os.path.islink(path)) and not is_linked(root, path):
         with _log_failure(root), _lock_mirror(root):  # Another job may be applying that move.
             if read_own_path(path) or (is_missing and os.access(own_path, os.F_OK)):
-                apply_moves(root, [root])
+                apply_moves(root, _list_related_links(root, {path}))
 
 
-def apply_moves(root: str, paths: Iterable[str]) -> None:
-    """Rename or copy the own file of each link at or under `paths` that belongs to another path."""
+def apply_moves(root: str, links: Iterable[str]) -> None:
+    """Rename or copy the own file of each of `links` that belongs to another path."""
     with _log_failure(root), _lock_mirror(root):
         destinations: dict[str, str] = {}  # by the own file's path
-        for link in {
-            link for path in paths for link in _iterate_links(mirror_links.resolve_parent(path))
-        }:
+        for link in set(map(mirror_links.resolve_parent, links)):
             own_path = read_own_path(link)
             if is_linked(root, link) or not os.access(own_path, os.F_OK):
                 continue
@@ -117,6 +117,19 @@ def replace_by_copy(link: str) -> None:
         os.fchmod(target.fileno(), os.fstat(source.fileno()).st_mode & 0o777)
         shutil.copyfileobj(source, target)
     os.replace(staged_path, link)
+
+
+def _list_related_links(root: str, paths: set[str]) -> list[str]:
+    """Return the links that have moved from or to `paths`, transitively.
+
+    Another job's subprocess may still be moving the others.
+    """
+    sources = {link: root + read_own_path(link) for link in iterate_links(root)}
+    paths, links = set(map(mirror_links.resolve_parent, paths)), []
+    while found := [link for link, source in sources.items() if link in paths or source in paths]:
+        paths.update(found, map(sources.pop, found))
+        links += found
+    return links
 
 
 def _finish_move(root: str, staged_path: str, link: str) -> None:
@@ -149,14 +162,14 @@ def _read_inode(own_path: str) -> int:
     return 0
 
 
-def _iterate_links(path: str) -> Iterator[str]:
+def iterate_links(path: str) -> Iterator[str]:
     if read_own_path(path):
         yield path
         return
     with contextlib.suppress(OSError):
         for entry in list(os.scandir(path)):
             if read_own_path(entry.path) if entry.is_symlink() else entry.is_dir():
-                yield from _iterate_links(entry.path)
+                yield from iterate_links(entry.path)
 
 
 @contextlib.contextmanager

@@ -19,7 +19,7 @@ from orbitsplit.scenario.file_requests import (
     UNCHANGED_TIME_NS,
 )
 from orbitsplit.scenario.mirror_links import ROOT_MARKER_SUFFIX
-from orbitsplit.scenario.mirror_moves import apply_moves
+from orbitsplit.scenario.mirror_moves import apply_moves, iterate_links
 
 _SENT_TIMES_NS = (PLACEHOLDER_TIME_NS, UNCHANGED_TIME_NS, CHANGED_TIME_NS)
 
@@ -41,7 +41,7 @@ def recover_files(directory: Path) -> None:
 
 
 def _recover_mirror(root: str) -> None:
-    apply_moves(root, [root])
+    apply_moves(root, iterate_links(root))
     for parent, directory_names, names in os.walk(root):
         directory_names[:] = set(directory_names) - {"__pycache__"}
         for path in (f"{parent}/{name}" for name in names):
