@@ -109,3 +109,26 @@ def test_worker_that_cannot_create_a_directory_is_left_out(start_sweep, text, ha
     errors = launcher.communicate(timeout=WAIT_TIMEOUT_S)[1]
     assert launcher.returncode == (0 if has_other_worker else 1), errors
     assert "No space left on device" in errors
+
+
+# Only the hosts of a spread job find this worker's disk full.
+FULL_NODE_DISKS = """
+import errno, os, sys
+
+def raise_full_disk(*arguments):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
+    from orbitsplit.backends.node_disk import NodeDisk
+
+    NodeDisk.commit = raise_full_disk
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a host's error fails the job")
+def test_spread_job_leaves_a_worker_whose_disk_fills(start_cluster, scenario_path, tmp_path):
+    environment = patch_environment(tmp_path / "patch", FULL_NODE_DISKS)
+    launcher = start_cluster(first_environment=environment).start_command(
+        "run", scenario_path, "--output", tmp_path / "run", "--processes=6", placement="spread"
+    )
+    assert launcher.wait(WAIT_TIMEOUT_S) == 0
