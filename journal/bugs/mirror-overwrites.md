@@ -23,8 +23,8 @@ A look links the mirror's entry to an own file that is newer, if the command has
 Moving a file after each call or job was rejected, since it cuts off a writer that still runs. The first version linked a hidden file once any machine had written that path, which could still truncate it on separate disks. It also took its own read of the log of written paths for a new input, which failed jobs.
 
 The cost is a few `stat` calls for each look, a request for the directory of each path in a subprocess's command, and one task for each worker at the end of a command with factories.
-Several workers' appends to a subprocess's new file end in several files, and equal ones in one. Still open: a subprocess that renames or removes a file changes only the mirror's link.
+Unless a shell command names it after `>>`, several workers' appends to a subprocess's new file end in several files, and equal ones in one. A subprocess's renaming or removal needed [another fix](moved-mirror-link.md).
 
 ## Test
 
-`tests/cluster/test_shared_logs.py` and `tests/cluster/test_mirror_access.py`, where `rotated_by_subprocess` is an expected failure.
+`tests/cluster/test_shared_logs.py` and `tests/cluster/test_mirror_access.py`.

@@ -21,7 +21,9 @@ It costs one acknowledgement for each 32 KiB, that much memory for each connecti
 On loopback and a shared machine, a job of 25 versions took 8.7, 10.7 and 9.6 s, alternating with 9.4, 7.1 and 8.1 s before.
 The first draft requested one acknowledgement after all retransmitted frames, so a backlog above the bytes between two resets would never have shrunk.
 
-A firewall that admits every handshake and resets every connection before its first frame still looks reachable to the probes, so it is retried without a fence.
+A firewall that admits every handshake and resets every connection before its first frame looked reachable to the probes, and a job stayed at version 0 for the 240 s observed.
+A probe now carries 1 KiB and stays open for two more intervals. Its reset is a failure only if the root has served no host meanwhile, because periodic resets would hit every probe of a job that advances.
+An agent keeps up to eight sockets for each other machine, so it raises its soft descriptor limit. A firewall that passes 1 KiB but never a whole frame, or that spares the agents' ports, is not detected.
 
 ## Test
 
