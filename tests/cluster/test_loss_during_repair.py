@@ -2,7 +2,6 @@
 
 import itertools
 
-import pytest
 from tests.cluster.loopback import (
     WAIT_TIMEOUT_S,
     kill_tree,
@@ -46,7 +45,6 @@ def write_scenario(directory):
     return directory / "scenario.toml"
 
 
-@pytest.mark.xfail(strict=True, reason="a holder under repair counts as a copy")
 def test_job_keeps_its_archived_versions(cluster, version_gate, tmp_path):
     path, directory = write_scenario(tmp_path), tmp_path / "run"
     expected = run_job(path, tmp_path / "local", process_limit=1, report=False)

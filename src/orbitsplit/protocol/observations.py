@@ -23,6 +23,7 @@ class WriteObserved(Row, tag=100):
     version: int
     contribution_count: int  # in the open round
     close_us: int
+    first_recorded_version: int = 0  # only the archive has the versions below it
 
 
 class WitnessesRequested(Row, tag=110):

@@ -329,12 +329,17 @@ class Simulation:
         self._schedule_cold_start_if_quorum_lost()
 
     def may_have_lost_all_copies(self) -> bool:
-        """Return whether the crashes so far have taken a quorum, or every holder of a shard."""
-        shards = self.progress.confirmed.shards if self.progress.confirmed else ()
+        """Return whether the crashes so far have taken a quorum, or every holder of a shard.
+
+        A holder under repair does not count while it lacks a version that has left the record.
+        """
+        write = self.progress.confirmed
+        shards, archived_count = (write.shards, write.first_recorded_version) if write else ((), 0)
         return self._is_quorum_lost() or not all(
             any(
                 self.supervisor.is_alive(Member(item.satellite, item.incarnation))
                 for item in shard.holders
+                if item.version_count >= archived_count
             )
             for shard in shards
         )

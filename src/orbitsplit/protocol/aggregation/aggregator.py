@@ -668,6 +668,7 @@ class Aggregator:
                 latest.number,
                 len(self._ledger.manifest),
                 self._schedule.get_close_us(latest),
+                record.round.versions[0].number,
             )
         )
 
