@@ -24,7 +24,6 @@ def test_target_without_a_floor_needs_two_versions():
     assert find_target_version() == 2
 
 
-@pytest.mark.xfail(strict=True, reason="the current rule is applied to stored versions")
 @pytest.mark.parametrize(("recall", "version_count"), [(0.9, 5), (float("nan"), 1)])
 def test_job_of_a_former_format_keeps_its_target_version(recall, version_count):
     """Release 8374605 stops at version 2 in both cases, and a resume keeps that stop."""

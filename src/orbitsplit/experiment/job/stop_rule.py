@@ -24,6 +24,7 @@ class StopRule:
         self._stop = stop
         self._exempt_labels = exempt_labels
         self._uses_validation = uses_validation
+        self._has_former_format = has_former_format
         self._metric, self._value = stop.get_target()
         # Earlier releases compared exactly, and their jobs have trained past such a version.
         self._factor = 1.0 if has_former_format else ROUNDING_FACTOR
@@ -39,13 +40,15 @@ class StopRule:
             return False
         if not all(map(self.has_target_value, evaluations[-2:])):
             return False
-        if self._stop.min_class_recall and len(evaluations) <= self._stop.class_recall_versions:
-            return False  # Version 0 is not trained.
         recent = map(self._select_split, evaluations[-self._stop.class_recall_versions :])
         recalls = np.mean([evaluation.recalls for evaluation in recent], axis=0)
+        recalls = np.delete(recalls, list(self._exempt_labels))
+        if self._has_former_format:  # Its history may hold a stop under its release's rule.
+            recalls = recalls[~np.isnan(recalls)]
+        elif self._stop.min_class_recall and len(evaluations) <= self._stop.class_recall_versions:
+            return False  # Version 0 is not trained.
         # The recall of a species without clips is NaN, which satisfies no floor above 0.
-        recalls = np.nan_to_num(np.delete(recalls, list(self._exempt_labels)))
-        return bool((recalls >= self._stop.min_class_recall * self._factor).all())
+        return bool((np.nan_to_num(recalls) >= self._stop.min_class_recall * self._factor).all())
 
     def _select_split(self, evaluation: Evaluation) -> Evaluation:
         return (evaluation.validation if self._uses_validation else None) or evaluation
