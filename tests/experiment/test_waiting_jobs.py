@@ -40,7 +40,6 @@ def call_after_decisions(monkeypatch, callback):
     monkeypatch.setattr(Scheduler, "run_jobs", run_jobs)
 
 
-@pytest.mark.xfail(strict=True, reason="InputError ends the sweep")
 def test_edited_input_fails_only_its_own_extension(job_directory, tmp_path, monkeypatch):
     files, overrides = read_file_states(job_directory), {"stop.max_versions": 5}
     trace_path = tmp_path / "trace.csv"
@@ -53,7 +52,6 @@ def test_edited_input_fails_only_its_own_extension(job_directory, tmp_path, monk
     assert [row["version_count"] for row in continue_sweep(tmp_path, overrides).rows] == [5, 5]
 
 
-@pytest.mark.xfail(strict=True, reason="the sweep applies its outdated decision")
 @pytest.mark.parametrize(
     "overrides",
     [{"stop.max_versions": 5}, {"stop.max_commit_gap_s": 1e7}],

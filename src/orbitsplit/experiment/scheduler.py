@@ -302,9 +302,11 @@ class Scheduler:
             and bool(list_factories(job.scenario)),
         )
 
+    def _create_request(self, job: ScheduledJob) -> Request:
+        return Request(job.inputs, self.is_sweep, self.has_cluster)
+
     def _decide_continuation(self, job: ScheduledJob, inspection: Inspection | None = None) -> None:
-        request = Request(job.inputs, self.is_sweep, self.has_cluster)
-        decision = decide_continuation(job.stored, request, inspection)
+        decision = decide_continuation(job.stored, self._create_request(job), inspection)
         if isinstance(decision, Refusal):
             subject, remedy = str(job.directory), decision.remedy
             if self.is_sweep:
@@ -344,7 +346,10 @@ class Scheduler:
         return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()
 
     def _accept_complete_job(self, job: ScheduledJob) -> None:
+        if job.continuation.action == "relabel" and not self._lock_job(job):
+            return
         apply_continuation(job.continuation, job.directory, job.scenario, job.inputs)
+        self._unlock_job(job)
         if job.continuation.action == "relabel":  # Its verdict covers the former settings.
             job.verdict = None
             self._accept_summary(job, job.summary or {})
@@ -359,9 +364,14 @@ class Scheduler:
                 if not self.executor.has_capacity(task):
                     break
                 if kind == "job":
+                    if not self._lock_job(job):
+                        continue
                     reason = _check_inputs(job, self.cache_directory)
                     if reason and job.stored.summary and job.continuation.action == "extend":
-                        raise InputError(f"{job.directory}: {reason}")  # It is still complete.
+                        if not self.is_sweep:
+                            raise InputError(f"{job.directory}: {reason}")
+                        self._skip_job(job, reason)  # It is still complete.
+                        continue
                     self._prepare_attempt(job)
                     if reason:
                         self._end_job(job, _create_failure_summary(reason))
@@ -382,14 +392,36 @@ class Scheduler:
         self.executor.start_task(task)
         return True
 
+    def _lock_job(self, job: ScheduledJob) -> bool:
+        """Lock a sweep's job. Skip it and return False if `job.continuation` is outdated.
+
+        A `run` that names the target of a symbolic link in the sweep cannot see the sweep's lock.
+        """
+        if not self.is_sweep or job.name in self._locks:
+            return True
+        job.directory.mkdir(parents=True, exist_ok=True)
+        self._locks[job.name] = contextlib.ExitStack()
+        try:
+            self._locks[job.name].enter_context(lock_directory(job.directory))
+        except InputError as error:
+            raise JobError(str(error)) from error
+        finish_installation(job.directory)
+        job.stored = read_stored_job(job.directory)
+        if decide_continuation(job.stored, self._create_request(job)) == job.continuation:
+            return True
+        self._skip_job(job, "another launcher changed it during the sweep. Repeat the command.")
+        return False
+
+    def _unlock_job(self, job: ScheduledJob) -> None:
+        if job.name in self._locks:
+            self._locks.pop(job.name).close()
+
+    def _skip_job(self, job: ScheduledJob, reason: str) -> None:
+        """Report the job as failed, without writing to its directory."""
+        self._unlock_job(job)
+        job.state, job.summary, job.verdict = "ended", _create_failure_summary(reason), None
+
     def _prepare_attempt(self, job: ScheduledJob) -> None:
-        if self.is_sweep and job.name not in self._locks:
-            job.directory.mkdir(parents=True, exist_ok=True)
-            self._locks[job.name] = contextlib.ExitStack()
-            try:
-                self._locks[job.name].enter_context(lock_directory(job.directory))
-            except InputError as error:
-                raise JobError(str(error)) from error
         apply_continuation(job.continuation, job.directory, job.scenario, job.inputs)
         if self.is_sweep:
             has_factory_data = bool(list_factory_data(job.scenario, job.inputs))
@@ -455,8 +487,7 @@ class Scheduler:
         if summary != Run(job.directory).summary:
             write_json(job.directory / SUMMARY_FILE, summary)
             has_current_verdict = False
-        if job.name in self._locks:
-            self._locks.pop(job.name).close()
+        self._unlock_job(job)
         self._accept_summary(job, summary, has_current_verdict)
 
     def _accept_summary(
