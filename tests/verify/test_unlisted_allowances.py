@@ -82,7 +82,6 @@ def test_term_over_no_region_ends_within_three_windows(late_handoff):
     late_handoff.assert_violation("F1", "while it held the round")
 
 
-@pytest.mark.xfail(strict=True, reason="a pause at the deadline lifts the limit")
 def test_pause_of_the_coming_satellites_only_stops_the_clock(builder):
     builder.events[0] = events.TermStarted(9 * SECOND_US, 2, "start", -1, 9 * SECOND_US)
     builder.events[1].satellite = 2
@@ -93,7 +92,6 @@ def test_pause_of_the_coming_satellites_only_stops_the_clock(builder):
     builder.assert_violation("F1", "while it held the round")
 
 
-@pytest.mark.xfail(strict=True, reason="a pause at the deadline lifts the limit")
 def test_pause_of_the_coming_satellites_prolongs_no_term_over_a_region(create_builder):
     builder = create_builder(round_starts_s=(0, 200, 400, 600, 800))
     builder.add_fault("link_outage", [0], 290, 700, rate_factor=0.01)

@@ -9,9 +9,13 @@ from orbitsplit.verify.exemptions import (
     list_components,
     list_repair_periods,
 )
+from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.intervals import (
+    Interval,
     add_running_time,
+    find_time_inside,
     has_time_in_range,
+    invert_intervals,
     measure_overlap_us,
     merge_intervals,
 )
@@ -34,7 +38,7 @@ def find_exemption(
         return "the fleet was stopped for a cold start"
     if contacts is None:
         return "not judged without contacts.csv"
-    if not _has_coming_pass(records, contacts, term.satellite, set_us, NEVER_US):
+    if not _find_successor_uptime(records, contacts, term.satellite, set_us, NEVER_US):
         return "no other satellite had a pass to come"
     if is_overdue(records, term, held_until_us):
         return None
@@ -113,22 +117,23 @@ def _find_recovery_end_us(records: RunRecords, contacts: Contacts, set_us: int, 
     return add_running_time(merge_intervals(stopped), set_us, max(victim_count, 1) * window_us // 2)
 
 
-def _has_coming_pass(
+def _find_successor_uptime(
     records: RunRecords, contacts: Contacts, aggregator: int, start_us: int, end_us: int
-) -> bool:
-    """Return whether another satellite is live when its contact with a relay begins in the range.
-
-    For a range that ends, it must also be live at `start_us`, when it would have to take the round.
-    """
+) -> list[Interval]:
+    """Return when any other satellite is live that is also live in a ground contact in the range."""
     rows = contacts.select_rows(contacts.source >= records.names.satellite_count)
     rows = rows.select_rows((rows.end_us > start_us) & (rows.start_us < end_us))
-    rises = zip(rows.destination.tolist(), rows.start_us.clip(min=start_us).tolist(), strict=True)
-    return any(
-        satellite != aggregator
-        and not records.faults.is_silent(satellite, rise_us, rise_us)
-        and (end_us == NEVER_US or not records.faults.is_silent(satellite, start_us, start_us))
-        for satellite, rise_us in rises
-    )
+    uptime: list[Interval] = []
+    for satellite in set(rows.destination.tolist()) - {aggregator}:
+        faults = filter(is_disconnecting, records.faults.list_node_faults(satellite))
+        live = invert_intervals(merge_intervals((item.time_us, item.end_us) for item in faults))
+        if live == [(0, NEVER_US)]:
+            return live
+        own = rows.select_rows(rows.destination == satellite)
+        passes = zip(own.start_us.clip(min=start_us).tolist(), own.end_us.tolist(), strict=True)
+        if any(find_time_inside(live, rise_us) < set_us for rise_us, set_us in passes):
+            uptime += live
+    return merge_intervals(uptime)
 
 
 def is_overdue(records: RunRecords, term: events.TermStarted, held_until_us: int) -> bool:
@@ -152,10 +157,16 @@ def is_overdue(records: RunRecords, term: events.TermStarted, held_until_us: int
             if successor in item.nodes
         ]
     )
-    deadline_us = add_running_time(periods, term.pass_end_us, limit_us)
-    return deadline_us < held_until_us and _has_coming_pass(
-        records, contacts, term.satellite, deadline_us, deadline_us + _SUCCESSOR_HORIZON_US
-    )
+    while (deadline_us := add_running_time(periods, term.pass_end_us, limit_us)) < held_until_us:
+        uptime = _find_successor_uptime(
+            records, contacts, term.satellite, deadline_us, deadline_us + _SUCCESSOR_HORIZON_US
+        )
+        # A term over no region has no better holder while every satellite with a pass is silent.
+        stopped = merge_intervals(periods + invert_intervals(uptime))
+        if term.anchor_region >= 0 or stopped == periods:
+            return bool(uptime)
+        periods = stopped
+    return False
 
 
 def has_fault_intervened(
