@@ -14,14 +14,14 @@ CONTENDED = {"links.satellite_uplink_kbit_s": 12, "links.satellite_downlink_kbit
 PARTITION = {"kind": "partition", "targets": ["satellite-8"], "at_s": 100, "duration_s": 2200}
 
 
-def format_plan(uplink_kbit_s, downlink_kbit_s, pass_s):
+def format_plan(uplink_kbit_s, downlink_kbit_s, pass_s, relay_count=RELAY_COUNT):
     """Satellites 0 to 7 pass in turn for `pass_s`, and satellite-8 is always in view."""
     rows = []
     for first in range(9):
         for second in range(first):
             names = (f"satellite-{first}", f"satellite-{second}")
             rows += contact_plans.format_contact(*names, 0, END_S, 2000)
-    for relay in range(RELAY_COUNT):
+    for relay in range(relay_count):
         names = (f"relay-{relay}", "satellite-8")
         rows += contact_plans.format_contact(*names, 0, END_S, uplink_kbit_s)[:1]
         if downlink_kbit_s:
@@ -63,3 +63,35 @@ def test_downlink_that_opens_between_two_requests_is_used(tmp_path):
     trial = run_job(scenario, ROUND_COUNT * WINDOW_S)
     acknowledged = select_rows(trial.read_history(), events.ContributionAcknowledged)
     assert {row.relay for row in acknowledged} == set(range(RELAY_COUNT))
+
+
+@pytest.mark.xfail(strict=True, reason="the relay stays with the reporting gateway")
+def test_missing_bytes_leave_a_narrow_gateway_when_a_fast_one_rises(tmp_path):
+    """Satellite-1 cannot forward the upload, so satellite-8 reports its bytes as missing."""
+    fault = PARTITION | {"targets": ["satellite-1"], "at_s": 200}
+    overrides = {"round.duration_s": 20, "faults": [fault]}
+    scenario = create_ring_scenario(tmp_path, 9, 1, overrides=overrides)
+    contact_plans.write_contact_plan(tmp_path / "plan.csv", format_plan(0.2, 64, WINDOW_S, 1))
+    trial = run_job(scenario, 3 * WINDOW_S)
+    uploads = select_rows(trial.read_history(), events.UploadSent)
+    assert any(row.satellite == 2 for row in uploads)
+
+
+@pytest.mark.xfail(strict=True, reason="each part ends after a tick")
+@pytest.mark.parametrize("kind", ["crash", "partition"])
+@pytest.mark.parametrize("budget_kbit_s", [1, 768])
+def test_failed_fast_gateway_does_not_limit_uploads_to_a_narrow_one(tmp_path, kind, budget_kbit_s):
+    overrides = {
+        "links.satellite_uplink_kbit_s": budget_kbit_s,
+        "faults": [PARTITION | {"kind": kind, "duration_s": 800}],
+    }
+    scenario = create_ring_scenario(tmp_path, 9, 2, overrides=overrides)
+    rows = contact_plans.format_ring(9, END_S, 2000)
+    for relay in ("relay-0", "relay-1"):
+        rows += contact_plans.format_contact(relay, "satellite-8", 0, END_S, 64)
+        for index, start_s in enumerate(range(0, END_S, WINDOW_S)):
+            contact = (relay, f"satellite-{index % 8}", start_s, start_s + WINDOW_S)
+            rows += contact_plans.format_contact(*contact, 0.1)[:1]
+            rows += contact_plans.format_contact(*contact, 64)[1:]
+    contact_plans.write_contact_plan(tmp_path / "plan.csv", rows)
+    run_job(scenario, 900)
