@@ -65,7 +65,6 @@ def test_downlink_that_opens_between_two_requests_is_used(tmp_path):
     assert {row.relay for row in acknowledged} == set(range(RELAY_COUNT))
 
 
-@pytest.mark.xfail(strict=True, reason="the relay stays with the reporting gateway")
 def test_missing_bytes_leave_a_narrow_gateway_when_a_fast_one_rises(tmp_path):
     """Satellite-1 cannot forward the upload, so satellite-8 reports its bytes as missing."""
     fault = PARTITION | {"targets": ["satellite-1"], "at_s": 200}

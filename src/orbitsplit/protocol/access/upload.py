@@ -79,6 +79,8 @@ class Upload:
         satellite, grant = contact.destination, grant or m.UploadGrant(b"", self._end, 0)
         capacity = self._count_capacity(contact, self.start, contact.end_us)
         count = min(self._end - self.start, grant.byte_count, capacity)
+        if count == capacity and satellite == self.reporting_gateway:
+            self.reporting_gateway = None  # `contact` may end early, in favor of a faster one.
         if count <= 0:
             return contact.end_us
         self._copy_offsets.pop(satellite, None)
