@@ -1,6 +1,7 @@
 """Plan files that list a link in short adjacent rows, as a sampled export does."""
 
 import pytest
+from msgspec.structs import replace
 from tests.contacts.test_formats import create_overrides, list_rows
 from tests.contacts.test_plan_passes import END_S, PASSES, format_passes
 from tests.seeded.contact_plans import format_ring
@@ -10,7 +11,7 @@ from orbitsplit.contacts.routing import Router
 from orbitsplit.protocol.messages import Branch, Packet, measure_message
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.conditions import RUNNING, Conditions
-from orbitsplit.simulation.control import Delivery, Undelivered
+from orbitsplit.simulation.control import Delivery, Undelivered, UplinkOffer
 from orbitsplit.simulation.links import SatelliteLinks
 from orbitsplit.simulation.world import build_world as build_simulation_world
 from orbitsplit.units import NEVER_US, SECOND_US
@@ -104,27 +105,51 @@ def test_queue_continues_through_rate_steps_until_a_gap(repository_directory, tm
 
 
 @pytest.mark.parametrize(
-    "rate_factors",
-    [
-        (1,),
-        pytest.param(
-            (1, 1.1, 1.2),
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a ground transfer stops at each rate step",
-            ),
-        ),
-    ],
+    ("time_s", "byte_count", "expected_kbit_s"),
+    [(3500, 10_000, 8), (3510, 100, 24), (3590, 40_000, 16), (3685, 10**6, 280 / 15)],
 )
-def test_slow_ground_links_in_short_rows_keep_p4(tmp_path, rate_factors):
+def test_ground_pass_has_the_mean_rate_of_a_transfer(
+    build_world, tmp_path, time_s, byte_count, expected_kbit_s
+):
+    periods = ["relay-0,satellite-0,3500,3700,8", "relay-0,satellite-0,3701,3800,8"]
+    rows = sample_rows(periods, 10, rate_factors=(1, 3)) + sample_rows(CROSSLINKS, END_S)
+    plan = build_world(write_plan(tmp_path, rows))[2]
+    contact = plan.get_pass(8, 0, time_s * SECOND_US, byte_count)
+    assert contact.get_pass_key() == (8, 0, 3500 * SECOND_US, 3700 * SECOND_US)
+    assert contact.kbit_s == pytest.approx(expected_kbit_s)
+    assert plan.find_next_rise_us(0, time_s * SECOND_US) == 3701 * SECOND_US
+
+
+@pytest.mark.parametrize(("rate_factor", "expected_count"), [(1, 2), (0.5, 1)])
+def test_uplink_continues_through_rate_steps_until_a_gap(
+    repository_directory, tmp_path, rate_factor, expected_count
+):
+    periods = ["relay-0,satellite-0,0,10,8", f"relay-0,satellite-0,11,{END_S},8"]
+    rows = sample_rows(periods, 1, rate_factors=(1, 2)) + sample_rows(CROSSLINKS, END_S)
+    path = repository_directory / "tests/scenarios/tiny.toml"
+    world = build_simulation_world(load_scenario(path, write_plan(tmp_path, rows)))
+    links, slot_us = SatelliteLinks(world, Conditions(world), 0, 0), world.timing.slot_us
+    packet = Packet(0, b"", "record", 6200, Branch(1, True, ()), (), 0, 0)
+    offer = UplinkOffer(slot_us, 8, 0, 0, 0, 8, packet, "upload", rate_factor)
+    offers = [replace(offer, message=replace(packet, source=index)) for index in range(3)]
+    links.receive_offers(slot_us, offers)
+    links.receive_offers(30 * SECOND_US, [])
+    expected_types = [Delivery] * expected_count + [Undelivered] * (3 - expected_count)
+    assert [type(item) for item in links.envelopes] == expected_types
+    assert sum(row.byte_count for row in links.log) == pytest.approx(15_000 * rate_factor, abs=1)
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "rate_factors"), [(10, (1,)), (10, (1, 1.1, 1.2)), (2, (0.1, 1, 2))]
+)
+def test_slow_ground_links_in_short_rows_keep_p4(tmp_path, duration_s, rate_factors):
     passes = []
     for index in range(8):
         times = f"{380 * index},{380 * index + 400}"
         for relay in range(12):
             passes.append(f"relay-{relay},satellite-{index},{times},4")
             passes.append(f"satellite-{index},relay-{relay},{times},16")
-    rows = sample_rows(passes, 10, rate_factors=rate_factors)
+    rows = sample_rows(passes, duration_s, rate_factors=rate_factors)
     write_plan(tmp_path, rows + sample_rows(format_ring(8, 6000, 1000), 6000))
     (tmp_path / "scenario.toml").write_text(SCENARIO)
     scenario = load_scenario(tmp_path / "scenario.toml")

@@ -70,3 +70,28 @@ def test_transfer_fails_when_its_contact_ends():
     channel.add_transfer(0, upload)
     assert channel.advance_time(20 * SECOND_US) == [(upload, 3 * SECOND_US, False)]
     assert [row.byte_count for row in log] == [96_000]
+
+
+def enter_next_second(transfer):
+    transfer.close_us += SECOND_US
+    return True
+
+
+def test_queued_transfer_skips_the_rows_that_ended_meanwhile():
+    channel = Channel(256.0, [])
+    first, second = (create_transfer(source, 320_000, close_us=SECOND_US) for source in (1, 2))
+    channel.add_transfer(0, first)
+    channel.add_transfer(0, second)
+    assert channel.advance_time(30 * SECOND_US, enter_next_second) == [
+        (first, 10 * SECOND_US, True),
+        (second, 20 * SECOND_US, True),
+    ]
+
+
+def test_link_that_is_cut_at_a_row_boundary_stays_closed():
+    channel = Channel(256.0, [])
+    upload = create_transfer(1, 320_000, close_us=SECOND_US)
+    channel.add_transfer(0, upload)
+    channel.advance_time(SECOND_US, enter_next_second)
+    channel.update_rates(SECOND_US, lambda *_: 0.0)
+    assert channel.advance_time(30 * SECOND_US, enter_next_second) == [(upload, SECOND_US, False)]

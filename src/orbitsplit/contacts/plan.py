@@ -10,6 +10,7 @@ import itertools
 import math
 import struct
 from collections.abc import Collection, Iterator
+from operator import attrgetter
 from pathlib import Path
 
 import numpy as np
@@ -24,7 +25,9 @@ from orbitsplit.contacts.rows import (
     Rows,
     concatenate_contacts,
     join_adjacent,
+    mark_adjacent,
     merge_overlapping,
+    select_ground_contacts,
     select_overlapping,
     select_rows,
     select_uplinks,
@@ -79,6 +82,7 @@ class ContactPlan:
         source = blocks.source
         source = source.source if isinstance(source, AlwaysConnectedSource) else source
         self._table = source if isinstance(source, TableSource) else None
+        self._joined_passes = _index_joined_passes(self._table) if self._table else {}
         self._chains = self._find_chains()
         self.initial_hop_diameter = graph.compute_hop_diameter(
             self._select_crosslinks(0), self.satellite_count
@@ -120,19 +124,65 @@ class ContactPlan:
         index = bisect.bisect_left(rows, end_us, key=lambda row: row.start_us)
         return rows[index] if index < len(rows) and rows[index].start_us == end_us else None
 
+    def get_pass(
+        self, source: int, destination: int, time_us: int, byte_count: int
+    ) -> Contact | None:
+        """Return the ground contact that is open at `time_us`, as `extend_to_pass` extends it."""
+        row = self.get_contact(source, destination, time_us)
+        return row and self.extend_to_pass(row, time_us, byte_count)
+
+    def extend_to_pass(self, row: Contact, time_us: int, byte_count: int) -> Contact:
+        """Return the ground contact `row`, which is open at `time_us`, joined with adjacent rows.
+
+        `kbit_s` is the mean from `time_us` until `byte_count` bytes have crossed or the pass ends.
+        """
+        joined = self.find_joined_pass(row.source, row.destination, time_us)
+        if joined is None:
+            return row
+        kbit_s = self._compute_mean_kbit_s(row, time_us, byte_count)
+        # A filler of `links.always_connected` can outlast the rows of the plan file.
+        end_us = max(joined.end_us, row.end_us)
+        return Contact(row.source, row.destination, joined.start_us, end_us, kbit_s, row.delay_us)
+
+    def find_joined_pass(self, source: int, destination: int, time_us: int) -> Contact | None:
+        """Return the ground link's pass at `time_us`, if it has several rows in a plan file."""
+        if passes := self._joined_passes.get((source, destination)):
+            index = bisect.bisect_right(passes, time_us, key=lambda item: item.end_us)
+            if index < len(passes) and passes[index].start_us <= time_us:
+                return passes[index]
+        return None
+
+    def _compute_mean_kbit_s(self, row: Contact, time_us: int, byte_count: int) -> float:
+        millibits = byte_count * 8000  # 1 kbit/s is 1 millibit per microsecond
+        capacity_millibits = row.kbit_s * (row.end_us - time_us)
+        if millibits <= capacity_millibits:
+            return row.kbit_s
+        while following := self.find_adjacent_contact(row.source, row.destination, row.end_us):
+            row = following
+            remaining_us = (millibits - capacity_millibits) / row.kbit_s
+            if remaining_us <= row.end_us - row.start_us:
+                return millibits / (row.start_us - time_us + remaining_us)
+            capacity_millibits += row.kbit_s * (row.end_us - row.start_us)
+        return capacity_millibits / (row.end_us - time_us)
+
+    def _is_pass_start(self, row: Contact) -> bool:
+        joined = self.find_joined_pass(row.source, row.destination, row.start_us)
+        return joined is None or joined.start_us == row.start_us
+
     def list_relay_contacts(self, relay: int, time_us: int) -> list[Contact]:
         """Return the relay's uplinks that are open at `time_us`, in order of satellite."""
         contacts = self._get_block(time_us).list_contacts(self.satellite_count + relay)
         return [contact for contact in contacts if contact.start_us <= time_us < contact.end_us]
 
     def find_next_rise_us(self, relay: int, time_us: int) -> int:
-        """Return the start of the next uplink or, if none is near, a time at which to ask again."""
+        """Return the start of the next pass or, if none is near, a time at which to ask again."""
         end_index = (time_us + RISE_SEARCH_US) // BLOCK_US + 1
         for index in range(time_us // BLOCK_US, end_index):
             contacts = self.blocks.get_block(index).list_contacts(self.satellite_count + relay)
-            starts_us = [contact.start_us for contact in contacts if contact.start_us > time_us]
-            if starts_us:
-                return min(starts_us)
+            later_rows = [contact for contact in contacts if contact.start_us > time_us]
+            for row in sorted(later_rows, key=attrgetter("start_us")):
+                if self._is_pass_start(row):
+                    return row.start_us
         return end_index * BLOCK_US
 
     def find_next_downlink_us(self, uplink: Contact, time_us: int) -> int:
@@ -306,6 +356,19 @@ class ContactPlan:
         """`time_us` may be far ahead, so its block does not become the current one."""
         crosslinks = self.blocks.get_block(time_us // BLOCK_US).crosslinks
         return select_overlapping(crosslinks, time_us, time_us + 1)
+
+
+def _index_joined_passes(table: TableSource) -> dict[tuple[int, int], list[Contact]]:
+    """Return the ground passes of several rows by source and destination, in order of start."""
+    rows = select_ground_contacts(table.contacts, table.satellite_count)
+    is_joined = mark_adjacent(rows)
+    is_member = np.zeros(len(rows), dtype=bool)
+    is_member[1:] = is_joined
+    is_member[:-1] |= is_joined
+    passes: dict[tuple[int, int], list[Contact]] = {}
+    for fields in join_adjacent(select_rows(rows, is_member)).tolist():
+        passes.setdefault(fields[:2], []).append(Contact(*fields))
+    return passes
 
 
 def _select_table_crosslinks(table: TableSource) -> Rows:

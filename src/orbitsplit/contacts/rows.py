@@ -26,6 +26,10 @@ class Contact(msgspec.Struct, frozen=True, gc=False):
     kbit_s: float
     delay_us: int
 
+    def get_pass_key(self) -> tuple[int, int, int, int]:
+        """Return the fields of `ContactPlan.get_pass` that are constant throughout a pass."""
+        return self.source, self.destination, self.start_us, self.end_us
+
 
 class RegionPass(msgspec.Struct, frozen=True, gc=False):
     """The union of one satellite's overlapping or adjacent contacts with a region's relays."""
@@ -113,14 +117,20 @@ def merge_overlapping(contacts: Rows) -> Rows:
     return merged
 
 
+def mark_adjacent(contacts: Rows, equal_columns: Sequence[NDArray[np.generic]] = ()) -> Mask:
+    """Mark each row of `contacts[1:]` that continues its predecessor, if `equal_columns` agree."""
+    is_joined: Mask = contacts["start_us"][1:] == contacts["end_us"][:-1]
+    for column in (contacts["source"], contacts["destination"], *equal_columns):
+        is_joined &= column[1:] == column[:-1]
+    return is_joined
+
+
 def join_adjacent(contacts: Rows, equal_columns: Sequence[NDArray[np.generic]] = ()) -> Rows:
     """Return `contacts` with each run of a link's adjacent rows as one, if `equal_columns` agree.
 
     Each link's rows must be consecutive, in order of start. A run has its largest `delay_us`.
     """
-    is_joined = contacts["start_us"][1:] == contacts["end_us"][:-1]
-    for column in (contacts["source"], contacts["destination"], *equal_columns):
-        is_joined &= column[1:] == column[:-1]
+    is_joined = mark_adjacent(contacts, equal_columns)
     if not is_joined.any():
         return contacts
     first = np.flatnonzero(np.append(True, ~is_joined))

@@ -85,7 +85,7 @@ class Relay:
                 self._download.add_part(message)
                 self._adopt_version()
             case m.UploadGrant() if upload and upload.header.has_prefix(message.digest_prefix):
-                contact = self._plan.get_contact(context.node, sender, context.now_us)
+                contact = self._selector.get_uplink(sender)
                 if contact and upload.has_unsent_bytes() and not self._selector.is_avoided(sender):
                     self._upload_part(upload, contact, message)
             case m.SlowGateway():
@@ -385,8 +385,9 @@ class Relay:
             return
         # On a slowed link the upload takes longer, so no request is repeated before its outcome.
         is_sent = upload and not (upload.has_unsent_bytes() or upload.is_pending)
+        requested_keys = [contact.get_pass_key() for contact in self._prefetch_contacts]
         for contact in contacts:
-            if not ((is_uploading or is_sent) and contact in self._prefetch_contacts):
+            if not ((is_uploading or is_sent) and contact.get_pass_key() in requested_keys):
                 context.send(contact.destination, request)
         self._prefetch_contacts = contacts
         if retry_us != NEVER_US:  # one slot later, so that an upload's request goes first
@@ -399,7 +400,7 @@ class Relay:
         It waits for W/8 unless the upload is probably stale, or the version might miss the pass.
         """
         context, upload, window_us = self._context, self.upload, self._plan.pass_window_us
-        downlink = self._plan.get_contact(uplink.destination, context.node, context.now_us)
+        downlink = self._selector.get_downlink(uplink.destination)
         if not (downlink and upload and upload.has_unsent_bytes()):
             return 0
         environment, start_us = context.environment, uplink.start_us + window_us // 8

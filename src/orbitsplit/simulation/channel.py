@@ -27,7 +27,7 @@ class Transfer(msgspec.Struct, eq=False, gc=False):
     remaining_bytes: float  # at `segment_us`
     planned_kbit_s: float
     link_kbit_s: float
-    close_us: int  # when the contact really ends
+    close_us: int  # when the contact, or its current row of a plan file, really ends
     light_us: int
     repeats: Repeats | None = None  # None if a loss would lose the whole message
     byte_count: float = 0  # on the link, with the repeats
@@ -36,6 +36,7 @@ class Transfer(msgspec.Struct, eq=False, gc=False):
     finish_us: int = NEVER_US
     is_polled: bool = False  # a download that its relay collects at the next poll
     whole_message: LinkMessage | None = None  # once its start has been delivered
+    is_cut: bool = False  # A fault has closed its link, so `close_us` is final.
 
 
 # A transfer that has ended, when it did, and whether all of it crossed.
@@ -105,26 +106,41 @@ class Channel:
             if factor:
                 transfer.link_kbit_s = transfer.planned_kbit_s * factor
             else:
-                transfer.close_us = min(transfer.close_us, time_us)
+                transfer.close_us, transfer.is_cut = min(transfer.close_us, time_us), True
             self.next_event_us = time_us
 
-    def advance_time(self, until_us: int) -> list[Completion]:
+    def advance_time(
+        self, until_us: int, enter_adjacent_row: Callable[[Transfer], bool] = lambda _: False
+    ) -> list[Completion]:
+        """`enter_adjacent_row` moves a transfer to the row at its `close_us`, or returns False."""
         completions: list[Completion] = []
         while self.next_event_us <= until_us:
-            self._allocate_rates(self.next_event_us, completions)
+            self._allocate_rates(self.next_event_us, completions, enter_adjacent_row)
         return completions
 
-    def _allocate_rates(self, time_us: int, completions: list[Completion]) -> None:
+    def _allocate_rates(
+        self,
+        time_us: int,
+        completions: list[Completion],
+        enter_adjacent_row: Callable[[Transfer], bool],
+    ) -> None:
+        def is_closed(transfer: Transfer) -> bool:
+            while transfer.close_us <= time_us:  # A queued transfer can be several rows behind.
+                if transfer.is_cut or not enter_adjacent_row(transfer):
+                    return True
+            return False
+
         for transfer in self._active:
             if transfer.finish_us <= time_us or transfer.close_us <= time_us:
                 is_complete = transfer.finish_us <= time_us
                 self._set_rate(transfer, time_us, 0.0)
-                self._queue.remove(transfer)
-                completions.append((transfer, time_us, is_complete))
+                if is_complete or is_closed(transfer):
+                    self._queue.remove(transfer)
+                    completions.append((transfer, time_us, is_complete))
         free_kbit_s, active, closed = self._budget_kbit_s, [], []
         used_kbit_s: dict[tuple[int, int], float] = {}
         for transfer in self._queue:
-            if transfer.close_us <= time_us:
+            if is_closed(transfer):
                 closed.append(transfer)
                 continue
             link = (transfer.source, transfer.destination)

@@ -125,8 +125,9 @@ class Links:
                 self._report_undelivered(now_us, self._node, satellite, message)
 
     def _record_upload(self, now_us: int, satellite: int, part: UploadPart) -> None:
-        if contact := self._world.plan.get_contact(self._node, satellite, now_us):
-            end_us = now_us + compute_transmission_us(measure_message(part), contact.kbit_s)
+        byte_count = measure_message(part)
+        if contact := self._world.plan.get_pass(self._node, satellite, now_us, byte_count):
+            end_us = now_us + compute_transmission_us(byte_count, contact.kbit_s)
             self._uploads[satellite] = (
                 min(round_up(end_us, self._slot_us), contact.end_us),
                 replace(part, offset=part.offset + len(part.data), data=b""),
@@ -192,10 +193,10 @@ class SatelliteLinks(Links):
 
     def receive_offers(self, now_us: int, offers: list[UplinkOffer]) -> None:
         if self._downlink.next_event_us <= now_us:
-            self._complete_transfers(now_us, self._downlink.advance_time(now_us))
+            self._advance_channel(now_us, self._downlink, now_us)
         offered_us = now_us - self._slot_us
         if self._uplink.next_event_us <= offered_us:
-            self._complete_transfers(now_us, self._uplink.advance_time(offered_us))
+            self._advance_channel(now_us, self._uplink, offered_us)
         for offer in offers:
             if offer.arrival_us == now_us:  # an earlier one waited out a pause
                 transfer = self._create_transfer(
@@ -208,7 +209,7 @@ class SatelliteLinks(Links):
                         self._demote_repeat(now_us, transfer)
                     self._queue_segments(self._uplink, offered_us, transfer)
         if self._uplink.next_event_us <= now_us:
-            self._complete_transfers(now_us, self._uplink.advance_time(now_us))
+            self._advance_channel(now_us, self._uplink, now_us)
         if now_us >= self._next_split_us or self._next_split_us == NEVER_US:
             self._split_slowed_segments(now_us)
 
@@ -220,7 +221,7 @@ class SatelliteLinks(Links):
                     self._report_delay(now_us, transfer)
         for channel in (self._uplink, self._downlink, *self._crosslinks.values()):
             channel.update_rates(now_us, self._conditions.get_rate_factor)
-            self._complete_transfers(now_us, channel.advance_time(now_us))
+            self._advance_channel(now_us, channel, now_us)
         self._remove_empty_channels()
         self._split_slowed_segments(now_us)
 
@@ -284,7 +285,7 @@ class SatelliteLinks(Links):
                 self._report_delay(now_us, transfer)
         for channel in (self._downlink, *self._crosslinks.values()):
             if channel.next_event_us <= slot_end_us:
-                self._complete_transfers(now_us, self._advance_channel(channel, slot_end_us))
+                self._advance_channel(now_us, channel, slot_end_us)
         if self._crosslinks:
             self._remove_empty_channels()
 
@@ -304,28 +305,17 @@ class SatelliteLinks(Links):
                 self._deliver_message(now_us, transfer, crossed, now_us, delays_us)
             self._next_split_us = now_us + self._segment_us
 
-    def _advance_channel(self, channel: Channel, until_us: int) -> list[Completion]:
-        """Advance `channel`. A crosslink's queue continues in an adjacent row of the plan."""
-        completions = []
-        while channel.next_event_us <= until_us:
-            for transfer, end_us, is_complete in channel.advance_time(channel.next_event_us):
-                if not is_complete and self._enter_adjacent_row(transfer, end_us):
-                    channel.add_transfer(end_us, transfer)
-                else:
-                    completions.append((transfer, end_us, is_complete))
-        return completions
+    def _advance_channel(self, now_us: int, channel: Channel, until_us: int) -> None:
+        self._complete_transfers(now_us, channel.advance_time(until_us, self._enter_adjacent_row))
 
-    def _enter_adjacent_row(self, transfer: Transfer, end_us: int) -> bool:
-        """Move `transfer` to its crosslink's row that opens at `end_us`. Return whether one does."""
-        plan, link = self._world.plan, (transfer.source, transfer.destination)
-        if max(link) >= self._satellite_count or transfer.close_us != end_us:
+    def _enter_adjacent_row(self, transfer: Transfer) -> bool:
+        """Move `transfer` to its link's row that opens at `close_us`. Return whether one does."""
+        plan = self._world.plan
+        row = plan.find_adjacent_contact(transfer.source, transfer.destination, transfer.close_us)
+        if row is None or (close_us := plan.get_real_end_us(row)) <= row.start_us:
             return False
-        row, factor = (
-            plan.find_adjacent_contact(*link, end_us),
-            self._conditions.get_rate_factor(*link),
-        )
-        if row is None or not factor or (close_us := plan.get_real_end_us(row)) <= end_us:
-            return False
+        # The uplink runs behind `_conditions`, whose factor may not apply yet at `row.start_us`.
+        factor = transfer.link_kbit_s / transfer.planned_kbit_s
         transfer.planned_kbit_s, transfer.link_kbit_s = row.kbit_s, row.kbit_s * factor
         transfer.close_us = close_us
         transfer.light_us = row.delay_us + (transfer.repeats.delay_us if transfer.repeats else 0)
@@ -338,7 +328,10 @@ class SatelliteLinks(Links):
             self._report_undelivered(now_us, self._node, transfer.destination, delayed)
 
     def _demote_repeat(self, now_us: int, transfer: Transfer) -> None:
-        entry = (transfer.source, transfer.close_us, transfer.message)
+        plan, end_us = self._world.plan, transfer.close_us
+        if joined := plan.find_joined_pass(transfer.source, self._node, end_us - 1):
+            end_us = joined.end_us
+        entry = (transfer.source, end_us, transfer.message)
         if entry in self._requests:
             transfer.priority = REPEAT_PRIORITY
             return

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from operator import attrgetter
 from typing import Generic, TypeVar
 
+from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
@@ -50,6 +51,18 @@ class Budget(Generic[Request]):
         self.bookings: dict[int, Booking] = {}  # the last one of each node
         self.booked_until_us = 0  # no rate is free before this time
         self.waiting: dict[int, WaitingRelay[Request]] = {}
+
+    def get_pass(self, source: int, destination: int, time_us: int) -> Contact | None:
+        """Return the link's pass, with the mean rate of a whole transfer from `time_us`."""
+        plan = self._context.environment.plan
+        return plan.get_pass(source, destination, time_us, self.byte_count)
+
+    def get_request_pass(self, node: int, request: Request) -> Contact | None:
+        """Return the gateway's open pass with `node`, in the direction of the requested transfer."""
+        context = self._context
+        if isinstance(request, m.UploadRequest):
+            return self.get_pass(node, context.node, context.now_us)
+        return self.get_pass(context.node, node, context.now_us)
 
     def is_contended(self, link_kbit_s: float) -> bool:
         """Return whether all relays together, on such links, could fill the budget."""
@@ -97,6 +110,8 @@ class Budget(Generic[Request]):
     ) -> Booking:
         """Return how much of `byte_count` would fit the pass, and when that would end."""
         check_invariant(byte_count > 0, "a relay requests a transfer without any byte")
+        if contact := self.get_request_pass(relay.node, relay.request):
+            relay.kbit_s = contact.kbit_s  # The planned rate may have changed since the request.
         link_kbit_s, time_us = min(relay.kbit_s, self.kbit_s), self._context.now_us
         running = self._list_running(relay.node)
         # A transfer that needs no preemption gets no priority, so a better one can still preempt it.

@@ -163,8 +163,8 @@ class Gateway:
         self, node: int, request: Request, previous: WaitingRelay[Any] | None = None
     ) -> None:
         context, is_upload = self._context, isinstance(request, m.UploadRequest)
-        link = (node, context.node) if is_upload else (context.node, node)
-        contact = self._environment.plan.get_contact(*link, context.now_us)
+        budget: Budget[Any] = self._uplink if is_upload else self._downlink
+        contact = budget.get_request_pass(node, request)
         if contact is None:
             return
         relay = WaitingRelay(node, request, context.now_us, contact.kbit_s, contact.end_us)

@@ -37,7 +37,7 @@ class GatewaySelector:
     def choose_gateways(self, is_download: bool) -> Selection:
         context, backoff = self._context, self.backoff
         now_us, timing = context.now_us, context.timing
-        in_view = self._plan.list_relay_contacts(self._relay, now_us)
+        in_view = self._list_uplinks(now_us)
         contacts, retries_us = [], []
         for contact in in_view:
             satellite = contact.destination
@@ -87,11 +87,22 @@ class GatewaySelector:
         min_end_us = time_us + self._context.timing.tick_us
         finish_us = min(uplink.end_us, time_us + _compute_transfer_us(self._uplink, uplink))
         while max(time_us, min_end_us) < finish_us:
-            in_view = self._plan.list_relay_contacts(self._relay, time_us)
-            if uplink in self._list_inferior(in_view, is_download=False):
+            in_view = self._list_uplinks(time_us)
+            inferior = self._list_inferior(in_view, is_download=False)
+            if uplink.get_pass_key() in map(Contact.get_pass_key, inferior):
                 return replace(uplink, end_us=max(time_us, min_end_us))
             time_us = self._plan.find_next_rise_us(self._relay, time_us)
         return uplink
+
+    def get_uplink(self, satellite: int) -> Contact | None:
+        return self._uplink.get_pass(self._context.node, satellite, self._context.now_us)
+
+    def get_downlink(self, satellite: int) -> Contact | None:
+        return self._downlink.get_pass(satellite, self._context.node, self._context.now_us)
+
+    def _list_uplinks(self, time_us: int) -> list[Contact]:
+        rows = self._plan.list_relay_contacts(self._relay, time_us)
+        return [self._plan.extend_to_pass(row, time_us, self._uplink.byte_count) for row in rows]
 
     def _list_inferior(self, uplinks: list[Contact], is_download: bool) -> list[Contact]:
         """Return those whose transfer takes over a tick more than twice the fastest one's."""
@@ -103,7 +114,7 @@ class GatewaySelector:
 
     def _estimate_transfer_us(self, uplink: Contact, is_download: bool) -> int:
         time_us = max(self._context.now_us, uplink.start_us)
-        downlink = self._plan.get_contact(uplink.destination, uplink.source, time_us)
+        downlink = self._downlink.get_pass(uplink.destination, uplink.source, time_us)
         if downlink is None:
             return NEVER_US
         if is_download:
@@ -116,8 +127,7 @@ class GatewaySelector:
     def _is_uncontended(self, uplink: Contact, is_download: bool) -> bool:
         if self._uplink.is_contended(uplink.kbit_s):
             return False
-        node, now_us = self._context.node, self._context.now_us
-        downlink = is_download and self._plan.get_contact(uplink.destination, node, now_us)
+        downlink = is_download and self.get_downlink(uplink.destination)
         return not (downlink and self._downlink.is_contended(downlink.kbit_s))
 
     def _rank_contact(self, contact: Contact, inferior: list[Contact]) -> tuple[int, ...]:

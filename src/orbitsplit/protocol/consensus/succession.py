@@ -178,8 +178,9 @@ class Succession:
         """Note when the rest of that upload should arrive, if that is during the handoff."""
         context, timing, header = self._context, self._context.timing, part.header
         plan, links = context.environment.plan, context.environment.scenario.links
-        contact = plan.get_contact(plan.satellite_count + header.relay, gateway, context.now_us)
-        if contact and (rest_count := header.byte_count - part.offset - len(part.data)):
+        rest_count = header.byte_count - part.offset - len(part.data)
+        node = plan.satellite_count + header.relay
+        if rest_count and (contact := plan.get_pass(node, gateway, context.now_us, rest_count)):
             kbit_s = min(contact.kbit_s, links.satellite_uplink_kbit_s)
             end_us = context.now_us + compute_transmission_us(rest_count, kbit_s)
             if end_us <= self._handoff_us + timing.control_round_trip_us:
