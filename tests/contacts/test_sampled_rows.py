@@ -154,3 +154,22 @@ def test_slow_ground_links_in_short_rows_keep_p4(tmp_path, duration_s, rate_fact
     (tmp_path / "scenario.toml").write_text(SCENARIO)
     scenario = load_scenario(tmp_path / "scenario.toml")
     assert run_job(scenario, tmp_path / "run", process_limit=1, report=False).verdict.passed
+
+
+def test_rate_steps_need_no_filler_contacts(build_world, tmp_path):
+    rows = sample_rows(format_passes([(0, 0, 400), (1, 380, 780)]), 10, rate_factors=(1, 2))
+    overrides = write_plan(tmp_path, rows + sample_rows(CROSSLINKS, END_S))
+    filled, plain = (
+        build_world(overrides | {"links.always_connected": value})[2] for value in (True, False)
+    )
+    assert list_rows(filled, 300 * SECOND_US) == list_rows(plain, 300 * SECOND_US)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a merged contact has the rate of its first row"
+)
+def test_filler_contact_keeps_the_planned_rates(build_world, tmp_path):
+    rows = sample_rows(format_passes([(0, 50, 450)]), 10, rate_factors=(1, 2))
+    overrides = write_plan(tmp_path, rows + sample_rows(CROSSLINKS, END_S))
+    plan = build_world(overrides | {"links.always_connected": True})[2]
+    assert [plan.get_contact(8, 0, time_s * SECOND_US).kbit_s for time_s in (50, 60)] == [64, 128]

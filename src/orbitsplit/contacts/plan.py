@@ -395,7 +395,7 @@ def build_contact_plan(
     if is_current:
         window_us = min(window_us, MAX_PASS_WINDOW_US)
     if links.always_connected:
-        filled_source = AlwaysConnectedSource(source, relays, window_us)
+        filled_source = AlwaysConnectedSource(source, relays, window_us, is_table and is_current)
         blocks = BlockStore(filled_source, relays.region_index, cache_directory)
     return ContactPlan(
         blocks,

@@ -178,13 +178,16 @@ class AlwaysConnectedSource:
     overlap by a quarter period, so that a transmission fits at any time.
     """
 
-    def __init__(self, source: ContactSource, relays: Relays, pass_window_us: int) -> None:
-        self.source, self._relays = source, relays
+    def __init__(
+        self, source: ContactSource, relays: Relays, pass_window_us: int, joins_rows: bool
+    ) -> None:
+        """With `joins_rows`, the boundary between adjacent rows of one link is not a gap."""
+        self.source, self._relays, self._joins_rows = source, relays, joins_rows
         self._period_us = int(np.clip(pass_window_us, *FILLER_PERIOD_RANGE_US))
         self.satellite_count = source.satellite_count
         self.plane_index = source.plane_index
         self.digest = compute_cache_key(
-            source.digest, self._period_us, relays.uplink_kbit_s, relays.downlink_kbit_s
+            source.digest, self._period_us, joins_rows, relays.uplink_kbit_s, relays.downlink_kbit_s
         )
 
     def compute_contacts(self, start_us: int, end_us: int) -> Rows:
@@ -201,6 +204,8 @@ class AlwaysConnectedSource:
         contacts = compute_contacts(periods.start * period_us, periods.stop * period_us)
         # With one destination, the union of a relay's uplinks is its coverage.
         coverage = select_uplinks(contacts, satellite_count)
+        if self._joins_rows:
+            coverage = join_adjacent(coverage)
         coverage["destination"] = 0
         coverage = merge_overlapping(coverage)
         stride = max(1, satellite_count // len(relays.region_names))
