@@ -14,10 +14,10 @@ Only rows of equal rate and light time were joined. The router needed a message 
 
 ## Fix
 
-Rows of one rate whose light times share a 50 ms bin become one contact, on ground links too. The cost is up to 50 ms more light time. Between other adjacent rows, the router and a crosslink's queue continue at each row's rate. Ground links still end a transfer at a rate step, and that is open: with 12 relays, uplinks of about 4 kbit/s in rows of 2, 10 and 30 s gave 4, 0 and 9 versions instead of 12, and missed P4. At 16 kbit/s and more, all 12 committed, which had suggested that resuming sufficed. The protocol takes a row's end for the end of the pass; an untried fix gives it the last adjacent row's end, and continues ground transfers too.
+Rows of one rate whose light times share a 50 ms bin become one contact, on ground links too. The cost is up to 50 ms more light time. Between other adjacent rows, the router and a crosslink's queue continue at each row's rate. Ground links needed [a fix of their own](ground-rate-steps.md).
 
 Joining rows of different rates was rejected: their lowest rate discards capacity, and their mean exceeds the rate of some rows.
 
 ## Test
 
-`tests/contacts/test_sampled_rows.py`. The brute-force search of `tests/contacts/test_routing.py` had the same one-row rule, and now continues through adjacent rows, with the same seeds.
+`tests/contacts/test_sampled_rows.py`. The brute-force search of `tests/contacts/test_routing.py` had the same one-row rule, and now continues through adjacent rows, with the same seeds. A separate search in exact arithmetic agrees with the router on those seeds. Of seven mutations of the router, the old and the new test detect the same six; neither detects `sent_us >= link.end_us`. The new one also detects five mutations of the continuation.
