@@ -14,7 +14,7 @@ While a fast gateway was down or partitioned for 1,400 s, two relays on uplinks 
 
 ## Fix
 
-A part that reaches the end of its contact ends the preference for the reporting gateway.
+A part that reaches the end of its contact ends the preference for the reporting gateway. A faster gateway that is slow, or has more timeouts, limits no part. The cost: if that gateway recovers meanwhile, the running part still ends on the narrow link.
 
 ## Test
 

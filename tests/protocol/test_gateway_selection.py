@@ -76,7 +76,6 @@ def test_missing_bytes_leave_a_narrow_gateway_when_a_fast_one_rises(tmp_path):
     assert any(row.satellite == 2 for row in uploads)
 
 
-@pytest.mark.xfail(strict=True, reason="each part ends after a tick")
 @pytest.mark.parametrize("kind", ["crash", "partition"])
 @pytest.mark.parametrize("budget_kbit_s", [1, 768])
 def test_failed_fast_gateway_does_not_limit_uploads_to_a_narrow_one(tmp_path, kind, budget_kbit_s):

@@ -82,12 +82,19 @@ class GatewaySelector:
         return bool(contacts) and not self._is_slow(contacts[0].destination)
 
     def limit_uplink(self, uplink: Contact) -> Contact:
-        """Return `uplink` until a far faster one is in view, but for at least a tick."""
+        """Return `uplink` until a far faster one is in view, but for at least a tick.
+
+        A gateway that is less reliable does not count, because `uplink` would be chosen again.
+        """
         time_us = self._context.now_us
         min_end_us = time_us + self._context.timing.tick_us
         finish_us = min(uplink.end_us, time_us + _compute_transfer_us(self._uplink, uplink))
         while max(time_us, min_end_us) < finish_us:
-            in_view = self._list_uplinks(time_us)
+            in_view = [
+                item
+                for item in self._list_uplinks(time_us)
+                if not self._is_less_reliable(item.destination, uplink.destination)
+            ]
             inferior = self._list_inferior(in_view, is_download=False)
             if uplink.get_pass_key() in map(Contact.get_pass_key, inferior):
                 return replace(uplink, end_us=max(time_us, min_end_us))
@@ -103,6 +110,11 @@ class GatewaySelector:
     def _list_uplinks(self, time_us: int) -> list[Contact]:
         rows = self._plan.list_relay_contacts(self._relay, time_us)
         return [self._plan.extend_to_pass(row, time_us, self._uplink.byte_count) for row in rows]
+
+    def _is_less_reliable(self, satellite: int, other: int) -> bool:
+        if self._is_slow(satellite) and not self._is_slow(other):
+            return True
+        return self.backoff.count_timeouts(satellite) > self.backoff.count_timeouts(other)
 
     def _list_inferior(self, uplinks: list[Contact], is_download: bool) -> list[Contact]:
         """Return those whose transfer takes over a tick more than twice the fastest one's."""
