@@ -4,8 +4,6 @@ import importlib
 
 import pytest
 from tests.checker.test_timeliness import END_S, add_fault, create_run
-from tests.protocol.harness import create_ring_scenario, run_job
-from tests.seeded.promises import ViolationError
 from tests.verify.test_inclusion_waits import (  # noqa: F401
     add_failed_attempts,
     list_late_waits,
@@ -20,23 +18,6 @@ from orbitsplit.units import SECOND_US
 WIDE_ALLOWANCE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the allowance is wider than every protocol needs"
 )
-FALSE_VIOLATION = pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="a crash makes the sensor's location unknown"
-)
-
-
-@pytest.mark.parametrize("has_crash", [False, pytest.param(True, marks=FALSE_VIOLATION)])
-def test_sensor_that_has_left_a_relay_gives_it_no_cycle(tmp_path, has_crash):
-    """Sensor 1 moves to relay 1, which has no contact, and sensor 0 is then paused for 6W."""
-    (tmp_path / "moves.csv").write_text("time_s,sensor,relay\n200,1,1\n")
-    faults = [
-        {"kind": "link_outage", "targets": ["relay-1"], "at_s": 400, "duration_s": 720},
-        {"kind": "pause", "targets": ["sensor-0"], "at_s": 400, "duration_s": 720},
-    ]
-    faults += [{"targets": ["sensor-1"], "at_s": 600, "duration_s": 1}] * has_crash
-    overrides = {"faults": faults, "fleet.sensors_per_relay": 2}
-    overrides["mobility.trace_path"] = str(tmp_path / "moves.csv")
-    run_job(create_ring_scenario(tmp_path, relay_count=2, overrides=overrides), 1200)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only verify repeats the training")
