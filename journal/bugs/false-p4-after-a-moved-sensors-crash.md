@@ -14,8 +14,15 @@ A crash can lose a sensor's rows of its moves, so `verify` knows no location for
 
 ## Fix
 
-Open. Counting such a sensor as absent would hide real misses. An exact verdict needs the moves from another source than the sensor, which changes the run directory.
+`verify` computes the moves of the crashed sensors again, from the scenario's seed or trace and the fired `move` faults. It uses a sensor's schedule only if that agrees with each of the sensor's rows.
+The run directory is unchanged; the first analysis had wrongly assumed that it must change. Counting such a sensor as absent would have hidden real misses.
+
+The same false violation needed no crash if a sensor moved before its first step. It is now at its initial relay until then.
+
+The location stays unknown, as before, if the trace or a file of the fleet is missing or changed, or if a cold start follows the sensor's forced move.
+
+The cost is one pass over the moves, only in a job with mobility and a sensor's fault or a turn without a step.
 
 ## Test
 
-`test_sensor_that_has_left_a_relay_gives_it_no_cycle` in `tests/verify/test_known_verdict_errors.py`, an expected failure.
+`tests/verify/test_sensor_locations.py`.

@@ -28,6 +28,7 @@ from orbitsplit.verify.intervals import (
     invert_intervals,
     merge_intervals,
 )
+from orbitsplit.verify.move_schedules import MoveSchedules, slice_schedule
 from orbitsplit.verify.run_records import RunRecords
 
 # By sensor: a time, whether the sensor has been there since before it, and the relay.
@@ -59,7 +60,8 @@ def list_empty_periods(records: RunRecords) -> list[list[Interval]]:
     if not relays:
         return periods
     stays: defaultdict[int, list[_Stay]] = defaultdict(list)
-    for stay in _list_stays(records) + _list_unused_stays(records):
+    # A schedule also locates a sensor that is down, which must not end an empty period.
+    for stay in _list_stays(records, {}) + _list_unused_stays(records, {}):
         stays[stay.relay].append(stay)
     presences = {relay: merge_intervals(stay.period for stay in stays[relay]) for relay in relays}
     awake_periods = {
@@ -173,11 +175,12 @@ def list_silent_periods(records: RunRecords) -> list[list[Interval]]:
     sensor_stays: defaultdict[int, list[_Stay]] = defaultdict(list)
     for row in records.get_table(GradientsSent) if outages else ():
         relay_sensors[row.relay].update(row.sensors)
-    for stay in _list_stays(records) if outages else ():
+    schedules = records.move_schedules if outages and can_sensors_move(records) else {}
+    for stay in _list_stays(records, schedules) if outages else ():
         relay_sensors[stay.relay].add(stay.sensor)
         sensor_stays[stay.sensor].append(stay)
     unused_periods: defaultdict[int, list[Interval]] = defaultdict(list)  # by relay
-    for sensor, relay, period in _list_unused_stays(records) if outages else ():
+    for sensor, relay, period in _list_unused_stays(records, schedules) if outages else ():
         unusable = [*outages.get(sensor, ()), *invert_intervals([period])]
         unused_periods[relay] += invert_intervals(merge_intervals(unusable))
     periods = []
@@ -193,25 +196,30 @@ def list_silent_periods(records: RunRecords) -> list[list[Interval]]:
     return periods
 
 
-def _list_stays(records: RunRecords) -> list[_Stay]:
+def _list_stays(records: RunRecords, schedules: MoveSchedules) -> list[_Stay]:
     """Return the stays of the sensors that have sent a step, and so have clips."""
     locations: _Locations = defaultdict(list)
     steps = records.get_table(StepSent)
     for step in steps.select_rows(np.flatnonzero(steps.get_column("step") == 0)):
         locations[step.sensor].append((step.time_us, True, step.relay))
-    return _follow_moves(records, locations)
+    return _follow_moves(records, locations, schedules)
 
 
-def _list_unused_stays(records: RunRecords) -> list[_Stay]:
+def _list_unused_stays(records: RunRecords, schedules: MoveSchedules) -> list[_Stay]:
     """Return the stays of the sensors that have clips, but have sent no step."""
     facts = records.facts
     senders = np.unique(records.get_table(StepSent).get_column("sensor"))
     omitted = {*facts.sensors_without_clips, *senders.tolist()}
-    homes = (relay for relay, count in enumerate(facts.relay_sensor_counts) for _ in range(count))
+    homes = _list_home_relays(records)
     locations = {
         sensor: [(0, True, relay)] for sensor, relay in enumerate(homes) if sensor not in omitted
     }
-    return _follow_moves(records, locations)
+    return _follow_moves(records, locations, schedules)
+
+
+def _list_home_relays(records: RunRecords) -> list[int]:
+    counts = records.facts.relay_sensor_counts
+    return [relay for relay, count in enumerate(counts) for _ in range(count)]
 
 
 def can_sensors_move(records: RunRecords) -> bool:
@@ -223,29 +231,42 @@ def can_sensors_move(records: RunRecords) -> bool:
     )
 
 
-def _follow_moves(records: RunRecords, locations: _Locations) -> list[_Stay]:
+def _follow_moves(
+    records: RunRecords, locations: _Locations, schedules: MoveSchedules
+) -> list[_Stay]:
     """Return when each sensor of `locations` had charge, and was certainly attached to which relay.
 
     A sensor logs its moves at its next message or the job's end, so a crash can lose those rows.
+    Its entry in `schedules` replaces them, if that agrees with all of its remaining rows.
     """
     for move in records.get_rows(SensorMoved):
         if move.sensor in locations:
             locations[move.sensor].append((move.time_us, False, move.relay))
     names, can_move = records.names, can_sensors_move(records)
     depletions_us = _find_depletion_times_us(records)
-    stays = []
+    stays, homes = [], _list_home_relays(records)
     for sensor, rows in locations.items():
         rows.sort()
+        schedule = schedules.get(sensor, [])
+        if schedule and any(
+            scheduled_relay != relay
+            for time_us, _, relay in rows
+            for _, scheduled_relay in slice_schedule(schedule, time_us, time_us + 1)
+        ):
+            schedule = []
         _, is_step, first_relay = rows[0]
-        if is_step:
-            rows.insert(0, (0, True, first_relay))
+        if is_step or homes:
+            rows.insert(0, (0, True, first_relay if is_step else homes[sensor]))
         if records.is_finished or not can_move or sensor in depletions_us:
             rows.append((NEVER_US, False, first_relay))
         node = names.satellite_count + names.relay_count + sensor
         for (start_us, _, relay), (end_us, _, _) in itertools.pairwise(rows):
             end_us = min(end_us, depletions_us.get(sensor, NEVER_US))
-            if start_us <= end_us and not (
-                can_move and records.faults.has_crashed(node, start_us, end_us)
-            ):
+            if start_us > end_us:
+                continue
+            if can_move and records.faults.has_crashed(node, start_us, end_us):
+                attachments = slice_schedule(schedule, start_us, end_us)
+                stays += [_Stay(sensor, relay, period) for period, relay in attachments]
+            else:
                 stays.append(_Stay(sensor, relay, (start_us, end_us)))
     return stays

@@ -4,16 +4,13 @@ A job can end within the plan's first hours, whose median pass W is. So unless t
 `contacts.csv` confirm W, the plan is built again from the job's scenario and files.
 """
 
-import logging
-
 import numpy as np
 
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import build_relays
-from orbitsplit.scenario.opened_files import read_input_digests
-from orbitsplit.scenario.run_inputs import RunGuard
 from orbitsplit.units import to_seconds
+from orbitsplit.verify.input_files import locate_input_files
 from orbitsplit.verify.links import Contacts, IntArray
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
@@ -52,19 +49,9 @@ def check_pass_window(records: RunRecords, check: Check, contacts: Contacts) -> 
 
 def _compute_planned_window_us(records: RunRecords) -> int:
     """Raise InputError if a file of the plan has changed or is missing."""
-    path = records.run.path
-    scenario = RunGuard(
-        records.scenario,
-        path,
-        read_input_digests(path),
-        lambda key: key.startswith(("fleet.", "constellation.")) and key.endswith("path"),
-    ).scenario
-    previous_level = logging.root.manager.disable
-    logging.disable(logging.WARNING)  # The job has already warned about these files.
-    try:
+    prefixes = ("fleet.", "constellation.")
+    with locate_input_files(records.scenario, records.run.path, prefixes) as scenario:
         return build_contact_plan(scenario, build_relays(scenario)).pass_window_us
-    finally:
-        logging.disable(previous_level)
 
 
 def _list_pass_durations(records: RunRecords, contacts: Contacts) -> tuple[IntArray, int]:

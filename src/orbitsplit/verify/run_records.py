@@ -31,6 +31,7 @@ from orbitsplit.verify.interruptions import Interruptions
 from orbitsplit.verify.intervals import Interval
 from orbitsplit.verify.links import Contacts, collect_transmissions, load_contacts
 from orbitsplit.verify.measures import Adoption, list_commit_times
+from orbitsplit.verify.move_schedules import MoveSchedules, compute_move_schedules
 from orbitsplit.verify.roles import Roles
 from orbitsplit.verify.verdict import RunState
 
@@ -168,6 +169,12 @@ class RunRecords:
             self.contacts,
             self.names.satellite_count,
             self.pass_window_us,
+        )
+
+    @cached_property
+    def move_schedules(self) -> MoveSchedules:
+        return compute_move_schedules(
+            self.scenario, self.run.path, self.names, self.faults, self.end_us
         )
 
     @cached_property
