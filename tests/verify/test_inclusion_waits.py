@@ -99,3 +99,48 @@ def test_fault_of_another_relays_sensor_does_not_begin_the_wait_again(starved, n
     add_failed_attempts(starved, staleness=0)
     starved.add_fault("crash", [node], 210)
     assert bool(list_late_waits(starved)) == is_late
+
+
+@pytest.fixture
+def mobile(starved):
+    """Sensors can move, and no attempt of relay 1 completes a step. Sensor 4 has sent none."""
+    starved.facts |= {"sensor_duty_cycles_us": [], "relay_sensor_counts": [2, 3], "sensor_count": 5}
+    starved.settings["mobility"] = {"mobile_fraction": 0.1}
+    add_failed_attempts(starved, staleness=0)
+    return starved
+
+
+def add_moves(builder, times_s):
+    """Sensor 4 alternates between the relays, and first moves to relay 0."""
+    builder.history += [
+        events.SensorMoved(time_s * SECOND_US, 4, index % 2, time_s * 1000)
+        for index, time_s in enumerate(times_s)
+    ]
+
+
+def test_turns_without_a_step_violate_f2_if_no_sensor_has_moved(mobile):
+    assert list_late_waits(mobile)
+
+
+@pytest.mark.parametrize(("end_s", "is_late"), [(400, True), (2800, False)])
+def test_move_begins_the_wait_again_only_in_its_own_turn(mobile, end_s, is_late):
+    add_moves(mobile, range(300, end_s, ROUND_S))
+    assert bool(list_late_waits(mobile)) == is_late
+
+
+@pytest.mark.parametrize(("timeout_s", "is_late"), [(100, True), (2500, False)])
+def test_unannounced_move_counts_until_the_association_timeout(mobile, timeout_s, is_late):
+    mobile.settings["mobility"] |= {"unannounced_fraction": 1.0, "association_timeout_s": timeout_s}
+    add_moves(mobile, [250])
+    assert bool(list_late_waits(mobile)) == is_late
+
+
+@pytest.mark.parametrize(
+    ("kind", "relay", "is_late"), [("pause", 0, True), ("pause", 1, False), ("crash", 0, False)]
+)
+def test_silent_sensor_counts_at_each_relay_where_it_can_be(mobile, kind, relay, is_late):
+    """Sensor 0 starts at relay 0. The constructed run has no schedule that locates it in a crash."""
+    mobile.history = [row for row in mobile.history if getattr(row, "sensor", None) != 0]
+    mobile.history.append(events.SensorMoved(5 * SECOND_US, 0, relay, 5000))
+    mobile.add_fault(kind, [RELAY_NODE + 1], 210)
+    assert bool(list_late_waits(mobile)) == is_late

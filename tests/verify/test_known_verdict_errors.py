@@ -4,11 +4,6 @@ import importlib
 
 import pytest
 from tests.checker.test_timeliness import END_S, add_fault, create_run
-from tests.verify.test_inclusion_waits import (  # noqa: F401
-    add_failed_attempts,
-    list_late_waits,
-    starved,
-)
 from tests.verify.test_progress import list_violated_rules
 from tests.verify.test_unlisted_allowances import add_computed_rows, late, select_rows  # noqa: F401
 
@@ -51,11 +46,3 @@ def test_training_that_waits_for_one_slow_sensor_of_two_violates_p4(create_build
         row.time_us = 1199 * SECOND_US
     add_computed_rows(builder, 800)
     assert list_violated_rules(builder) == [1]
-
-
-@WIDE_ALLOWANCE
-def test_turns_without_a_step_violate_f2_if_no_sensor_has_moved(starved):  # noqa: F811
-    starved.facts["sensor_duty_cycles_us"] = []
-    starved.settings["mobility"] = {"mobile_fraction": 0.1}
-    add_failed_attempts(starved, staleness=0)
-    assert list_late_waits(starved)

@@ -196,6 +196,42 @@ def list_silent_periods(records: RunRecords) -> list[list[Interval]]:
     return periods
 
 
+def list_mobility_periods(records: RunRecords) -> list[list[Interval]]:
+    """By relay, the merged periods in which a move can have kept an invited sensor from its step.
+
+    Those are each arrival and departure, each fault of a sensor that is attached then, and the
+    periods in which any sensor's location is unknown. Each lasts until the association times out.
+    """
+    names, mobility = records.names, records.scenario.mobility
+    periods: list[list[Interval]] = [[] for _ in range(names.relay_count)]
+    if not can_sensors_move(records):
+        return periods
+    schedules = records.move_schedules
+    stays: defaultdict[int, list[_Stay]] = defaultdict(list)  # by sensor
+    for stay in _list_stays(records, schedules) + _list_unused_stays(records, schedules):
+        stays[stay.sensor].append(stay)
+    unknown_periods: list[Interval] = []
+    for sensor in set(range(names.sensor_count)) - set(records.facts.sensors_without_clips):
+        unknown_periods += invert_intervals(merge_intervals(stay.period for stay in stays[sensor]))
+        faults = records.faults.list_node_faults(names.satellite_count + names.relay_count + sensor)
+        for relay, group in itertools.groupby(stays[sensor], attrgetter("relay")):
+            for first_us, last_us in merge_intervals(stay.period for stay in group):
+                periods[relay] += [(edge_us, edge_us) for edge_us in (first_us, last_us) if edge_us]
+                periods[relay] += [
+                    (max(first_us, fault.time_us), min(last_us, fault.end_us))
+                    for fault in filter(is_disconnecting, faults)
+                    if fault.time_us <= last_us and first_us <= fault.end_us
+                ]
+    unknown_periods = merge_intervals(unknown_periods)
+    timeout_us = to_microseconds(
+        mobility.association_timeout_s if mobility.unannounced_fraction else 0
+    )
+    return [
+        merge_intervals((first, last + timeout_us + 1) for first, last in known + unknown_periods)
+        for known in periods
+    ]
+
+
 def _list_stays(records: RunRecords, schedules: MoveSchedules) -> list[_Stay]:
     """Return the stays of the sensors that have sent a step, and so have clips."""
     locations: _Locations = defaultdict(list)

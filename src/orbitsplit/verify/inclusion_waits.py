@@ -9,6 +9,7 @@ import bisect
 import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -20,8 +21,8 @@ from orbitsplit.units import SECOND_US, to_microseconds, to_seconds
 from orbitsplit.verify.cycle import compute_loss_factor
 from orbitsplit.verify.deadlines import measure_cycle_costs
 from orbitsplit.verify.empty_relays import (
-    can_sensors_move,
     list_empty_periods,
+    list_mobility_periods,
     list_silent_periods,
 )
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
@@ -120,7 +121,7 @@ class _WaitChecker:
         return starts_us
 
     def _can_lose_sensors(self, row: events.TrainingFinished) -> bool:
-        """Return whether a fault or a setting can have kept the invited sensors from their step."""
+        """Return whether a fault, a move or a setting can have kept the sensors from their step."""
         records, phase, names = self._records, self._phase, self._records.names
         start_us = records.training_starts_us.get((row.relay, row.base_version), row.time_us)
         counts = records.facts.relay_sensor_counts
@@ -129,9 +130,10 @@ class _WaitChecker:
         sensors = range(
             first_sensor, first_sensor + (counts[row.relay] if counts else names.sensor_count)
         )
+        # A sensor that has arrived since this commit can have a later version, and then declines.
+        base_us = min(start_us, records.commit_times_us.get(row.base_version, start_us))
         return bool(
-            can_sensors_move(records)
-            or records.facts.sensor_duty_cycles_us != []
+            records.facts.sensor_duty_cycles_us != []
             or phase.energy.deplete_batteries
             or phase.round.step_timeout_s
             or any(item.tier == "sensor" and item.late_fraction for item in phase.links.impairments)
@@ -143,7 +145,12 @@ class _WaitChecker:
                 and start_us <= fault.end_us
                 for node in fault.nodes
             )
+            or find_time_inside(self._mobility_periods[row.relay], base_us) <= row.time_us
         )
+
+    @cached_property
+    def _mobility_periods(self) -> list[list[Interval]]:
+        return list_mobility_periods(self._records)
 
     def _is_abandoned(self, row: events.TrainingFinished) -> bool:
         """Return whether the first training on its base version had gone stale when it ended."""
