@@ -28,16 +28,6 @@ def test_checkers_agree_if_every_relay_crashes_in_every_training(late, monkeypat
 
 
 @WIDE_ALLOWANCE
-def test_planned_split_that_an_earlier_handoff_avoids_violates_f1(builder):
-    """The aggregator loses its crosslinks from 290 s to 305 s, and sets at 300 s."""
-    builder.events[2].time_us = 310 * SECOND_US
-    for row in [row for row in builder.contacts if row[4] == 10000 and "satellite-0" in row]:
-        builder.contacts.remove(row)
-        builder.contacts += [(*row[:2], 0, 290, row[4]), (*row[:2], 305, *row[3:])]
-    assert not builder.verify_files().get_check("F1").passed
-
-
-@WIDE_ALLOWANCE
 def test_training_that_waits_for_one_slow_sensor_of_two_violates_p4(create_builder):
     """The fastest sensor of each relay needs 25 s for a training, and the slowest 800 s."""
     builder = create_builder(round_starts_s=(0, 200, 400, 1200, 1400), upload_times_s={2: 1199})

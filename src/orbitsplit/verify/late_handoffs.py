@@ -20,6 +20,7 @@ from orbitsplit.verify.intervals import (
     merge_intervals,
 )
 from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.planned_splits import is_split_avoidable
 from orbitsplit.verify.run_records import RunRecords
 
 # A term over no region need not end for a pass that is further ahead.
@@ -57,6 +58,9 @@ def find_exemption(
     ):
         return "a satellite fault intervened"
     if is_excusable and is_disconnected(records, set_us, set_us):
+        is_foreseeable = not (has_arrived or has_unreliable_crosslinks(records))
+        if is_foreseeable and is_split_avoidable(records, contacts, term, held_until_us):
+            return None
         return "the crosslinks were disconnected"
     links = records.scenario.links
     has_message_loss = (
