@@ -116,14 +116,20 @@ def describe_step_costs(world: World) -> dict[str, Any]:
 
 
 def _list_min_training_durations_s(world: World) -> list[float]:
-    """Return by relay the training's time at the best rate and step time of its initial sensors."""
+    """Return by relay the training's time with the fastest of its initial sensors that have clips."""
 
     def compute_duration_us(phase: Environment, sensors: slice) -> int:
-        kbit_s, step_us = phase.sensors.kbit_s[sensors].max(), phase.sensors.step_us[sensors].min()
-        durations = compute_step_durations(
-            phase.scenario, phase.learner, float(kbit_s), int(step_us)
-        )
-        return sum(durations.list_durations(phase.scenario.training.steps_per_round))
+        has_clips = phase.partition.clip_counts[sensors] > 0
+        rates, steps_us = phase.sensors.kbit_s[sensors], phase.sensors.step_us[sensors]
+        traits = zip(steps_us[has_clips].tolist(), rates[has_clips].tolist(), strict=True)
+        durations_us, best_kbit_s = [], 0.0
+        step_count = phase.scenario.training.steps_per_round
+        for step_us, kbit_s in sorted(set(traits), key=lambda pair: (pair[0], -pair[1])):
+            if kbit_s > best_kbit_s:  # Otherwise an earlier sensor is as fast in both.
+                best_kbit_s = kbit_s
+                durations = compute_step_durations(phase.scenario, phase.learner, kbit_s, step_us)
+                durations_us.append(sum(durations.list_durations(step_count)))
+        return min(durations_us, default=0)
 
     edges = [0, *itertools.accumulate(world.relays.sensor_count.tolist())]
     phases = (world, *world.phases)
