@@ -33,7 +33,11 @@ from orbitsplit.verify.intervals import (
 )
 from orbitsplit.verify.links import Contacts, count_hops
 from orbitsplit.verify.run_records import RunRecords, format_time
-from orbitsplit.verify.trainings import iterate_busy_trainings, list_training_durations_us
+from orbitsplit.verify.trainings import (
+    iterate_busy_trainings,
+    list_hindered_periods,
+    list_training_durations_us,
+)
 from orbitsplit.verify.transfers import Transfers
 
 # Where a relay's cycle misses 3W by very little, the search tries a step of W / this.
@@ -382,7 +386,10 @@ class Deadlines:
 
     @cached_property
     def _training_periods(self) -> list[list[Interval]]:
-        """By relay, each completed training that took over the planned time, without a crash."""
+        """By relay, each completed training that took over the planned time, without a crash.
+
+        One is omitted if the relay could have used its fastest sensor at the planned rate.
+        """
         records = self._records
         periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
         for relay, (start_us, end_us) in iterate_busy_trainings(records):
@@ -391,4 +398,9 @@ class Deadlines:
                 node, start_us, end_us
             ):
                 periods[relay].append((start_us, end_us))
-        return periods
+        if not any(periods):
+            return periods
+        return [
+            [period for period in own if find_time_inside(hindered, period[0]) <= period[1]]
+            for own, hindered in zip(periods, list_hindered_periods(records), strict=True)
+        ]

@@ -246,14 +246,14 @@ def _list_unused_stays(records: RunRecords, schedules: MoveSchedules) -> list[_S
     facts = records.facts
     senders = np.unique(records.get_table(StepSent).get_column("sensor"))
     omitted = {*facts.sensors_without_clips, *senders.tolist()}
-    homes = _list_home_relays(records)
+    homes = list_home_relays(records)
     locations = {
         sensor: [(0, True, relay)] for sensor, relay in enumerate(homes) if sensor not in omitted
     }
     return _follow_moves(records, locations, schedules)
 
 
-def _list_home_relays(records: RunRecords) -> list[int]:
+def list_home_relays(records: RunRecords) -> list[int]:
     counts = records.facts.relay_sensor_counts
     return [relay for relay, count in enumerate(counts) for _ in range(count)]
 
@@ -280,7 +280,7 @@ def _follow_moves(
             locations[move.sensor].append((move.time_us, False, move.relay))
     names, can_move = records.names, can_sensors_move(records)
     depletions_us = _find_depletion_times_us(records)
-    stays, homes = [], _list_home_relays(records)
+    stays, homes = [], list_home_relays(records)
     for sensor, rows in locations.items():
         rows.sort()
         schedule = schedules.get(sensor, [])

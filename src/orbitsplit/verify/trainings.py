@@ -12,8 +12,12 @@ from orbitsplit.records.events import (
     TrainingFinished,
     TrainingStarted,
 )
-from orbitsplit.units import to_microseconds
-from orbitsplit.verify.empty_relays import iterate_completed_trainings
+from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.verify.empty_relays import (
+    iterate_completed_trainings,
+    list_home_relays,
+    list_mobility_periods,
+)
 from orbitsplit.verify.intervals import (
     Interval,
     has_time_in_range,
@@ -82,6 +86,34 @@ def iterate_credited_attempts(records: RunRecords) -> Iterator[tuple[int, Interv
             end_us = _limit_period(records, row.relay, period, row.base_version)[1]
             paused_us = _measure_pauses_us(records, row.relay, period)
             yield row.relay, (row.time_us, end_us - paused_us)
+
+
+def list_hindered_periods(records: RunRecords) -> list[list[Interval]]:
+    """By relay, the merged periods in which its fastest initial sensor may be slowed or absent."""
+    facts, names = records.facts, records.names
+    if (
+        not facts.relay_min_training_durations_s
+        or facts.sensor_duty_cycles_us
+        or any(
+            phase.training.selector_factory
+            or phase.energy.deplete_batteries
+            or phase.links.loss_fraction
+            or any(item.tier == "sensor" for item in phase.links.impairments)
+            for phase in records.scenario.list_phases()
+        )
+    ):
+        return [[(0, NEVER_US)]] * names.relay_count
+    periods = [
+        [(start_us, NEVER_US) for start_us, _ in moves[:1]]
+        for moves in list_mobility_periods(records)
+    ]
+    node_relays = dict(
+        enumerate([*range(names.relay_count), *list_home_relays(records)], names.satellite_count)
+    )
+    for fault in records.faults.faults:
+        for relay in {node_relays[node] for node in fault.nodes if node in node_relays}:
+            periods[relay].append((fault.time_us, fault.end_us + 1))
+    return list(map(merge_intervals, periods))
 
 
 def _limit_period(records: RunRecords, relay: int, period: Interval, base_version: int) -> Interval:
