@@ -77,11 +77,17 @@ Each allowance was added for a real case, and was wider than that case needed.
 
 ### Still open
 
-The last three arguments show that no protocol can do without those allowances. They do not cover their full width, and `tests/verify/test_known_verdict_errors.py` has an expected failure for each:
+The last three arguments show that no protocol can do without those allowances. They do not cover their full width, so each was narrowed:
 
-- F1 also accepts a planned split that an earlier handoff would have avoided. To tell the two apart, `verify` would have to search all sequences of holders.
-- P4's cycle also follows a training with one slow sensor among faster ones, which a protocol could have dropped.
-- A turn without a step begins the whole wait again, and any mobility counts as its cause. The fault of another relay's sensor no longer does.
+- F1 rejects a planned split if one other satellite could have received the round earlier, and held it with a quorum until the real next term. Longer sequences of holders are not searched.
+- P4's cycle follows a real training only if a fault, a move or a setting can have hindered the relay's fastest sensor. That exposed [a miss](step-waits-for-slow-sensor.md).
+  The recorded shortest training had combined the best rate and the best step time of different sensors, which would now have given false violations. It is that of one sensor with clips.
+- Mobility excuses a turn without a step only by an arrival, a departure or a silent sensor at that relay, or a sensor of unknown location.
+
+None of 500 seeds from 23000000 has a violation with these checks. Their sensors have equal speeds, so they do not test the second one's strictness.
+The tests are `tests/verify/test_planned_splits.py`, `test_slow_trainings.py` and `test_inclusion_waits.py`.
+
+Sleep, batteries and `round.step_timeout_s` still count by their setting alone; `tests/verify/test_known_verdict_errors.py` has an expected failure. So does mobility in the independent checker.
 
 Also:
 
