@@ -1,6 +1,7 @@
 """A factory may keep state in its module, which must reach no other run and refuse none."""
 
 import gc
+import sys
 import uuid
 import weakref
 
@@ -96,6 +97,16 @@ class Cached(nn.Module):
     def forward(self, values):
         return values @ (self.weight.tanh() if self.training else self.cache)
 
+draw_projection = functools.cache(lambda size: torch.randn(size, size) * np.random.rand())
+
+class LazyProjection(nn.Module):
+    def forward(self, values):
+        return values @ draw_projection(values.shape[1])
+
+class LazyWrapper(Wrapper):
+    def forward(self, values):
+        return super().forward(values) @ draw_projection(values.shape[1])
+
 HOOKED_LAYER = nn.Linear(8, 8)
 HOOKED_LAYER.register_forward_hook(lambda _, __, output: output + HOOKED_LAYER.bias)
 
@@ -147,6 +158,15 @@ def test_loaded_versions_are_correct_and_independent(tmp_path, kind):
     assert evaluate_run(run)["loss"] == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
     assert not torch.equal(run.load_model(0)(clips), expected)
     assert torch.equal(model(clips), expected)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the first pass has another seed")
+@pytest.mark.parametrize("kind", ["LazyProjection", "LazyWrapper"])
+def test_first_pass_may_cache_a_random_constant(tmp_path, kind):
+    run = train_model(tmp_path / "run", "create_with_layer", kind=kind)
+    for factory in (None, f"{tmp_path / 'model.py'}:create_with_layer"):
+        loss = evaluate_run(run, factory=factory)["loss"]
+        assert loss == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
 
 
 def test_version_0_is_needed_only_if_the_factory_creates_other_values(tmp_path):
@@ -224,12 +244,53 @@ class FixedPoint(nn.Linear):
         return state
 
 
+class NumpyFixedPoint(FixedPoint):
+    def forward(self, values):
+        inputs, weight = values.numpy(), self.weight.detach().numpy()
+        previous, state = inputs, np.zeros_like(inputs)
+        while not np.allclose(state, previous, atol=1e-4) and self.iteration_count < 10_000:
+            previous, state = state, np.sin(3 * state @ weight + inputs)
+            self.iteration_count += 1
+        return torch.from_numpy(state)
+
+
+class ScriptFixedPoint(nn.Linear):
+    def forward(self, values):
+        previous, state, iteration_count = values, torch.zeros_like(values), 0
+        while bool((state - previous).abs().max() > 1e-4) and iteration_count < 10_000:
+            previous, state = state, torch.sin(3 * state @ self.weight + values)
+            iteration_count += 1
+        return torch.full_like(state, iteration_count)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its parameters are not the model's")
-def test_fingerprint_lets_an_iteration_converge():
-    model = FixedPoint(16, 16, bias=False)
+@pytest.mark.parametrize("layer_type", [FixedPoint, NumpyFixedPoint])
+def test_fingerprint_lets_an_iteration_converge(layer_type):
+    model, tracer = layer_type(16, 16, bias=False), sys.gettrace()
     nn.init.constant_(model.weight, 0.001)
-    compute_fingerprint(model, (16,), copy_state(model))
+    assert compute_fingerprint(model, (16,), copy_state(model))
     assert model.iteration_count < 10_000
+    assert sys.gettrace() is tracer
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its parameters are not the model's")
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+def test_fingerprint_lets_a_torchscript_iteration_converge():
+    model = torch.jit.script(ScriptFixedPoint(16, 16, bias=False))
+    nn.init.constant_(model.weight, 0.001)
+    assert compute_fingerprint(model, (16,), copy_state(model))[0] < 10_000
+
+
+class Recurrence(nn.Linear):
+    def forward(self, values):
+        for _ in range(10_000):
+            values = super().forward(values).tanh()
+        return values
+
+
+def test_long_pass_has_a_fingerprint():
+    model = Recurrence(4, 4)
+    assert compute_fingerprint(model, (4,), copy_state(model))
 
 
 REPEATED_TOP_LEVEL = pytest.mark.xfail(
