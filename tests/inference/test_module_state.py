@@ -100,8 +100,11 @@ class Cached(nn.Module):
 draw_projection = functools.cache(lambda size: torch.randn(size, size) * np.random.rand())
 
 class LazyProjection(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layer = nn.LazyLinear(8)
     def forward(self, values):
-        return values @ draw_projection(values.shape[1])
+        return self.layer(values) @ draw_projection(values.shape[1])
 
 class LazyWrapper(Wrapper):
     def forward(self, values):
@@ -160,7 +163,6 @@ def test_loaded_versions_are_correct_and_independent(tmp_path, kind):
     assert torch.equal(model(clips), expected)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the first pass has another seed")
 @pytest.mark.parametrize("kind", ["LazyProjection", "LazyWrapper"])
 def test_first_pass_may_cache_a_random_constant(tmp_path, kind):
     run = train_model(tmp_path / "run", "create_with_layer", kind=kind)
@@ -263,7 +265,6 @@ class ScriptFixedPoint(nn.Linear):
         return torch.full_like(state, iteration_count)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its parameters are not the model's")
 @pytest.mark.parametrize("layer_type", [FixedPoint, NumpyFixedPoint])
 def test_fingerprint_lets_an_iteration_converge(layer_type):
     model, tracer = layer_type(16, 16, bias=False), sys.gettrace()
@@ -273,7 +274,6 @@ def test_fingerprint_lets_an_iteration_converge(layer_type):
     assert sys.gettrace() is tracer
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its parameters are not the model's")
 @pytest.mark.filterwarnings("ignore:.*torch.jit")
 def test_fingerprint_lets_a_torchscript_iteration_converge():
     model = torch.jit.script(ScriptFixedPoint(16, 16, bias=False))

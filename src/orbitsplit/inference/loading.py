@@ -23,7 +23,7 @@ from orbitsplit.inference.rebuilding import rebuild_module
 from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.learning.models.torch_bindings import load_state
-from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint
+from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint, run_first_pass
 from orbitsplit.learning.process_settings import (
     ProcessSettings,
     apply_process_settings,
@@ -196,9 +196,10 @@ def _compute_reference(run_directory: Path, factory: str) -> list[float]:
     run = Run(run_directory)
     guard = _create_guard(run, _convert_section(run, "model", Model), factory)
     with guard.guard_factories():
-        model = _bind_factory(run, guard.scenario.model)()
+        create_module = _bind_factory(run, guard.scenario.model)
         input_shape = tuple(run.info["model"]["input_shape"])
-        return compute_fingerprint(model, input_shape, _load_fingerprint_tensors(run))
+        run_first_pass(create_module(), input_shape)
+        return compute_fingerprint(create_module(), input_shape, _load_fingerprint_tensors(run))
 
 
 def load_preprocessing(run: Run, data_path: Path | None = None) -> Preprocessing:

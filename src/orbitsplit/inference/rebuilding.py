@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import functools
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -15,12 +16,12 @@ from orbitsplit.learning.models.torch_fingerprint import (
     compute_fingerprint,
     invalidate_state,
     is_other_function,
+    run_first_pass,
 )
 from orbitsplit.learning.models.torch_snapshot import StateSnapshot, inspect_pass_code
-from orbitsplit.learning.seeding import digest_generators
+from orbitsplit.learning.seeding import digest_generators, save_generators
 from orbitsplit.scenario.sources import discard_reusable_sources
 
-_MAX_REPETITION_COUNT = 2  # of a factory's call. Its first call may draw values that it caches.
 _ORDER_CAUSE = "it iterates over a set of strings: start Python with PYTHONHASHSEED=0, which gives the job's order"
 _INPUT_CAUSE = (
     "something that no hash records has changed, such as a directory's names, a file that a "
@@ -47,10 +48,18 @@ def rebuild_module(
     hash seed. Only it has the picklable `compute_reference`, which returns its fingerprint.
     """
     is_compared = bool(fingerprint) and not (compute_reference and has_job_hash_seed())
+    first_model, restore_generators = create_module(), save_generators()
+
+    @functools.cache
+    def fill_caches() -> None:
+        restore_generators()
+        run_first_pass(first_model, input_shape)
+
     sample, model = _create_module_pair(create_module, description)
     model.train()  # As in a job, it clears a cache that the factory's call of `eval` has filled.
     if not _list_state_addresses(sample).isdisjoint(_list_state_addresses(model)):
-        sample, model = _isolate_modules(sample, model, input_shape, initial_tensors)
+        sample, model = _isolate_modules(sample, model, input_shape, initial_tensors, fill_caches)
+    fill_caches()
     actual = compute_fingerprint(sample, input_shape, initial_tensors) if is_compared else []
     if compute_reference and is_other_function(actual, fingerprint):
         fingerprint = call_with_job_hash_seed(compute_reference)
@@ -72,13 +81,14 @@ def _format_causes(has_initial_tensors: bool, is_job_factory: bool) -> str:
 def _create_module_pair(
     create_module: Callable[[], nn.Sequential], description: str
 ) -> tuple[nn.Sequential, nn.Sequential]:
-    """Return two instances whose constants no other thread has changed, or raise InputError."""
-    model, digest = create_module(), digest_generators()
-    for _ in range(_MAX_REPETITION_COUNT):
-        sample, sample_digest = model, digest
-        model, digest = create_module(), digest_generators()
-        if digest == sample_digest or _list_constants(sample) == _list_constants(model):
-            return sample, model
+    """Return two instances whose constants no other thread has changed, or raise InputError.
+
+    The factory's first call, which may draw values that it caches, must have preceded.
+    """
+    sample, digest = create_module(), digest_generators()
+    model = create_module()
+    if digest_generators() == digest or _list_constants(sample) == _list_constants(model):
+        return sample, model
     raise InputError(
         f"{description} has random constants, and another thread of this program drew from "
         "the global random generators while it ran. Give that thread its own generator"
@@ -86,7 +96,11 @@ def _create_module_pair(
 
 
 def _isolate_modules(
-    sample: nn.Sequential, model: nn.Sequential, input_shape: tuple[int, ...], tensors: Tensors
+    sample: nn.Sequential,
+    model: nn.Sequential,
+    input_shape: tuple[int, ...],
+    tensors: Tensors,
+    fill_caches: Callable[[], None],
 ) -> tuple[nn.Sequential, nn.Sequential]:
     """Return instances that share no layer or tensor with those of a later load.
 
@@ -99,6 +113,7 @@ def _isolate_modules(
         referenced_ids = map(id, _inspect_module(sample_copy).objects)
         has_hook = any(each._backward_hooks for each in sample.parameters())  # A copy loses it.
         if tensors and _list_state_addresses(sample).isdisjoint(referenced_ids) and not has_hook:
+            fill_caches()
             expected = compute_fingerprint(sample, input_shape, tensors)
             with invalidate_state(sample):
                 actual = compute_fingerprint(sample_copy, input_shape, tensors)

@@ -13,8 +13,17 @@ from torch import nn
 
 from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.models.torch_bindings import load_state
+from orbitsplit.learning.models.torch_operation_limit import (
+    OperationCounter,
+    OperationLimitExceeded,
+)
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 
+PROBE_CLIP_COUNT = 2
+_MAX_OPERATION_COUNT = 1_000_000  # of the pass of zeros
+# Another pass may have this multiple of that pass's operations, and these extra ones.
+_OPERATION_FACTOR, _EXTRA_OPERATION_COUNT = 4, 10_000
+_PASS_ERRORS = (Exception, SystemExit, OperationLimitExceeded)
 _RELATIVE_TOLERANCE = 1e-2  # Another CPU type may round a quantising layer differently.
 
 
@@ -26,19 +35,49 @@ def compute_fingerprint(
     The result depends on no value that loading a version replaces, unless `initial_tensors` is
     empty. It is empty if `model` rejects every attempt. The `state_dict` is left unchanged.
     """
+    # A loop may not converge for drawn values, but every job begins with a pass of zeros.
+    counter = OperationCounter(_MAX_OPERATION_COUNT)
+    with (
+        contextlib.suppress(*_PASS_ERRORS),
+        _prepare_pass(model, initial_tensors),
+        counter.limit_operations(),
+    ):
+        seed_generators(CONSTRUCTION_SEED)
+        model(torch.zeros(PROBE_CLIP_COUNT, *input_shape))
+    max_operation_count = _OPERATION_FACTOR * counter.operation_count + _EXTRA_OPERATION_COUNT
     # A logarithm needs positive clips, and after a trained layer also that layer's own weights.
-    clips = _draw_values("", (2, *input_shape))
+    clips = _draw_values("", (PROBE_CLIP_COUNT, *input_shape))
     for draws_parameters, values in itertools.product((True, False), (clips, clips.sigmoid())):
-        with contextlib.suppress(Exception, SystemExit), torch.no_grad(), _preserve_state(model):
-            if initial_tensors:
-                load_state(model, {name: value.copy() for name, value in initial_tensors.items()})
-            if draws_parameters:
-                _draw_parameters(model)
+        with (
+            contextlib.suppress(*_PASS_ERRORS),
+            _prepare_pass(model, initial_tensors, draws_parameters),
+        ):
             seed_generators(CONSTRUCTION_SEED)
-            model.eval()
-            if (logits := model(values.clone())[0]).isfinite().all():
+            with OperationCounter(max_operation_count).limit_operations():
+                logits = model(values.clone())[0]
+            if logits.isfinite().all():
                 return logits.tolist()  # type: ignore[no-any-return]
     return []
+
+
+def run_first_pass(model: nn.Module, input_shape: tuple[int, ...]) -> None:
+    """Repeat the pass that follows a job's first call of the factory, and may cache random values."""
+    with contextlib.suppress(*_PASS_ERRORS), _prepare_pass(model, {}):
+        model(torch.zeros(PROBE_CLIP_COUNT, *input_shape))
+
+
+@contextlib.contextmanager
+def _prepare_pass(
+    model: nn.Module, tensors: Tensors, draws_parameters: bool = False
+) -> Iterator[None]:
+    """Put `model` in evaluation mode, with a temporary copy of `tensors`."""
+    with torch.no_grad(), _preserve_state(model):
+        if tensors:
+            load_state(model, {name: value.copy() for name, value in tensors.items()})
+        if draws_parameters:
+            _draw_parameters(model)
+        model.eval()
+        yield
 
 
 @contextlib.contextmanager

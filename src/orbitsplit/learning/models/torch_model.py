@@ -20,7 +20,7 @@ from orbitsplit.learning.models.flops import count_former_flops
 from orbitsplit.learning.models.forward_interpreter import derive_graph
 from orbitsplit.learning.models.stages import Chain, Division, SplitModel
 from orbitsplit.learning.models.torch_bindings import load_state
-from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint
+from orbitsplit.learning.models.torch_fingerprint import PROBE_CLIP_COUNT, compute_fingerprint
 from orbitsplit.learning.models.torch_flops import record_matrix_layers
 from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_layers import Layer
@@ -47,7 +47,6 @@ from orbitsplit.scenario.sections.learning import Model, Training
 # A thread pool would not survive a fork, and would make results depend on the core count.
 torch.set_num_threads(1)
 
-_PROBE_CLIP_COUNT = 2
 _COUNTED_STEP_COUNT = 8  # of a model with the user's own layers, which may branch at random
 _MIN_EXACT_INTEGER = 2**23  # A smaller count of steps stays within float32's integers in any job.
 _CALL_METHODS = ("forward", "__call__", "__iter__")
@@ -421,7 +420,7 @@ def _find_resized_tensors(
     if resized:
         for name in initial_values.keys() & state.keys():
             state[name].data = initial_values[name].clone()
-        shape = (_PROBE_CLIP_COUNT, *input_shape)
+        shape = (PROBE_CLIP_COUNT, *input_shape)
         model(torch.randn(shape, generator=torch.Generator().manual_seed(0)))
         state = _get_state(model)
     for name, value in resized.items():
@@ -503,11 +502,11 @@ def _trace_layers(
     """Return the layers, and the result of `record_matrix_layers`."""
     layers: list[Layer] = []
     matrices: list[tuple[int, bool]] = []
-    values = torch.zeros(_PROBE_CLIP_COUNT, *input_shape)
+    values = torch.zeros(PROBE_CLIP_COUNT, *input_shape)
     for prefix, module in itertools.chain(*(_iterate_modules(*child) for child in children)):
         description = f"model.factory: layer {prefix} ({type(module).__name__})"
         try:
-            with torch.no_grad(), record_matrix_layers(module, _PROBE_CLIP_COUNT, matrices):
+            with torch.no_grad(), record_matrix_layers(module, PROBE_CLIP_COUNT, matrices):
                 values = module(values)
         except (Exception, SystemExit) as error:
             raise InputError(
@@ -530,6 +529,6 @@ def _is_batch(values: object) -> bool:
         isinstance(values, torch.Tensor)
         and values.dtype == torch.float32
         and values.ndim >= 2
-        and values.shape[0] == _PROBE_CLIP_COUNT
+        and values.shape[0] == PROBE_CLIP_COUNT
         and values.numel() > 0
     )
