@@ -18,6 +18,7 @@ from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint, is
 CODE = """
 import functools
 import time
+import weakref
 import numpy as np
 import torch
 from torch import nn
@@ -97,6 +98,21 @@ class Cached(nn.Module):
     def forward(self, values):
         return values @ (self.weight.tanh() if self.training else self.cache)
 
+class Attributed(Wrapper):
+    def __init__(self):
+        super().__init__()
+        self.layer.weight.scale = 3
+    def forward(self, values):
+        scale = getattr(self.layer.weight, "scale", 1) if len(values) > 2 else 1
+        return super().forward(values) * scale
+
+class WeakReference(Wrapper):
+    def __init__(self):
+        super().__init__()
+        self.reference = weakref.ref(self.backbone)
+    def forward(self, values):
+        return (self.reference() if len(values) > 2 else self.backbone)(values)
+
 draw_projection = functools.cache(lambda size: torch.randn(size, size) * np.random.rand())
 
 class LazyProjection(nn.Module):
@@ -169,6 +185,13 @@ def test_first_pass_may_cache_a_random_constant(tmp_path, kind):
     for factory in (None, f"{tmp_path / 'model.py'}:create_with_layer"):
         loss = evaluate_run(run, factory=factory)["loss"]
         assert loss == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deep copy differs")
+@pytest.mark.parametrize("kind", ["Attributed", "WeakReference"])
+def test_loaded_model_is_correct_beyond_the_fingerprint(tmp_path, kind):
+    run = train_model(tmp_path / "run", "create_with_layer", kind=kind)
+    assert evaluate_run(run)["loss"] == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
 
 
 def test_version_0_is_needed_only_if_the_factory_creates_other_values(tmp_path):
