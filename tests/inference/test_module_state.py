@@ -187,7 +187,6 @@ def test_first_pass_may_cache_a_random_constant(tmp_path, kind):
         assert loss == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deep copy differs")
 @pytest.mark.parametrize("kind", ["Attributed", "WeakReference"])
 def test_loaded_model_is_correct_beyond_the_fingerprint(tmp_path, kind):
     run = train_model(tmp_path / "run", "create_with_layer", kind=kind)

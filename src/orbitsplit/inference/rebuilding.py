@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import functools
+import weakref
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -110,9 +111,7 @@ def _isolate_modules(
     with contextlib.suppress(Exception):  # Some attributes, such as a lock, cannot be copied.
         sample.train()
         sample_copy, snapshot = copy.deepcopy(sample), _inspect_module(sample)
-        referenced_ids = map(id, _inspect_module(sample_copy).objects)
-        has_hook = any(each._backward_hooks for each in sample.parameters())  # A copy loses it.
-        if tensors and _list_state_addresses(sample).isdisjoint(referenced_ids) and not has_hook:
+        if tensors and _is_complete_copy(sample_copy, sample):
             fill_caches()
             expected = compute_fingerprint(sample, input_shape, tensors)
             with invalidate_state(sample):
@@ -122,6 +121,16 @@ def _isolate_modules(
                 return sample_copy, copy.deepcopy(model)
     discard_reusable_sources()
     return sample, model
+
+
+def _is_complete_copy(model_copy: nn.Module, model: nn.Module) -> bool:
+    """`copy.deepcopy` omits a parameter's hooks and attributes, and shares closures and weakrefs."""
+    if any(each._backward_hooks or vars(each) for each in model.parameters()):
+        return False
+    objects = _inspect_module(model_copy).objects
+    targets = [item() if isinstance(item, weakref.ref) else item for item in objects]
+    has_proxy = any(type(item) in weakref.ProxyTypes for item in targets)
+    return not has_proxy and _list_state_addresses(model).isdisjoint(map(id, targets))
 
 
 def _inspect_module(model: nn.Module) -> StateSnapshot:
