@@ -65,8 +65,9 @@ def test_exception_may_name_a_file_that_is_not_utf8(run_tiny, write_plugin):
     assert "caf\\udce9.wav" in run_tiny("run", overrides, process_limit=4).summary["reason"]
 
 
-def test_printed_text_stays_out_of_json(tmp_path):
-    header = "print('hello')"
+def test_printed_text_stays_out_of_json(tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONUNBUFFERED", raising=False)
+    header = "import ctypes; print('hello'); ctypes.CDLL(None).puts(b'native')"
     files = {"model.py": format_model(header, "1"), "strategy.py": format_strategy(header, "1")}
     write_study(tmp_path, MODEL_SETTINGS + STRATEGY_SETTINGS, files)
     run = run_study(tmp_path)
