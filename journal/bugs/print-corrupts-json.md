@@ -16,6 +16,8 @@ The user's code inherited the command's standard output.
 
 With `--json`, descriptor 1 is standard error until the result is printed, which also covers children and native code. No cost.
 
+The first fix flushed only Python's buffer, so a native library's `printf` followed the JSON at exit. `PYTHONUNBUFFERED` hides that. The C library's buffers are now flushed too.
+
 ## Test
 
 `test_printed_text_stays_out_of_json` in tests/plugins/test_ordinary_code.py.

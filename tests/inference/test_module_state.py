@@ -303,6 +303,13 @@ def test_fingerprint_lets_a_torchscript_iteration_converge():
     assert compute_fingerprint(model, (16,), copy_state(model))[0] < 10_000
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library's lines are not counted")
+def test_fingerprint_lets_an_installed_iteration_converge(monkeypatch):
+    code = NumpyFixedPoint.forward.__code__.replace(co_filename="/site-packages/solver.py")
+    monkeypatch.setattr(NumpyFixedPoint.forward, "__code__", code)
+    test_fingerprint_lets_an_iteration_converge(NumpyFixedPoint)
+
+
 class Recurrence(nn.Linear):
     def forward(self, values):
         for _ in range(10_000):
