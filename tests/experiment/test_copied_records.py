@@ -15,6 +15,7 @@ from orbitsplit import InputError, load_run, verify_run, write_report
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
 from orbitsplit.experiment.output_directory import lock_directory
+from orbitsplit.records.layout import CHECKPOINT_COPY_SUFFIX
 
 
 @pytest.fixture(scope="module")
@@ -115,3 +116,13 @@ def test_verify_judges_the_copy_in_a_sweep(directory, tmp_path):
     shutil.copytree(directory, tmp_path / "sweep/jobs/first")
     verdict = json.loads(run_command("verify", tmp_path / "sweep", "--json"))
     assert verdict["jobs"]["first"] == verify_run(tmp_path / "sweep/jobs/first").to_dict()
+
+
+@pytest.mark.xfail(strict=True, reason="an increment without its state counts as a record")
+def test_sweep_job_with_an_incomplete_first_copy_has_not_started(directory, tmp_path):
+    for name in ("first", "second"):
+        shutil.copytree(directory, tmp_path / "sweep/jobs" / name)
+    (state_path,) = tmp_path.glob(f"sweep/jobs/second/checkpoints/copy/*{CHECKPOINT_COPY_SUFFIX}")
+    state_path.unlink()  # The launcher writes it after the increment.
+    verdict = json.loads(run_command("verify", tmp_path / "sweep", "--json"))
+    assert verdict["unstarted_jobs"] == ["second"]

@@ -13,7 +13,7 @@ from tests.experiment.releases import (
     unpack_directory,
 )
 
-from orbitsplit import run_job
+from orbitsplit import InputError, run_job
 
 
 def convert_to_format_3(directory):
@@ -62,3 +62,12 @@ def test_command_of_a_format_2_fork_can_be_repeated(tmp_path, monkeypatch):
         fork = resume_run(tmp_path / "fork", overrides, **options)
     assert "round" not in fork.settings["before_fork"][0]
     assert resume_run(fork.path, overrides | {"stop.max_versions": 6}, **options).final_version == 6
+
+
+@pytest.mark.xfail(strict=True, reason="the recorded before_fork replaces an empty one")
+def test_resume_of_a_fork_refuses_a_source_with_other_settings(tmp_path):
+    overrides = {"training.learning_rate": 0.01}
+    source, other = resume_run(tmp_path / "source"), resume_run(tmp_path / "other", overrides)
+    fork = resume_run(tmp_path / "fork", overrides, fork=source.path, at_version=2)
+    with pytest.raises(InputError, match="before_fork"):
+        resume_run(fork.path, overrides, fork=other.path, at_version=2)

@@ -3,9 +3,11 @@
 import os
 import shutil
 
+import pytest
 from tests.experiment.interruptions import assert_same_record
 from tests.experiment.releases import resume_sweep
 
+from orbitsplit.experiment.continuation import installation
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.records.events import ContributionAcknowledged
 from orbitsplit.records.layout import FINAL_WATERMARK_FILE
@@ -19,7 +21,21 @@ def create(input_shape, class_count, settings_path):
 """
 
 
-def test_cold_start_is_repeated_after_a_rewritten_input(tmp_path, monkeypatch):
+def raise_interrupt(*arguments):
+    raise KeyboardInterrupt
+
+
+@pytest.mark.parametrize(
+    "interrupted_function",
+    [
+        None,
+        pytest.param("sync_tree", marks=pytest.mark.xfail(strict=True, reason="a rewind remains")),
+        "move_entry",
+    ],
+)
+def test_cold_start_is_repeated_after_a_rewritten_input(
+    tmp_path, monkeypatch, interrupted_function
+):
     (tmp_path / "model.py").write_text(MODEL_SOURCE)
     (settings_path := tmp_path / "settings.json").write_text("{}")
     overrides = {
@@ -43,7 +59,13 @@ def test_cold_start_is_repeated_after_a_rewritten_input(tmp_path, monkeypatch):
         end_attempt(scheduler, job, result)
 
     monkeypatch.setattr(Scheduler, "_end_attempt", rewrite_and_end)
+    if interrupted_function:  # The undo ends before or after it writes its installation's plan.
+        with monkeypatch.context() as patch:
+            patch.setattr(installation, interrupted_function, raise_interrupt)
+            with pytest.raises(KeyboardInterrupt):
+                resume_sweep(tmp_path / "sweep", overrides)
     job = resume_sweep(tmp_path / "sweep", overrides).jobs[0]
     assert job.summary["status"] == "finished", job.summary["reason"]
-    assert "an input file was rewritten while the job ran" in job.restart_reasons
+    if not interrupted_function:
+        assert "an input file was rewritten while the job ran" in job.restart_reasons
     assert_same_record(directory, expected.directory)
