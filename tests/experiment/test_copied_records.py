@@ -118,7 +118,6 @@ def test_verify_judges_the_copy_in_a_sweep(directory, tmp_path):
     assert verdict["jobs"]["first"] == verify_run(tmp_path / "sweep/jobs/first").to_dict()
 
 
-@pytest.mark.xfail(strict=True, reason="an increment without its state counts as a record")
 def test_sweep_job_with_an_incomplete_first_copy_has_not_started(directory, tmp_path):
     for name in ("first", "second"):
         shutil.copytree(directory, tmp_path / "sweep/jobs" / name)

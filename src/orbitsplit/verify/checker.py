@@ -13,7 +13,12 @@ from pathlib import Path
 from orbitsplit.errors import InputError
 from orbitsplit.hash_seed import call_with_job_hash_seed, has_job_hash_seed
 from orbitsplit.records.formats import check_directory_format
-from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY, RUN_FILE, VERSION_DIRECTORY
+from orbitsplit.records.layout import (
+    CHECKPOINT_COPY_DIRECTORY,
+    CHECKPOINT_COPY_SUFFIX,
+    RUN_FILE,
+    VERSION_DIRECTORY,
+)
 from orbitsplit.records.run import Run, is_sweep_directory, list_defined_job_directories
 from orbitsplit.records.snapshot import apply_to_snapshot
 from orbitsplit.records.watermark import find_short_logs
@@ -174,7 +179,8 @@ def verify_sweep(
 
 
 def _has_records(directory: Path) -> bool:
-    patterns = (RUN_FILE, f"{VERSION_DIRECTORY}/*", f"{CHECKPOINT_COPY_DIRECTORY}/*")
+    copy_pattern = f"{CHECKPOINT_COPY_DIRECTORY}/*{CHECKPOINT_COPY_SUFFIX}"
+    patterns = (RUN_FILE, f"{VERSION_DIRECTORY}/*", copy_pattern)
     return any(any(directory.glob(pattern)) for pattern in patterns)
 
 
