@@ -64,7 +64,6 @@ def test_command_of_a_format_2_fork_can_be_repeated(tmp_path, monkeypatch):
     assert resume_run(fork.path, overrides | {"stop.max_versions": 6}, **options).final_version == 6
 
 
-@pytest.mark.xfail(strict=True, reason="the recorded before_fork replaces an empty one")
 def test_resume_of_a_fork_refuses_a_source_with_other_settings(tmp_path):
     overrides = {"training.learning_rate": 0.01}
     source, other = resume_run(tmp_path / "source"), resume_run(tmp_path / "other", overrides)

@@ -110,7 +110,7 @@ def run_job(
         source = Path(fork).absolute(), convert_version(at_version, "at_version")
         scenario = create_fork_scenario(scenario, *source)
     if resume:
-        scenario = inherit_forks(scenario, directory)
+        scenario = inherit_forks(scenario, directory, has_source=source is not None)
     is_run = is_run_directory(directory)
     hint = "; use --resume to continue its run" if is_run else "; it is not a run directory"
     with (

@@ -66,7 +66,7 @@ def create_fork_scenario(scenario: Scenario, source_path: Path, version: int) ->
     return scenario
 
 
-def inherit_forks(scenario: Scenario, run_directory: Path) -> Scenario:
+def inherit_forks(scenario: Scenario, run_directory: Path, has_source: bool) -> Scenario:
     """Return the scenario with which a fork is resumed.
 
     It has the recorded `before_fork`, unless `--fork` gave another. Format 2 recorded fewer tables.
@@ -75,7 +75,8 @@ def inherit_forks(scenario: Scenario, run_directory: Path) -> Scenario:
         recorded = _read_scenario(Run(run_directory))
         versions = [entry.version for entry in recorded.before_fork]
         forks = _create_forks(versions, recorded.list_phases()[:-1])
-        if forks and scenario.before_fork in ((), forks):
+        is_unspecified = not (has_source or scenario.before_fork)
+        if forks and (is_unspecified or scenario.before_fork == forks):
             scenario = replace(scenario, before_fork=recorded.before_fork)
             return _keep_fixed_point_bits(scenario, recorded)
     return scenario
