@@ -16,6 +16,8 @@ A touch looks like an edit that was reverted, so the sweep undoes the attempt. O
 
 Before an attempt of a job that has factory data and has an earlier format or a failed replay, the sweep copies its disks, logs and checkpoints to the cache. The undo installs that copy. The copy was not timed, and the check of disk space does not count it. Comparing the content would miss a reverted edit.
 
+The first fix also wrote the rewind before it installed the copy. A review showed that an interruption between the two failed the job permanently again. Such an interruption now keeps the attempt, as one before the end of the attempt does.
+
 ## Test
 
 `tests/experiment/test_undone_cold_start.py`.

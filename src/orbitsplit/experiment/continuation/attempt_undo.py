@@ -28,10 +28,11 @@ class AttemptUndo:
 
     def discard_attempt(self) -> None:
         remove_entries(self._directory, [layout.CHECKPOINT_COPY_DIRECTORY])
-        write_rewind(self._directory, self._rewind)  # With a copy, it covers only a kill.
         if self._copy_directory.exists():
             move_entry(self._copy_directory, create_staging_directory(self._directory))
             install_staged_records(self._directory, self._kept_names, is_complete=False)
+        else:  # The rewind forbids a cold start, so it must not outlast an interrupted installation.
+            write_rewind(self._directory, self._rewind)
 
     def delete_copy(self) -> None:
         shutil.rmtree(self._copy_directory, ignore_errors=True)
