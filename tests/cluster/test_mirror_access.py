@@ -1,5 +1,6 @@
 """Which files the launcher sends, and how a worker without its file system finds them."""
 
+import shutil
 import subprocess
 import sys
 import textwrap
@@ -221,6 +222,7 @@ WRITERS = {
         {"b": "1"},
     ),
 }
+ARCHIVER = "subprocess.run([sys.executable, '-m', 'tarfile', '-c', 'a.tar', 'a'], check=True)"
 OPEN_BUG = pytest.mark.xfail(strict=True, reason="a subprocess sees only the link")
 
 
@@ -262,13 +264,109 @@ def test_file_that_a_subprocess_removes_gets_another_name(tmp_path, command, exp
 @pytest.mark.parametrize(
     "source",
     [
-        "os.system('tar cf a.tar a'); assert tarfile.open('a.tar').getmember('a').size == 1",
+        f"{ARCHIVER}; assert tarfile.open('a.tar').getmember('a').size == 1",
         "os.system('sh -c \"rm a\"'); assert not os.access(DIRECTORY / 'own/a', os.F_OK)",
     ],
 )
 def test_subprocess_acts_on_the_own_file(tmp_path, source):
     (own := tmp_path / "own").mkdir()
     run_in_mirror(tmp_path, own, f"open('a', 'w').write('1'); {source}")
+
+
+@OPEN_BUG  # unfixed
+@pytest.mark.parametrize(
+    ("command", "read_command"),
+    [
+        ("tar cf a.tar a", "tar xOf a.tar"),
+        ("sh -c 'tar czf ../a.tgz .'", "tar xOf ../a.tgz"),
+        ("gzip -k a", "gzip -dc a.gz"),
+        ("bzip2 -k a", "bzip2 -dc a.bz2"),
+        ("sed -i s/1/2/ a", "tr 12 21 < {own}/a"),
+    ],
+)
+def test_common_program_follows_the_link(tmp_path, command, read_command):
+    if not shutil.which(program := command.split()[0]):
+        pytest.skip(f"{program} is not installed")
+    (own := tmp_path / "own").mkdir()
+    source = f"""
+        open("a", "w").write("1")
+        subprocess.run({command!r}, shell=True, check=True)
+        assert subprocess.check_output(["sh", "-c", {read_command.format(own=own)!r}]) == b"1"
+        os.remove("a")
+        """
+    run_in_mirror(tmp_path, own, source)
+    assert not list(own.iterdir())
+
+
+@OPEN_BUG  # unfixed
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "os.remove('a')",
+        "open('a', 'w')",
+        "os.open('a', os.O_WRONLY | os.O_TRUNC)",
+        "open('b', 'w'); os.replace('b', 'a')",
+        "os.rename('a', 'b'); os.remove('b')",
+    ],
+)
+def test_content_that_an_archiver_has_not_read_is_kept(tmp_path, statement):
+    (own := tmp_path / "own").mkdir()
+    source = f"open('a', 'w').write('1'); {ARCHIVER}; {statement}; open('a', 'w'); os.remove('a')"
+    run_in_mirror(tmp_path, own, source)
+    assert [path.read_text() for path in own.glob("*.removed-*")] == ["1"]
+
+
+@OPEN_BUG  # unfixed
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "mirror_recovery.remove_with_mirrors(DIRECTORY)",
+        # The new file has the removed one's inode number.
+        "os.remove('a'); open(DIRECTORY.parent / 'own/a', 'w').write('1')",
+    ],
+)
+def test_file_that_no_subprocess_has_removed_keeps_its_name(tmp_path, statement):
+    (own := tmp_path / "own").mkdir()
+    (directory := tmp_path / "session").mkdir()
+    source = f"""
+        from orbitsplit.scenario import mirror_moves, mirror_recovery
+        mirror_moves._read_inode = lambda path: int(os.access(path, os.F_OK))
+        open("a", "w").write("1")
+        with subprocess.Popen(["true", "a"]):
+            {statement}
+        os._exit(0)
+        """
+    run_in_mirror(directory, own, source)
+    assert [path.name for path in own.iterdir()] == ["a"]
+
+
+@OPEN_BUG  # unfixed
+def test_another_jobs_renaming_during_a_commands_exit_is_no_removal(tmp_path):
+    (own := tmp_path / "own").mkdir()
+    source = """
+        import posix
+        open("a", "w").write("1"), open("c", "w")
+        apply_moves = mirror.mirror_moves.apply_moves
+        mirror.mirror_moves.apply_moves = lambda *values: (
+            apply_moves(*values), posix.rename("a", "b")
+        )
+        os.system("cat a; mv c d")
+        mirror.mirror_moves.apply_moves = apply_moves
+        assert open("b").read() == "1"
+        """
+    run_in_mirror(tmp_path, own, source)
+    assert sorted(path.name for path in own.iterdir()) == ["b", "d"]
+
+
+@pytest.mark.xfail(strict=True, reason="recovery skips equal content and a sent file's timestamp")
+@pytest.mark.parametrize("command", ["printf 1 | tee -a b", "cp -p a* b-$$"])
+def test_each_workers_new_file_is_recovered(tmp_path, command):
+    write_files(own := tmp_path / "own", {"a": "1"})
+    for name in ("session-1", "session-2"):
+        write_files(tmp_path / name, {f"mirror{own}/a": "1"})
+        run_in_mirror(tmp_path / name, own, f"os.utime('a', (2, 2)); os.system({command!r})")
+    remove_orphaned_sessions(tmp_path)
+    assert "".join(path.read_text() for path in own.glob("b*")) == "11"
 
 
 def test_subprocess_does_not_replace_a_file_that_the_code_has_not_seen(tmp_path):

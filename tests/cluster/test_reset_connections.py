@@ -177,9 +177,13 @@ def test_last_frame_is_retransmitted_without_a_later_call():
         assert host.proxy.reset_count == 1
 
 
-def test_machine_that_gets_no_frame_through_is_unreachable():
+@pytest.mark.parametrize(
+    "byte_limit",
+    [1, pytest.param(2048, marks=pytest.mark.xfail(strict=True, reason="a probe has 1 KiB"))],
+)
+def test_machine_that_gets_no_frame_through_is_unreachable(byte_limit):
     with wire.create_listener("127.0.0.1") as agent, wire.create_listener("127.0.0.1") as listener:
-        proxy = Proxy(listener, agent.getsockname(), itertools.repeat(1))
+        proxy = Proxy(listener, agent.getsockname(), itertools.repeat(byte_limit))
         reachability = Reachability(timeout_s=0)
         with contextlib.closing(proxy):
             for _ in range(20):
@@ -205,6 +209,15 @@ def test_agent_is_reachable_during_a_long_slot(is_busy):
             assert not reachability.list_unreachable({1: listener.getsockname()})
             if not is_busy:
                 other.accept_probes(listener, 1)
+
+
+@pytest.mark.xfail(strict=True, reason="closed probes evict open ones")  # unfixed
+def test_frequent_probes_of_one_agent_do_not_reset_those_of_another():
+    with wire.create_listener("127.0.0.1") as listener:
+        slow, fast, target = (Reachability(timeout_s=0) for _ in range(3))
+        for reachability in [slow, fast, fast, fast] * 20:
+            assert not reachability.list_unreachable({1: listener.getsockname()})
+            target.accept_probes(listener, 2)
 
 
 def test_spread_job_fences_a_machine_that_gets_no_frame_through(

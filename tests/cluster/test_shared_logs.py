@@ -1,6 +1,8 @@
 """Files that a worker's code writes, if the worker has the launcher's file system."""
 
+import gzip
 import sqlite3
+import tarfile
 
 import pytest
 from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_study
@@ -61,6 +63,16 @@ def write_logs():
             stream.write(text)
         subprocess.run(["mv", path, path.with_suffix("." + text)], check=True)
         assert not path.exists() and path.with_suffix("." + text).read_text() == text
+"""
+ARCHIVES = """
+import subprocess, uuid
+DIRECTORY = Path({directory}) / "logs"
+
+def write_logs():
+    (path := DIRECTORY / uuid.uuid4().hex).write_text("3")
+    subprocess.run(["tar", "cf", path.with_suffix(".tar"), path])
+    subprocess.run(["gzip", "-k", path])
+    path.unlink()
 """
 CONDITIONAL_HEADER = """
 import fcntl, os
@@ -128,6 +140,17 @@ def test_subprocess_renames_the_users_file(cluster, tmp_path, directory):
     run_sweep(cluster, study := tmp_path / "study", ROTATION, directory, [1, 2, 3, 4])
     contents = {(path.suffix, path.read_text()) for path in study.glob("logs/*")}
     assert contents == {(".1", "1"), (".2", "2"), (".txt", "")}
+
+
+@pytest.mark.xfail(strict=True, reason="a subprocess sees only the link")  # unfixed
+def test_archives_of_a_removed_file_have_its_content(cluster, tmp_path):
+    run_sweep(cluster, study := tmp_path / "study", ARCHIVES, "'.'", [1, 2, 3, 4])
+    assert len(paths := list(study.glob("logs/*.tar"))) >= 4
+    for path in paths:
+        with tarfile.open(path) as archive:
+            assert archive.extractfile(f"logs/{path.stem}").read() == b"3"
+        assert gzip.decompress(path.with_suffix(".gz").read_bytes()) == b"3"
+    assert {path.suffix for path in study.glob("logs/*")} == {".tar", ".gz", ".txt"}
 
 
 def test_subprocess_files_of_a_spread_job_are_kept(cluster, tmp_path):
