@@ -20,7 +20,7 @@ Nothing is deleted: a vanished link may have moved to another file system, or be
 
 The first version applied every moved link of the mirror, also while another job's subprocess was rotating them. That misnamed the files of 6 of 40 rotations, and a lock did not help. With only the links that are connected to the path in use, none of 40 was misnamed.
 
-It costs the removed files' disk space, and a scan of the mirror after a removal or an unexplained move. Still open: `tar` and `gzip` see the link, `sed -i` leaves its result under a `recovered` name, `cp -p` of a sent file by a wildcard is not recovered, and a removal or a move out of the mirror that no command names is not applied.
+It costs the removed files' disk space, and a scan of the mirror after a removal or an unexplained move. `tar`, `gzip` and `sed -i` needed [another fix](archived-mirror-link.md). Still open: `cp -p` of a sent file by a wildcard is not recovered, and a removal or a move out of the mirror that no command names is not applied.
 
 ## Test
 

@@ -273,7 +273,6 @@ def test_subprocess_acts_on_the_own_file(tmp_path, source):
     run_in_mirror(tmp_path, own, f"open('a', 'w').write('1'); {source}")
 
 
-@OPEN_BUG  # unfixed
 @pytest.mark.parametrize(
     ("command", "read_command"),
     [
@@ -298,7 +297,6 @@ def test_common_program_follows_the_link(tmp_path, command, read_command):
     assert not list(own.iterdir())
 
 
-@OPEN_BUG  # unfixed
 @pytest.mark.parametrize(
     "statement",
     [
@@ -316,7 +314,6 @@ def test_content_that_an_archiver_has_not_read_is_kept(tmp_path, statement):
     assert [path.read_text() for path in own.glob("*.removed-*")] == ["1"]
 
 
-@OPEN_BUG  # unfixed
 @pytest.mark.parametrize(
     "statement",
     [
@@ -340,7 +337,6 @@ def test_file_that_no_subprocess_has_removed_keeps_its_name(tmp_path, statement)
     assert [path.name for path in own.iterdir()] == ["a"]
 
 
-@OPEN_BUG  # unfixed
 def test_another_jobs_renaming_during_a_commands_exit_is_no_removal(tmp_path):
     (own := tmp_path / "own").mkdir()
     source = """

@@ -211,7 +211,6 @@ def test_agent_is_reachable_during_a_long_slot(is_busy):
                 other.accept_probes(listener, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="closed probes evict open ones")  # unfixed
 def test_frequent_probes_of_one_agent_do_not_reset_those_of_another():
     with wire.create_listener("127.0.0.1") as listener:
         slow, fast, target = (Reachability(timeout_s=0) for _ in range(3))

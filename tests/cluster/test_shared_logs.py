@@ -142,10 +142,10 @@ def test_subprocess_renames_the_users_file(cluster, tmp_path, directory):
     assert contents == {(".1", "1"), (".2", "2"), (".txt", "")}
 
 
-@pytest.mark.xfail(strict=True, reason="a subprocess sees only the link")  # unfixed
 def test_archives_of_a_removed_file_have_its_content(cluster, tmp_path):
     run_sweep(cluster, study := tmp_path / "study", ARCHIVES, "'.'", [1, 2, 3, 4])
-    assert len(paths := list(study.glob("logs/*.tar"))) >= 4
+    paths = list(study.glob("logs/*.tar"))
+    assert len(paths) >= 4
     for path in paths:
         with tarfile.open(path) as archive:
             assert archive.extractfile(f"logs/{path.stem}").read() == b"3"

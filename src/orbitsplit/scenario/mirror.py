@@ -23,6 +23,7 @@ from orbitsplit.scenario import mirror_links, mirror_moves
 from orbitsplit.scenario.file_digests import is_changed_since, read_file_clock_ns
 from orbitsplit.scenario.file_requests import FileRequest, RequestKind, has_content, wait_for_reply
 from orbitsplit.scenario.mirror_entries import DirectoryIterator
+from orbitsplit.scenario.mirror_programs import install_wrappers
 from orbitsplit.scenario.opened_files import OpenedFile, is_library_file
 from orbitsplit.scenario.sources import MODULE_PREFIX
 from orbitsplit.scenario.written_paths import is_written_path
@@ -68,6 +69,7 @@ def enter_mirror(directory: Path) -> None:
     os.makedirs(_root + _mirror.working_directory, exist_ok=True)
     os.makedirs(_root + mirror_links.RECORD_SUFFIX, exist_ok=True)
     Path(_root + mirror_links.ROOT_MARKER_SUFFIX).touch()
+    install_wrappers(_root)
     os.chdir(_root + _mirror.working_directory)
     # The code may name files by their absolute paths.
     builtins.open = io.open = functools.partial(_open_file, io.open)
@@ -153,6 +155,13 @@ def share_file(path: str, may_create: bool = False) -> str:
         return path
     may_create = may_create and copy not in _hidden_paths
     return mirror_links.link_copy(_root, copy, may_create, fetch_write_status)
+
+
+def keep_unread_content(file: object) -> None:
+    """Precede the removal, replacement or truncation of `file`."""
+    path = _decode_path(file)
+    if _root and path and "\0" not in path and is_user_call(sys._getframe()):
+        mirror_moves.copy_unread_file(_root, path)
 
 
 def find_command_links(
@@ -267,6 +276,8 @@ def _locate_opened_file(file: Any, is_read: bool, is_written: bool, rejects_link
 def _open_file(function: Callable[..., Any], /, file: Any, *values: Any, **keywords: Any) -> Any:
     mode = values[0] if values else keywords.get("mode", "r")
     file = _locate_opened_file(file, "r" in mode, "r" not in mode or "+" in mode, "x" in mode)
+    if "w" in mode:
+        keep_unread_content(file)
     return function(file, *values, **keywords)
 
 
@@ -277,6 +288,8 @@ def _open_descriptor(
         is_read, is_written = not flags & (os.O_WRONLY | os.O_CREAT), bool(flags & os.O_ACCMODE)
         rejects_link = bool(flags & (os.O_EXCL | os.O_NOFOLLOW))
         path = _locate_opened_file(path, is_read, is_written, rejects_link)
+        if flags & os.O_TRUNC:
+            keep_unread_content(path)
     return function(path, flags, *values, **keywords)
 
 
@@ -292,6 +305,7 @@ def _rename_path(function: Callable[..., None], /, src: Any, dst: Any, **keyword
     sys.audit("os.rename", src, dst, -1, -1)  # The observer ignores the calls of `mirror_links`.
     _share_entry(source)
     _share_entry(target, may_create=True)
+    keep_unread_content(target)
     return mirror_links.move_file(_root, source, target)
 
 
@@ -348,6 +362,7 @@ def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
         path = mirror_links.normalize_path(os.path.join(directory, path))
         if event == "os.remove":
             _share_entry(path)  # The copy must not outlive the worker's own file.
+            keep_unread_content(path)
         if path.startswith(f"{_root}/"):
             mirror_links.repeat_on_own_disk(_root, event, path)
     elif event in ("tempfile.mkdtemp", "tempfile.mkstemp"):

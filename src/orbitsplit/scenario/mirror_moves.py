@@ -15,6 +15,7 @@ import uuid
 from collections.abc import Iterable, Iterator
 
 from orbitsplit.scenario import mirror_links
+from orbitsplit.scenario.file_events import IN_DELETE_SELF, IN_OPEN, FileWatcher
 from orbitsplit.scenario.mirror_links import ROOT_MARKER_SUFFIX, is_linked, read_own_path
 
 _logger = logging.getLogger(__name__)
@@ -39,9 +40,27 @@ class CommandLinks:
             for link in iterate_links(path)
             if is_linked(root, link)
         }
+        self._watcher = FileWatcher(self._inodes)
 
     def apply_changes(self) -> None:
         """Call it once the subprocess has exited."""
+        # A link that vanishes after the search for moved ones may have been renamed by another job.
+        missing_links = {link for link in self._inodes if not os.path.lexists(link)}
+        if not os.access(self._root + ROOT_MARKER_SUFFIX, os.F_OK):  # The mirror is being deleted.
+            return
+        self._apply_moves()  # It opens the file of a copied link.
+        event_masks = self._watcher.read_event_masks()
+        for link, inode in self._inodes.items():
+            if not inode or event_masks[link] & IN_DELETE_SELF:  # A new file can reuse `inode`.
+                continue
+            with _log_failure(own_path := link.removeprefix(self._root)):
+                is_removed = link in missing_links and not os.path.lexists(link)
+                if is_removed and _read_inode(own_path) == inode:
+                    _rename_removed_file(own_path)
+                elif _read_inode(own_path) == inode and not event_masks[link] & IN_OPEN:
+                    io.FileIO(_name_unread_record(self._root, inode), "a").close()
+
+    def _apply_moves(self) -> None:
         root = self._root
         moved_links = [
             path
@@ -55,11 +74,6 @@ class CommandLinks:
             moved_links += _list_related_links(root, {*self._inodes, *moved_links})
         if moved_links:
             apply_moves(root, moved_links)
-        for link, inode in self._inodes.items():
-            own_path = link.removeprefix(root)
-            if inode and not os.path.lexists(link) and _read_inode(own_path) == inode:
-                with _log_failure(own_path):
-                    _rename_removed_file(own_path)
 
     def _list_destinations(self) -> set[str]:
         """Return the paths to which `mv` or `cp` would take the links."""
@@ -109,14 +123,34 @@ def apply_moves(root: str, links: Iterable[str]) -> None:
 
 def replace_by_copy(link: str) -> None:
     """A second link to an own file would lose its content when that file is rewritten or removed."""
-    staged_path = _name_sibling(link, "staged")
+    _copy_file(read_own_path(link), link)
+
+
+def copy_unread_file(root: str, path: str) -> None:
+    """Keep the content of a file that a command has named without opening it.
+
+    That command may have archived only the link. Call it before removing or overwriting `path`.
+    """
+    own_path = read_own_path(path) or path
+    if os.access(record_path := _name_unread_record(root, _read_inode(own_path)), os.F_OK):
+        with contextlib.suppress(FileNotFoundError):  # Another job has copied it.
+            _copy_file(own_path, _name_sibling(own_path, "removed"))
+            os.remove(record_path)
+
+
+def _name_unread_record(root: str, inode: int) -> str:
+    return f"{root}{mirror_links.RECORD_SUFFIX}/unread-{inode}"
+
+
+def _copy_file(source_path: str, target_path: str) -> None:
+    staged_path = _name_sibling(target_path, "staged")
     with (
-        io.FileIO(read_own_path(link)) as source,
+        io.FileIO(source_path) as source,
         io.BufferedWriter(io.FileIO(staged_path, "x")) as target,
     ):
         os.fchmod(target.fileno(), os.fstat(source.fileno()).st_mode & 0o777)
         shutil.copyfileobj(source, target)
-    os.replace(staged_path, link)
+    os.replace(staged_path, target_path)
 
 
 def _list_related_links(root: str, paths: set[str]) -> list[str]:

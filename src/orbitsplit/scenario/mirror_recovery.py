@@ -11,6 +11,7 @@ import os
 import shutil
 import stat
 import uuid
+from collections.abc import Iterator
 from pathlib import Path
 
 from orbitsplit.scenario.file_requests import (
@@ -28,16 +29,24 @@ _logger = logging.getLogger(__name__)
 
 def remove_with_mirrors(directory: Path) -> None:
     """Delete `directory`, after recovering the files of the mirrors under it."""
-    recover_files(directory)
+    for root in _iterate_roots(directory):
+        _recover_mirror(root)
+        with contextlib.suppress(OSError):  # Running jobs then apply no removal of a link.
+            os.remove(root + ROOT_MARKER_SUFFIX)
     shutil.rmtree(directory, ignore_errors=True)
 
 
 def recover_files(directory: Path) -> None:
     """Copy each written file of the mirrors under `directory` once. No file is overwritten."""
+    for root in _iterate_roots(directory):
+        _recover_mirror(root)
+
+
+def _iterate_roots(directory: Path) -> Iterator[str]:
     for parent, _, names in os.walk(directory.resolve()):
         for name in names:
             if name.endswith(ROOT_MARKER_SUFFIX):
-                _recover_mirror(f"{parent}/{name.removesuffix(ROOT_MARKER_SUFFIX)}")
+                yield f"{parent}/{name.removesuffix(ROOT_MARKER_SUFFIX)}"
 
 
 def _recover_mirror(root: str) -> None:

@@ -15,7 +15,13 @@ from types import ModuleType
 from typing import Any
 
 from orbitsplit.scenario.mapped_writes import observe_mapped_writes
-from orbitsplit.scenario.mirror import create_parent, fetch_file, find_command_links, share_file
+from orbitsplit.scenario.mirror import (
+    create_parent,
+    fetch_file,
+    find_command_links,
+    keep_unread_content,
+    share_file,
+)
 
 OPEN_EVENT = "orbitsplit.open"  # with the path, and whether the file is opened for writing
 # With a word of a command, which may be a path, or with a path that is opened for an update.
@@ -135,6 +141,7 @@ def _wrap_torch_save(save: Callable[..., None]) -> Callable[..., None]:
         if isinstance(f, str | os.PathLike):
             create_parent(f)
             share_file(os.fsdecode(f), may_create=True)
+            keep_unread_content(f)
             sys.audit(SAVE_EVENT, f)
         save(obj, f, *values, **keywords)
 
@@ -161,6 +168,8 @@ def _wrap_reader(
             create_parent(copy)  # It may be about to create the file.
             if mode != "r" or (module_name == "sqlite3" and path != ":memory:"):
                 share_file(path, may_create=True)
+            if mode[0] == "w":
+                keep_unread_content(copy)
             if mode in ("a", "r+"):
                 sys.audit(ARGUMENT_EVENT, copy)
             elif module_name != "sqlite3":  # It raises an event of its own.

@@ -79,6 +79,10 @@ class Reachability:
     def accept_probes(self, listener: socket.socket, machine_count: int) -> None:
         """Empty the backlog of `listener`. Keep the connections that `machine_count` agents watch."""
         listener.setblocking(False)
+        for stream in list(self._accepted_streams):
+            if _is_ready(stream, select.POLLRDHUP):  # It would evict a slower agent's open probe.
+                self._accepted_streams.remove(stream)
+                stream.close()
         with contextlib.suppress(OSError):
             for _ in range(wire.LISTEN_BACKLOG):
                 self._accepted_streams.append(listener.accept()[0])
