@@ -80,6 +80,7 @@ def test_p4_holds_on_a_random_geometry(seed, tmp_path):
     "seed",
     [
         pytest.param(10790, id="quorum_stays_in_a_group_without_a_pass"),
+        pytest.param(190436, id="download_at_half_a_kilobit_misses_a_short_pass"),
     ],
 )
 def test_geometry_with_a_known_miss_commits_in_time(seed, tmp_path):
