@@ -1,15 +1,18 @@
 """Known errors of the verdict, in both directions. The constructed runs have W = 100 s."""
 
+import contextlib
 import importlib
 
 import pytest
 from tests.checker.test_timeliness import END_S, add_fault, create_run
 from tests.protocol.harness import create_trial
+from tests.seeded.promises import ViolationError
 from tests.verify.test_inclusion_waits import add_failed_attempts, list_late_waits, starved  # noqa: F401
 from tests.verify.test_progress import list_violated_rules
 from tests.verify.test_sensor_locations import CRASH, OUTAGE, PAUSE, create_mobile_scenario
 from tests.verify.test_unlisted_allowances import late  # noqa: F401
 
+from orbitsplit.scenario import apply_overrides
 from orbitsplit.verify import verify_run
 
 
@@ -39,3 +42,18 @@ def test_crashed_sensor_gives_no_false_violation_without_the_trace(tmp_path):
     create_trial(scenario, 1200).run(tmp_path / "run")
     (tmp_path / "moves.csv").unlink()
     assert verify_run(tmp_path / "run").get_check("P4").passed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any attachment permits a training")
+def test_attachments_shorter_than_a_step_give_no_false_violation(tmp_path):
+    """Until 600 s, each sensor moves every 10 s, and `training.sensor_step_s` is 20."""
+    moves = [
+        f"{time_s},{sensor},{(sensor // 2 + time_s // 10) % 2}"
+        for time_s in range(10, 610, 10)
+        for sensor in range(4)
+    ]
+    scenario = create_mobile_scenario(tmp_path, moves, [])
+    scenario = apply_overrides(scenario, {"training.sensor_step_s": 20})
+    with contextlib.suppress(ViolationError):
+        create_trial(scenario, 800).run(tmp_path / "run")
+    assert not verify_run(tmp_path / "run").get_check("P4").violations
