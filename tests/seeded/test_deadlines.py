@@ -92,6 +92,19 @@ def test_upload_after_a_fetch_through_a_returning_gateway_commits_in_time():
     Trial(19010079).run()
 
 
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="several satellites fail at once")
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(19007830, id="gateway_returns_late_after_a_takeover"),
+        pytest.param(19009211, id="two_replicas_are_cut_off_and_a_third_restarts"),
+        pytest.param(19009637, id="replica_restarts_after_an_outage_of_four"),
+    ],
+)
+def test_outage_of_several_satellites_misses_no_deadline(seed):
+    Trial(seed).run()
+
+
 @pytest.mark.parametrize(
     "seed", [19005294, 19004452], ids=["two_crashes_before_the_setting", "later_pass_is_reported"]
 )
