@@ -1,5 +1,21 @@
 # The deadlines that are still missed
 
+## The final protocol
+
+Of the 20,000 trials from 19,000,000, three miss P4 and five violate F1. Release 8374605 has two misses of P4 there, with a `verify` that excuses more.
+The fixes below were chosen from these seeds' earlier failures, which biases the count. These causes were read from the event logs, and no change confirmed them.
+
+| Case | Promise | Cause |
+|---|---|---|
+| 19002624, 19006652, 19011723, 19006977 | F1 | The quorum reconnects 2 to 12 s before the setting. |
+| 19009637 | F1 | A replica restarts 16 s after an outage of four satellites ends, and the takeover takes another 103 s. Why was not traced. |
+| 19009211 | Rule 2 | Two replicas are cut off for 300 s, and a third restarts, so no quorum exists. |
+| 19010079 | Rule 2 | See below. |
+| 19007830 | Rule 4 | The gateway returns from an outage 4.5 s before it sets. |
+| Geometry 190436 | Rule 4 | At 0.5 kbit/s, replies interrupt the downloads in passes of under a minute. The release misses it too. |
+
+Of the 500 geometries from 190,000, six are refused. Two more, 190212 and 190383, have 5% and 2% coverage and fail at `stop.max_commit_gap_s` without a violation, as in the release. Five fail there in all.
+
 ## The last misses that were traced
 
 These are the seven of the 22,000 trials from 19,000,000, 1,019,000,000 and 2,019,000,000, and four older cases. Each fixed cause was confirmed by its change.
@@ -11,7 +27,7 @@ These are the seven of the 22,000 trials from 19,000,000, 1,019,000,000 and 2,01
 | 19000255, 11021299 (rule 1) | [A slowed uplink withheld its segments](bugs/slowed-uplink-withholds-segments.md). | Fixed |
 | 2019000786 | [A link test outlasted the resignation](bugs/link-test-outlasts-the-resignation.md). | Fixed |
 | Geometry 1000100303 | [Prefetch requests preempted the upload](bugs/prefetch-requests-preempt-an-overdue-upload.md). | Fixed |
-| 19007135 | [The verdict was false](bugs/false-p4-after-a-moved-sensors-crash.md). | Open |
+| 19007135 | [The verdict was false](bugs/false-p4-after-a-moved-sensors-crash.md). | Fixed |
 | 19010079 | A gateway returns from a pause, and the fetch ends 2.2 s late. In the next pass a prefetch request delays the upload's rest, and the commit is 0.35 s late. It passes without that request, but a stale upload needs it, as in geometries 7306 and 20294. | Open |
 | `aggregator_fault_after_gap` | The upload ends 0.1 s after the ideal one. The aggregator is slowed to 1% half a second into the commit, with 5.8 s left. The takeover and its commit take 15 s. | Open, not attempted |
 | Geometry 10790 | No miss of P4, which exempts the partition. The replicas would have to follow the passes between groups of satellites. | Open, not attempted |
